@@ -49,7 +49,7 @@ These scripts of the testers were mended. The copies are in `experiments/finding
 | Removed consoles | It waits 240 s, not 60, for a yes from `ok-to-stop` | As strict on results, and looser on how long the copy takes. Judged from its author's note. |
 | An accepted loss beside a long query | The lost site may stay left out, and earlier windows must be readable | Right: a `HOP` of an hour can't count that site within 170 s. The control still demands its return. Read, not run. |
 | [A restored old query](bugs/restore-reorders-old-query.md) | A refusal that names the query and the remedy passes | Mended by the first reviewer, who saw it show the bug on the commit before the fix. A second finds it as strict: the old script also passed a query that was named, and the new one adds that the remedy is given and the control's is restored. It holds on real processes. |
-| [A woken node](bugs/woken-node-replays-abandoned-change.md) | Its two commands name the frozen node with `--at`. They must end with an open outcome, and the node must be ready before the verdict. | The old script had stopped reaching its trigger: since 2f797ea7 a command first asks a question, and passes over a node that doesn't answer. With `--at` the change waits in the frozen node's socket, as it did. It shows the bug on 0.3, and holds now. Mended by the second reviewer. |
+| [A woken node](bugs/woken-node-replays-abandoned-change.md) | Its two commands name the frozen node with `--at`. They must end with an open outcome, and the node must be ready before the verdict. | The old script had stopped reaching its trigger: since 2f797ea7 a command first asks a question, and passes over a node that doesn't answer. With `--at` the change waits in the frozen node's socket, as it did. It shows the bug on 0.3, and holds now. Mended by the second reviewer. Checked by another reader (a model): it only aims the commands at the frozen node, and adds two conditions. |
 | [Sources that vanish](bugs/vanished-sources-end-the-trio.md) | A 429 counts as an announced source, if over 10,000 got receipts | Right, since the fix refuses the excess, and the verdict is unchanged. But **the control was eased too; restored.** Short names must still get 58,000 receipts. |
 
 ## A second review
@@ -80,6 +80,15 @@ No scenario had changed since 0.3, so the first review's doubts below stood. Two
 | `merge.yaml` | **Restored:** four or more slices no longer pass for a merge. It holds, with three slices merged into two, and no window over 915 ms. |
 | `overload.yaml`, unchanged | At a quarter of its rate, with every window checked, 115 answers and 10,824 exported batches were right, through delays of up to 9.3 s. The run broke its deadline in the seconds before the surge, on three cores that it shared with builds and simulations. It was not repeated. |
 | `scan`, `surge`, `slice-faults`, `full-relays`, `one-way` | Read, not run. They are still looser than their first forms, or untimed. That can hide delay. `scan`, `slice-faults` and `full-relays` also compare only their last two or three windows with DuckDB. |
+
+## A third review
+
+A developer (a model) who wrote neither change read these.
+
+| Test | Change | Judgement |
+| --- | --- | --- |
+| `RetiredSiteTest`, a retired region's feed (142544e8) | The new site opens only once the old one's consoles are given up, and a new test cuts the old site off | The old test was wrong: the others can't tell its dead site from one that is cut off, where that opening gave [wrong windows](bugs/new-site-splits-a-cut-off-feed.md). The new one was **slightly looser; restored:** the feed had only to include the new site, and must again read it alone. It now also demands that the site stays shut for 10 s first, and that a console gets the feed's windows. |
+| `BacklogTest`, an end during an outage (e7d2e754) | It waits for the refusal of a batch that was never saved, and then for five more | The old test was wrong: [a refused hedge](bugs/backlog-test-takes-a-hedge-for-an-outage.md) leaves nothing to wait for. As strict: both assertions are unchanged, and the five refusals are now counted from just before the pause, so there are never fewer. Read, not run. |
 
 ## Eased before 0.3
 

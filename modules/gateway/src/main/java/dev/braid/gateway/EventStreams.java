@@ -154,6 +154,11 @@ final class EventStreams {
         }
 
         @Override
+        public boolean ready() {
+            return reply.ready();
+        }
+
+        @Override
         public int unsentBytes() {
             return reply.unsentBytes();
         }

@@ -32,6 +32,11 @@ public interface ResultFeed {
      */
     void read(long from, Consumer<List<ResultWindow>> reply, Runnable gone);
 
+    /** How much {@link #read} would now load from this node's disk. */
+    default long bytesToLoad(long from) {
+        return 0;
+    }
+
     /** The sites that hold up {@link #nextWindow()}, as far as is known. Empty while it is not overdue. */
     List<String> waitingFor();
 

@@ -85,6 +85,13 @@ final class ResultStore {
         else readStored(from, end, stored -> reply.accept(decode(from, stored)));
     }
 
+    /** How much {@link #read} would load from the disk now. */
+    long bytesToLoad(long from, long end) {
+        boolean inMemory = !recent.read(from, from + 1).isEmpty()
+                || !passing.read(from, from + 1).isEmpty();
+        return inMemory ? 0 : storedBytes(from, end);
+    }
+
     void readStored(long from, long end, Consumer<List<byte[]>> reply) {
         store.read(from, Math.clamp(end - from, 0, READ_WINDOWS), reply);
     }

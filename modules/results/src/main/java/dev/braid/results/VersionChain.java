@@ -78,13 +78,19 @@ final class VersionChain implements ResultFeed {
 
     @Override
     public void read(long from, Consumer<List<ResultWindow>> reply, Runnable gone) {
-        for (VersionFeed version : versions) {
-            if (from >= version.oldestKept() && from < version.next()) {
-                version.read(from, reply, gone);
-                return;
-            }
-        }
-        gone.run();
+        if (holderOf(from) instanceof VersionFeed version) version.read(from, reply, gone);
+        else gone.run();
+    }
+
+    @Override
+    public long bytesToLoad(long from) {
+        return holderOf(from) instanceof VersionFeed version ? version.bytesToLoad(from) : 0;
+    }
+
+    private @Nullable VersionFeed holderOf(long window) {
+        for (VersionFeed version : versions)
+            if (window >= version.oldestKept() && window < version.next()) return version;
+        return null;
     }
 
     @Override

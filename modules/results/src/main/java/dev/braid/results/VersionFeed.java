@@ -153,6 +153,10 @@ final class VersionFeed implements FrameReceiver.Listener {
         });
     }
 
+    long bytesToLoad(long from) {
+        return results.bytesToLoad(from, next);
+    }
+
     /** Writes what has come. Looks for an overdue window elsewhere, and for whoever holds it up. True while there is one. */
     boolean chase() {
         results.store.flush();

@@ -2,13 +2,16 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.catalog.Query;
 import dev.braid.cluster.Location;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trios;
 import dev.braid.control.Control;
+import dev.braid.simulator.client.Console;
 import dev.braid.simulator.cluster.DrawnGeography;
+import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.List;
@@ -99,6 +102,8 @@ class RetiredSiteTest extends TableScenario {
     void itsRegionsFeedKeepsANewSiteShutUntilItsConsolesAreGivenUp() {
         retire(3, COUNT.replace(" q AS", " q WITH (regional_feeds = 'always') AS"));
         assertThat(Requests.json(add(3, "[]")).toString()).contains("q.r2", "consoles");
+        keysAfter(10);
+        assertThat(newest().trios()).doesNotContain("s3");
         Requests.ok(cluster, ASKED, "POST sites?force=true", json(site("s2"), "[]"));
         await(() -> newest().trios().contains("s3"), 30);
         await(
@@ -108,6 +113,13 @@ class RetiredSiteTest extends TableScenario {
                                 && feed.trios().contains("s3")),
                 40);
         keysAfter(5);
+        Query feed = cluster.catalog().queries().stream()
+                .filter(query -> query.isOpen() && query.name().equals("q.r2"))
+                .findFirst()
+                .orElseThrow();
+        var reader = new Console(cluster, site("s0"), 0, feed.name(), feed.firstWindow(), deliveries);
+        assertThat(feed.trios()).containsExactly("s3");
+        await(() -> reader.nextWindow() > Math.max(feed.firstWindow(), Windows.of(world.millis()) - 2), 10);
     }
 
     @Test

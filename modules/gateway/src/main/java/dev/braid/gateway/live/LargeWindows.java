@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -16,7 +17,8 @@ import java.util.function.Consumer;
 
 /**
  * Bounds the memory of large windows that clients have yet to take. Clients share one copy of each. While the room is
- * full, reads of such history wait, and clients that take nothing are reset.
+ * full, reads of such history wait, and clients that take nothing are reset. Very large ones leave the disk one at a
+ * time, each for a client that can send it.
  */
 public final class LargeWindows {
     /** Smaller ones are bounded by the number of connections. */
@@ -25,11 +27,17 @@ public final class LargeWindows {
     /** What a read may bring. One that takes long is waiting for another node, and reserves nothing any more. */
     private static final int READ_BYTES = 4 << 20;
 
+    /** A larger read from disk takes turns, since one connection may ask for 64 at once. */
+    private static final int LOAD_BYTES = 256 << 10;
+
     private static final long READ_NANOS = 1_000_000_000;
     private static final long PATIENCE_NANOS = 3_000_000_000L;
 
     /** A connection, which sends one large window at a time. */
     public interface Client {
+        /** Whether it could send a window now. Once it can again, it calls {@link #release}. */
+        boolean ready();
+
         int unsentBytes();
 
         void reset();
@@ -39,7 +47,7 @@ public final class LargeWindows {
 
     private record Read(Client client, Key key, Consumer<List<ResultWindow>> reply, Runnable gone) {}
 
-    private record SharedRead(long sinceNanos, List<Read> reads) {}
+    private record SharedRead(long sinceNanos, boolean isLoad, List<Read> reads) {}
 
     private static final class Copy {
         final ResultWindow window;
@@ -59,7 +67,9 @@ public final class LargeWindows {
     private final Map<Client, Key> held = new HashMap<>();
     private final Map<Key, SharedRead> reading = new HashMap<>();
     private final List<Read> waiting = new ArrayList<>();
+    private final Set<Read> loads = new LinkedHashSet<>();
     private long heldBytes;
+    private boolean loadDue;
     private boolean watching;
 
     public LargeWindows(Loop loop, long limitBytes) {
@@ -74,9 +84,20 @@ public final class LargeWindows {
     /** As {@link ResultFeed#read}. */
     public void read(Client client, ResultFeed feed, long from, Consumer<List<ResultWindow>> reply, Runnable gone) {
         var read = new Read(client, new Key(feed, from), reply, gone);
-        if (!largeFeeds.contains(feed)) {
+        if (!isAtHand(read.key()) && isLoad(read.key())) {
+            loads.add(read);
+            loadSoon();
+            watch();
+        } else if (largeFeeds.contains(feed)) {
+            admit(read);
+        } else {
             feed.read(from, reply, gone);
-        } else if (from >= feed.nextWindow() - 1 || isAtHand(read.key()) || (waiting.isEmpty() && hasRoom())) {
+        }
+    }
+
+    private void admit(Read read) {
+        Key key = read.key();
+        if (key.window() >= key.feed().nextWindow() - 1 || isAtHand(key) || (waiting.isEmpty() && hasRoom())) {
             start(read);
         } else {
             waiting.add(read);
@@ -100,6 +121,7 @@ public final class LargeWindows {
     }
 
     public void release(Client client) {
+        loadSoon();
         Key key = held.remove(client);
         Copy copy = key == null ? null : copies.get(key);
         if (copy == null) return;
@@ -112,11 +134,31 @@ public final class LargeWindows {
 
     public void closed(Client client) {
         waiting.removeIf(read -> read.client().equals(client));
+        loads.removeIf(read -> read.client().equals(client));
         release(client);
     }
 
     private boolean isAtHand(Key key) {
         return copies.containsKey(key) || reading.containsKey(key);
+    }
+
+    private static boolean isLoad(Key key) {
+        return key.feed().bytesToLoad(key.window()) > LOAD_BYTES;
+    }
+
+    private boolean isLoading() {
+        return reading.values().stream()
+                .anyMatch(read -> read.isLoad() && loop.nanos() - read.sinceNanos() < READ_NANOS);
+    }
+
+    private void loadSoon() {
+        if (loads.isEmpty() || loadDue) return;
+        loadDue = true;
+        loop.defer(() -> {
+            loadDue = false;
+            for (Read read : List.copyOf(loads))
+                if (read.client().ready() && (isAtHand(read.key()) || !isLoading()) && loads.remove(read)) admit(read);
+        });
     }
 
     private boolean hasRoom() {
@@ -133,7 +175,7 @@ public final class LargeWindows {
         } else if (reading.get(key) instanceof SharedRead shared) {
             shared.reads().add(read);
         } else {
-            var shared = new SharedRead(loop.nanos(), new ArrayList<>(List.of(read)));
+            var shared = new SharedRead(loop.nanos(), isLoad(key), new ArrayList<>(List.of(read)));
             reading.put(key, shared);
             key.feed()
                     .read(
@@ -146,6 +188,7 @@ public final class LargeWindows {
     private void finish(Key key, SharedRead shared, Consumer<Read> answer) {
         reading.remove(key);
         shared.reads().forEach(answer);
+        loadSoon();
         admitSoon();
     }
 
@@ -178,7 +221,8 @@ public final class LargeWindows {
                 });
             if (heldBytes >= limitBytes) stalled.forEach(this::reset);
             admitSoon();
-            if (!copies.isEmpty() || !waiting.isEmpty()) watch();
+            loadSoon();
+            if (!copies.isEmpty() || !waiting.isEmpty() || !loads.isEmpty()) watch();
         });
     }
 

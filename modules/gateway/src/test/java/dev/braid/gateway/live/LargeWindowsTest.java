@@ -67,20 +67,75 @@ class LargeWindowsTest {
         assertThat(consoles.getLast().wasReset).isFalse();
     }
 
+    @Test
+    void aClientOfManyQueriesLoadsALargeWindowOnlyOnceItHasSentTheLast() {
+        var console = new Console(19, true);
+        large.release(console);
+        var feeds = new ArrayList<MemoryFeed>();
+        for (int i = 0; i < 10; i++) feeds.add(onDisk(BYTES, 1_000_000));
+        feeds.forEach(each -> console.read(each, 0));
+        console.ready = true;
+        for (int sent = 1; sent <= 9; sent++) {
+            world.runFor(ofMillis(100));
+            assertThat(feeds.stream().mapToInt(each -> each.reads).sum()).isEqualTo(sent);
+            console.ready = true;
+            if (sent == 9) large.closed(console);
+            else large.release(console);
+        }
+        world.runFor(ofSeconds(5));
+        assertThat(feeds.getLast().reads).isZero();
+    }
+
+    @Test
+    void aLoadHoldsUpOnlyOtherLargeLoadsAndNotForLong() {
+        new Console(onDisk(BYTES, 60_000_000_000L), 0, true);
+        var next = new Console(onDisk(BYTES, 1_000_000), 0, true);
+        var small = new Console(onDisk(100, 1_000_000), 0, true);
+        assertThat(new Console(19, true).served).as("a window in memory").isTrue();
+        world.runFor(ofMillis(100));
+        assertThat(small.served).isTrue();
+        assertThat(next.served).isFalse();
+        world.runFor(ofSeconds(4));
+        assertThat(next.served).isTrue();
+    }
+
+    private MemoryFeed onDisk(int bytes, long readNanos) {
+        var stored = new MemoryFeed(loop, 0);
+        stored.add("x".repeat(bytes));
+        stored.readNanos = readNanos;
+        return stored;
+    }
+
     private final class Console implements LargeWindows.Client {
+        boolean ready = true;
         private final boolean trickles;
         boolean served;
         boolean wasReset;
 
         Console(long window, boolean trickles) {
+            this(feed, window, trickles);
+        }
+
+        Console(MemoryFeed from, long window, boolean trickles) {
             this.trickles = trickles;
+            read(from, window);
+        }
+
+        void read(MemoryFeed from, long window) {
             large.read(
                     this,
-                    feed,
+                    from,
                     window,
-                    windows ->
-                            served = large.hold(this, feed, windows.getFirst()).window() == window,
+                    windows -> {
+                        served = large.hold(this, from, windows.getFirst()).window() == window;
+                        ready = false;
+                    },
                     () -> {});
+        }
+
+        @Override
+        public boolean ready() {
+            return ready;
         }
 
         @Override

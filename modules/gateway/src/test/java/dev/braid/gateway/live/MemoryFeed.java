@@ -18,6 +18,7 @@ public final class MemoryFeed implements ResultFeed {
     private long next;
     private String ended;
     long readNanos;
+    int reads;
 
     public MemoryFeed(Loop loop, long first) {
         this.loop = loop;
@@ -55,12 +56,18 @@ public final class MemoryFeed implements ResultFeed {
 
     @Override
     public void read(long from, Consumer<List<ResultWindow>> reply, Runnable gone) {
+        reads++;
         Runnable answer = () -> {
             if (from < oldestKept()) gone.run();
             else reply.accept(List.copyOf(windows.subMap(from, from + 7).values()));
         };
         if (readNanos == 0) answer.run();
         else loop.schedule(readNanos, answer);
+    }
+
+    @Override
+    public long bytesToLoad(long from) {
+        return readNanos > 0 && windows.containsKey(from) ? windows.get(from).rowsJson().length : 0;
     }
 
     @Override
