@@ -12,6 +12,7 @@ A later trial in virtual time killed each node in turn beside a drained site. Wi
 when a node crashed while the moves off the new weak points were still under way.
 
 **Test.** `DrainedSitesTest.aDrainedNodeStandsInForTheLastOtherSiteUntilThatIsBack`, which failed before the fix for both shapes of query.
+`DrainedSiteCrashTest` shows what is left at sites of one node, and is expected to fail. Its twin without the drain passes. Sites of two nodes have no test.
 
 **Cost.** A drained node can get replicas back, and can't be removed while it has them.
 

@@ -11,3 +11,4 @@ And a forced suspension that had to wait for a table's nodes lost its force, so 
 **Tests.** `SiteRepairTest.aResumeEndsTheForceOfASuspension` and `aForcedSuspensionThatMustWaitStaysForced`, which failed before.
 
 **What is left.** The force is not in the catalog, so a new placer needs the order again. `status` says so.
+`SiteRepairTest.aForcedSuspensionThatMustWaitOutlivesThePlacer` shows it, and is expected to fail. A fix needs a new field in the catalog, and has not been tried.

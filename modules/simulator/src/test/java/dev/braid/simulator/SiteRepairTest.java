@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator's repairs of sites and nodes cost no table and no window. */
 class SiteRepairTest extends TableScenario {
@@ -118,6 +119,20 @@ class SiteRepairTest extends TableScenario {
 
     @Test
     void aForcedSuspensionThatMustWaitStaysForced() {
+        forceASuspensionThatMustWait(() -> {});
+    }
+
+    @Test
+    @ExpectedToFail("Only the placer's memory has the force")
+    void aForcedSuspensionThatMustWaitOutlivesThePlacer() {
+        forceASuspensionThatMustWait(() -> {
+            Machine placer = cluster.machine(cluster.placers().getFirst());
+            placer.kill();
+            placer.start();
+        });
+    }
+
+    private void forceASuspensionThatMustWait(Runnable meanwhile) {
         start(DERIVED_TABLE);
         long keys = fillAndExpire();
         request("POST queries", "CREATE QUERY plain AS SELECT COUNT(*) AS n FROM measurements");
@@ -126,6 +141,7 @@ class SiteRepairTest extends TableScenario {
         hosts.forEach(Machine::kill);
         run(20);
         Requests.ok(cluster, cluster.placers().getFirst(), "POST sites/s2/suspend?force=true", "");
+        meanwhile.run();
         run(40);
         assertThat(newest().leftOutSites()).isEmpty();
         hosts.forEach(Machine::start);
@@ -199,6 +215,34 @@ class SiteRepairTest extends TableScenario {
     void theLastNodeWithAStoppedQuerysTableIsNotRemoved() {
         start(DERIVED_TABLE);
         long keys = fillAndExpire();
+        remove(stopWithTheTableOnSpares());
+        run(10);
+        request("POST queries", query("m", DERIVED_TABLE));
+        follow();
+        assertThat(keysAfter(30)).isEqualTo(keys);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLastNodeWithTheTableThatAVersionStartsFromIsNotRemoved(boolean inAStall) {
+        start(DERIVED_TABLE);
+        long keys = fillAndExpire();
+        request("PUT retention", "{\"retention_s\": 86400}");
+        List<NodeId> spares = stopWithTheTableOnSpares();
+        request("POST queries", query("m", DERIVED_TABLE));
+        follow();
+        if (inAStall)
+            site("s2").nodes().forEach(node -> cluster.machine(node.id()).kill());
+        remove(spares);
+        world.machines().stream().filter(Machine::isUp).forEach(Machine::losePower);
+        cluster.topology.nodes().stream()
+                .map(Node::id)
+                .filter(node -> !spares.contains(node))
+                .forEach(node -> cluster.machine(node).start());
+        assertThat(keysAfter(40)).isEqualTo(keys);
+    }
+
+    private List<NodeId> stopWithTheTableOnSpares() {
         List<NodeId> spares = List.of(add("s0", 11), add("s1", 11));
         run(10);
         List<NodeId> others = cluster.catalog().topology().nodes().stream()
@@ -218,14 +262,14 @@ class SiteRepairTest extends TableScenario {
         stopQuery();
         for (NodeId spare : spares) request("POST nodes/" + spare + "/drain", "");
         await(() -> Collections.disjoint(cluster.catalog().members(), spares), 60);
-        for (NodeId spare : spares) {
-            insist("DELETE nodes/" + spare, "");
-            cluster.machine(spare).kill();
+        return spares;
+    }
+
+    private void remove(List<NodeId> nodes) {
+        for (NodeId node : nodes) {
+            insist("DELETE nodes/" + node, "");
+            cluster.machine(node).kill();
         }
-        run(10);
-        request("POST queries", query("m", DERIVED_TABLE));
-        follow();
-        assertThat(keysAfter(30)).isEqualTo(keys);
     }
 
     @Test

@@ -53,11 +53,11 @@ public final class CheckpointHolders {
                 .anyMatch(checkpoint -> isOnOneDisk(checkpoint) && spareFor(checkpoint) != null);
     }
 
-    /** A query that could not be mended or resumed whole without this node's checkpoints, if there is one. */
+    /** A query that could not be restarted, mended or resumed whole without this node's checkpoints, if there is one. */
     public @Nullable Query dependentOn(NodeId node) {
         List<Checkpoint> kept = state.catalog().keptCheckpoints();
         for (Query query : state.catalog().queries())
-            if (Stream.of(query.savedTables(), query.leftOutSites().isEmpty() ? null : query.tableOrigin())
+            if (Stream.of(query.savedTables(), needsItsOrigin(query) ? query.tableOrigin() : null)
                     .filter(Objects::nonNull)
                     .flatMap(origin -> origin.checkpoints().stream())
                     .anyMatch(checkpoint -> kept.contains(checkpoint)
@@ -114,11 +114,21 @@ public final class CheckpointHolders {
             else if (own != null && (lacksASecondCopy(own) || query.pausedBecause() != null) && !areSame(own, saved))
                 saved = own;
         }
-        // A resume begins again where the version did.
-        boolean originIsNeeded = !query.leftOutSites().isEmpty()
-                || (own == null ? saved == null : !own.parked().isEmpty());
         return query.withTables(
-                originIsNeeded ? withSpares(query.tableOrigin()) : query.tableOrigin(), withSpares(saved));
+                needsItsOrigin(query, own, saved) ? withSpares(query.tableOrigin()) : query.tableOrigin(),
+                withSpares(saved));
+    }
+
+    private boolean needsItsOrigin(Query query) {
+        if (query.tableOrigin() == null || !state.catalog().keepsTables(query)) return false;
+        TableOrigin own = new TableSuccession(view, state, query).checkpointsFor(firstNotGiven(query));
+        return needsItsOrigin(query, own, query.savedTables());
+    }
+
+    /** A resume begins again where the version did, and so does a replica that has no checkpoint of its own yet. */
+    private static boolean needsItsOrigin(Query query, @Nullable TableOrigin own, @Nullable TableOrigin saved) {
+        return !query.leftOutSites().isEmpty()
+                || (own == null ? saved == null : !own.parked().isEmpty());
     }
 
     private long firstNotGiven(Query query) {
