@@ -3,6 +3,7 @@
 
 Usage: record.py CHECKOUT OUT.zip [FIRST_PORT [MORE.sql]]
 """
+import concurrent.futures
 import json
 import os
 import pathlib
@@ -18,17 +19,23 @@ port = int(sys.argv[3]) if len(sys.argv) > 3 else 8001
 more = pathlib.Path(sys.argv[4]).read_text() if len(sys.argv) > 4 else ""
 work = pathlib.Path(tempfile.mkdtemp())
 SECONDS = 100
-QUERIES = ["anomalies", "region_health", "worst_prefixes", "loss_by_origin"]
+QUERIES = ["anomalies", "region_health", "worst_prefixes", "loss_by_origin", "replaced"]
+REPLACED = "CREATE OR REPLACE QUERY replaced AS SELECT COUNT(*) AS %s FROM LATEST(TABLE route_changes, DESCRIPTOR(ts), DESCRIPTOR(prefix))"
 
 
 def braid(*arguments):
     return subprocess.check_output([checkout / "bin/braid", *arguments], cwd=work, text=True).strip()
 
 
-def call(path, body=None):
-    request = urllib.request.Request(f"http://127.0.0.1:{port}/{path}", body and json.dumps(body).encode())
+def call(path, body=None, headers={}):
+    request = urllib.request.Request(f"http://127.0.0.1:{port}/{path}", body and json.dumps(body).encode(), headers)
     request.add_header("Authorization", f"Bearer {token}")
     return urllib.request.urlopen(request, timeout=30)
+
+
+def apply(sql, *options):
+    (work / "change.sql").write_text(sql)
+    braid("query", "create", "--cluster", "cluster.yaml", *options, "change.sql")
 
 
 def send(stream, window, rows):
@@ -47,6 +54,21 @@ def routes(window):
     return [{"ts": 1000 * window, "prefix": f"198.18.{window % 8}.0/24", "kind": "announce", "origin_as": window % 5}]
 
 
+def events(second, window):
+    """What a cluster has besides batches on time."""
+    if second == 30:
+        apply("ALTER STREAM measurements ADD COLUMN ttl BIGINT", "--streams")
+    if second == 45:
+        apply(REPLACED % "new_name")
+    if second in (25, 60, 90):
+        late = {"source": f"straggler-{second}", "from": 1000 * (window - 15), "until": 1000 * (window - 14), "last": True}
+        call("v1/streams/measurements/batches", {**late, "rows": pings(window - 15)[:3]}).read()
+        row = {"target": "198.18.1.1", "rtt_us": 30000 + second, "ttl": 64}
+        call("v1/streams/measurements/batches", {"source": "unstamped", "rows": [row]}, {"Idempotency-Key": f"k{second}"}).read()
+        call("v1/streams/measurements/batches", {"source": "late-one-off", "rows": [{**row, "ts": 1000 * (window - 15)}]}).read()
+
+
+changes, pool = [], concurrent.futures.ThreadPoolExecutor()
 (work / "queries.sql").write_text("".join((checkout / "examples" / name).read_text() for name in ["lanternet.sql", "loss-by-origin.sql"]) + more)
 (work / "cluster.key").touch(0o600)
 (work / "cluster.key").write_text(braid("keygen") + "\n")
@@ -68,11 +90,15 @@ nodes = [
 try:
     subprocess.run(["curl", "-sfo/dev/null", "--retry", "90", "--retry-delay", "1", "--retry-all-errors", f"http://127.0.0.1:{port}/ready"], check=True)
     braid("revoke", "--cluster", "cluster.yaml", "former-colleague")
+    apply(REPLACED % "old_name")
     first = int(time.time())
     for window in range(first - 3, first + SECONDS):
         time.sleep(max(0, window + 1 - time.time()))
         send("measurements", window, pings(window))
         send("route_changes", window, routes(window) if window < first + 20 else [])
+        changes.append(pool.submit(events, window - first, window))
+    for change in changes:
+        change.result()
     last = first + SECONDS - 1
     with open(work / "windows.jsonl", "w") as windows:
         for query in QUERIES:

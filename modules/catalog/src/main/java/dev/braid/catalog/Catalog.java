@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param keepWindows how long batches and results are kept
  * @param safeBeforeWindow no running query needs batches from before this window, except of the trios whose feeds are held
  * @param revokedTokens each matches a token's id or its name
+ * @param oneOffsSortedFrom a one-off from before this window may have been saved by release 0.3, which knew it by its rows as they
+ *     were sent. It is 0 in a cluster that never ran 0.3, and {@link #NOT_YET} as 0.3 left it.
  */
 public record Catalog(
         long version,
@@ -32,8 +34,9 @@ public record Catalog(
         long safeBeforeWindow,
         List<String> revokedTokens,
         List<SharedJob> sharedJobs,
-        Level level) {
+        long oneOffsSortedFrom) {
     public static final long DEFAULT_KEEP_WINDOWS = ClusterFile.DEFAULT_KEEP_WINDOWS;
+    public static final long NOT_YET = Long.MAX_VALUE;
 
     public Catalog {
         replicas = Placement.of(replicas);
@@ -62,7 +65,7 @@ public record Catalog(
                 safeBeforeWindow,
                 List.of(),
                 List.of(),
-                Level.OF_NEW_CLUSTER);
+                0);
     }
 
     /** A first version, in which every trio feeds every window from {@code firstWindow} on. */
@@ -77,11 +80,6 @@ public record Catalog(
                 .toList();
         return new Catalog(
                 1, topology, List.of(), streams, queries, feeds, replicas, DEFAULT_KEEP_WINDOWS, firstWindow);
-    }
-
-    /** Whether every node runs this release, so that its new messages and catalog fields may be used. */
-    public boolean isUpgraded() {
-        return level.number() >= Level.NEWEST;
     }
 
     /** These trios all keep their batches from the catalog's own safe window on, and some perhaps from this earlier one. */

@@ -147,7 +147,7 @@ public record Query(
         return with(earlier.priority, tables);
     }
 
-    /** This version with these tables stored under their exact ids, which nodes of 0.3 don't know. */
+    /** This version with these tables stored under their exact ids. */
     public Query namingExactly(List<LatestTable> renamed) {
         var tables = new TreeMap<>(inheritedTables);
         for (LatestTable table : renamed)

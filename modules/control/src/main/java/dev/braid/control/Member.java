@@ -63,7 +63,6 @@ public record Member(
         control.watch(catalog -> {
             overlay.topology(catalog.topology());
             overlay.catalog(control.clusterId(), catalog.version());
-            if (catalog.isUpgraded()) overlay.refuseOlderReleases();
             siteMessenger.topology(catalog.topology());
             ingest.catalog(catalog);
             replicas.catalog(catalog);

@@ -254,7 +254,7 @@ public final class Batch {
         return oneOff;
     }
 
-    /** Whether it has several {@link #parts()}. Release 0.3 can't read such a batch. */
+    /** Whether it has several {@link #parts()}. */
     public boolean isRelay() {
         return bytes[0] == RELAY_FORMAT;
     }

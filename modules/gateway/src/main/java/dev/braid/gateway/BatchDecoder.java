@@ -61,7 +61,7 @@ final class BatchDecoder {
             if (idle.size() < MOST_IDLE_PARSERS && isSmall(outcome)) idle.push(parser);
             done.accept(outcome);
         };
-        long sortedFromWindow = backend.catalog().level().fromWindow();
+        long sortedFromWindow = backend.catalog().oneOffsSortedFrom();
         Supplier<ParsedBatch> read =
                 () -> binary ? parser.binary(body) : parser.request(body, key, nonce, sortedFromWindow);
         if (offLoop) loop.offload(Loop.Priority.INGEST, () -> parse(read), finish);

@@ -242,9 +242,7 @@ final class BatchIntake {
                         parsed.batch().source(),
                         named != null,
                         exchange.secure());
-                if (backend.catalog().isUpgraded()) exchange.header("braid-batch-format", "3");
-                else if (parsed.batch().isRelay())
-                    throw new Refusal(503, "a relay's batch is taken once every node has been upgraded");
+                exchange.header("braid-batch-format", "3");
                 saveParts(target, parsed, failoverMillis, answerer(exchange, parsed, bodyBytes, ownTrio, startNanos));
             } catch (Refusal refusal) {
                 exchange.refuse(refusal);

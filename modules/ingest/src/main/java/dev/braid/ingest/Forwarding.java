@@ -58,7 +58,6 @@ final class Forwarding {
         this.calls = calls;
     }
 
-    /** A member of release 0.3 can be told no failover time but 0. */
     void save(Trio trio, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
         if (forwardedBytes > MAX_FORWARDED_BYTES) {
             failedAt = readThrough.nowAt();

@@ -61,9 +61,9 @@ final class Stamper {
         this.fetcher = fetcher;
     }
 
-    /** Before this window a member of release 0.3 may be stamping the same request, and knows only its first id. */
-    void configure(long upgradedFromWindow) {
-        anyOrderFromWindow = upgradedFromWindow;
+    /** Before this window release 0.3 may have stamped the same request, and knew only its first id. */
+    void configure(long oneOffsSortedFrom) {
+        anyOrderFromWindow = oneOffsSortedFrom;
     }
 
     /** Call it once a second. A request whose window is held gets no receipt, and may be sent again after a burst of seals. */

@@ -123,7 +123,7 @@ public final class TrioIngest implements Ingest {
         TrioMember member = members.get(trio.name());
         if (member != null) member.save(stream, batch, failoverMillis, null, reply);
         else if (!isOpened(trio)) reply.accept(new SaveOutcome.Unavailable(NOT_OPENED));
-        else forwarding.save(trio, stream, batch, catalog != null && catalog.isUpgraded() ? failoverMillis : 0, reply);
+        else forwarding.save(trio, stream, batch, failoverMillis, reply);
     }
 
     @Override

@@ -204,12 +204,10 @@ final class TrioMember implements Peer.Handler {
                 .distinct()
                 .toList();
         forwarders.configure(outsiders);
-        witness.configure(catalog.isUpgraded());
         roster.configure(catalog::findStream, trio.members().size() + outsiders.size());
         intake.configure(catalog::findStream);
         sealed.configure(catalog::findStream);
-        stamper.configure(catalog.level().fromWindow());
-        refill.configure(catalog.isUpgraded());
+        stamper.configure(catalog.oneOffsSortedFrom());
         agreement.configure(trio.members());
         recovery.configure(
                 trio.members(),
@@ -259,7 +257,7 @@ final class TrioMember implements Peer.Handler {
     }
 
     void noteParsed(Digest fingerprint, Label batch) {
-        parsedBodies.note(fingerprint, batch, catalog.isUpgraded());
+        parsedBodies.note(fingerprint, batch);
     }
 
     void export(String stream, long first, long last, Consumer<ExportOutcome> reply) {
@@ -366,7 +364,6 @@ final class TrioMember implements Peer.Handler {
             case ASK -> copies[peer.slot()].receiveAsk(in.varint());
             case REPEAT -> copies[peer.slot()].receiveRepeat(in, recovery.mayStore());
             case LACKING -> receipts.receiveLacking(peer, in);
-            case CHECKSUMMED -> ParsedBodies.skipChecksummed(in);
             case PARSED -> parsedBodies.receive(in);
             case STORED -> receipts.receiveStored(peer, in);
             case ACCEPTOR_STATE -> agreement.receiveAcceptorState(peer, in);
@@ -436,7 +433,7 @@ final class TrioMember implements Peer.Handler {
         peerWatch.sendHeartbeats(nextPeer().slot(), grace.isRunning());
         for (Peer peer : peers) if (!fencing.shutsOut(peer)) peer.tick();
         fencing.tick(recovery.isReady() && isWhole());
-        if (catalog.isUpgraded()) fencing.askForLaterFence();
+        fencing.askForLaterFence();
         receipts.tick();
         recovery.tick();
         if (recovery.isReady()) history.tick();
@@ -460,10 +457,10 @@ final class TrioMember implements Peer.Handler {
         if (store.takeLostEntries()) for (Peer peer : peers) history.due(peer);
     }
 
-    /** The last resort for full disks. A member of release 0.3 is not told, since its release would spare nobody. */
+    /** The last resort for full disks. */
     private void sealToMakeRoom() {
         admission.lendHeadroom();
-        if (catalog.isUpgraded()) for (Peer peer : peers) peer.send(Item.RELEASE_GONE);
+        for (Peer peer : peers) peer.send(Item.RELEASE_GONE);
         releaseGoneHere();
     }
 

@@ -2,7 +2,6 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.catalog.Level;
 import dev.braid.cluster.Trio;
 import dev.braid.wire.Windows;
 import java.time.Duration;
@@ -142,7 +141,7 @@ class MembershipTest {
     @Test
     void aForwardedSourceThatDiesAsAnyNodeFailsCostsItsDeclaredTime() {
         for (int failed = 0; failed < 6; failed++) {
-            TestSite site = withForwardedSource(failed, Level.OF_NEW_CLUSTER);
+            TestSite site = withForwardedSource(failed);
             long window = site.runToPhase(600).window();
             site.machine(failed).kill();
             site.probes.getFirst().die();
@@ -152,20 +151,11 @@ class MembershipTest {
         }
     }
 
-    @Test
-    void notWhileNodesOfTheLastReleaseMayRun() {
-        TestSite site = withForwardedSource(1, Level.OLDEST);
-        long window = site.runToPhase(600).window();
-        site.machine(outsider(site)).kill();
-        site.probes.getFirst().die();
-        assertThat(delayOfFirstSource(site.run(12_000), window)).isGreaterThan(9000);
-    }
-
     /** Both of its offers may then be lost, and it tries a third node only after its timeout. */
     @Test
     void aForwardedSourceGetsTheFailoverGraceIfTwoNodesFail() {
         for (int second = 1; second < 6; second++) {
-            TestSite site = withForwardedSource(second, Level.OF_NEW_CLUSTER);
+            TestSite site = withForwardedSource(second);
             site.runToPhase(600).machine(outsider(site)).pause();
             site.machine((outsider(site) + second) % 6).pause();
             site.probes.getFirst().fallSilent(4000);
@@ -175,9 +165,8 @@ class MembershipTest {
         }
     }
 
-    private static TestSite withForwardedSource(long seed, Level level) {
+    private static TestSite withForwardedSource(long seed) {
         var site = new TestSite(seed, 6);
-        site.level = level;
         site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
         site.start().addProbe(outsider(site), false).declare(500).returnsHome = true;
         site.addProbes(18, false);

@@ -2,7 +2,6 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.catalog.Level;
 import dev.braid.frame.Batch;
 import dev.braid.frame.BatchParser;
 import dev.braid.frame.Field;
@@ -103,7 +102,7 @@ class OneOffTest {
 
     @Test
     void aRequestThatTheReleaseBeforeSavedCountsOnceIfItIsSentAgainAfterTheUpgrade() {
-        site.level = Level.OLDEST;
+        site.oneOffsSortedFrom = Long.MAX_VALUE;
         site.publish();
         long ts = site.world.millis() + 5100;
         var timed = new Rows(SCHEMA);
@@ -119,7 +118,7 @@ class OneOffTest {
         var keyed = new OneOff(OneOff.Timing.STAMPED_ONCE, Digest.of(toStamp.digest() + "a"));
         SavingTest.late(site.save(0, Batch.of("me", ts, ts + 1, true, timed).asOneOff(given)));
         SaveOutcome receipt = site.save(0, toStamp.asOneOff(keyed));
-        site.level = new Level(Level.NEWEST, site.window() + 30);
+        site.oneOffsSortedFrom = site.window() + 30;
         site.publish();
         for (long waitMillis : new long[] {1000, 40_000}) {
             String rows = "{\"ts\":%d,\"n\":2},{\"ts\":%<d,\"n\":1}".formatted(ts);
@@ -264,7 +263,7 @@ class OneOffTest {
     }
 
     private Batch oneOff(String rows, String key) {
-        return oneOff(rows, key, site.level.fromWindow());
+        return oneOff(rows, key, site.oneOffsSortedFrom);
     }
 
     private Batch oneOff(String rows, String key, long sortedFromWindow) {

@@ -2,7 +2,6 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.catalog.Level;
 import dev.braid.frame.Batch;
 import dev.braid.world.Machine;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a trio deletes, and what it refuses, when its disks fill or hang. */
 class RoomTest {
@@ -84,9 +84,8 @@ class RoomTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true,true", "true,false", "false,true"})
-    void theLastResortGivesUpOnNoProbeThatIsStillAsking(boolean upgraded, boolean naive) {
-        if (!upgraded) site.level = Level.OLDEST;
+    @ValueSource(booleans = {true, false})
+    void theLastResortGivesUpOnNoProbeThatIsStillAsking(boolean naive) {
         Probe probe = fillOneDiskOfTwo(naive);
         site.run(800_000).machine(2).start();
         makeRoom();

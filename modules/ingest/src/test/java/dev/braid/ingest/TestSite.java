@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
-import dev.braid.catalog.Level;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
@@ -65,7 +64,7 @@ final class TestSite {
 
     boolean opened = true;
     long version = 1;
-    Level level = Level.OF_NEW_CLUSTER;
+    long oneOffsSortedFrom;
     /** Whether every member reads every window, and compares its batches with the others'. */
     boolean follows = true;
 
@@ -169,7 +168,7 @@ final class TestSite {
                         safeBeforeWindow,
                         List.of(),
                         List.of(),
-                        level));
+                        oneOffsSortedFrom));
         for (Trio trio : trios) {
             SealedLog log = ingest(node).sealedLog(trio.name());
             if (follows && log != null && reading.get(node).add(trio.name())) follow(trio.name(), log);

@@ -1,7 +1,6 @@
 package dev.braid.node;
 
 import dev.braid.catalog.Catalog;
-import dev.braid.catalog.Level;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Topology;
 import dev.braid.control.Control;
@@ -102,23 +101,6 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
                 firstWindow);
     }
 
-    /** As while some node still runs release 0.3. */
-    void beforeUpgrade() {
-        catalog = new Catalog(
-                2,
-                catalog.topology(),
-                List.of(),
-                catalog.streams(),
-                List.of(),
-                List.of(),
-                List.of(),
-                1,
-                0,
-                List.of(),
-                List.of(),
-                Level.OLDEST);
-    }
-
     void revoke(String idOrName) {
         catalog = new Catalog(
                 2,
@@ -132,7 +114,7 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
                 0,
                 List.of(idOrName),
                 List.of(),
-                catalog.level());
+                0);
         catalogListeners.forEach(listener -> listener.accept(catalog));
     }
 

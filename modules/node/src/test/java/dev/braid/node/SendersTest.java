@@ -77,14 +77,6 @@ class SendersTest {
                                 .doesNotContain("one_off"));
     }
 
-    @Test
-    void noRelaysBatchIsTakenWhileAMemberMightNotReadIt() throws IOException {
-        node.onLoop(node.member::beforeUpgrade);
-        assertThat(post(RELAY).status()).isEqualTo(503);
-        assertThat(node.member.saved).isEmpty();
-        assertThat(post(batch("a")).headers()).doesNotContainKey("braid-batch-format");
-    }
-
     private Wire.Reply postWithNodes(String others) throws IOException {
         return node.call(
                 "POST", BATCHES, INGEST, TestNode.batch(1), "Braid-Nodes: 127.0.0.1:" + node.port + "," + others);

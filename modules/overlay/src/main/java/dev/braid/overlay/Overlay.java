@@ -83,11 +83,6 @@ public final class Overlay implements Messenger, FrameStreams, Routes {
         links.onIdentity(listener);
     }
 
-    /** Call once all nodes run this release. An older one would misread what they store and send from then on. */
-    public void refuseOlderReleases() {
-        links.refuseOlderReleases();
-    }
-
     public void secrets(List<byte[]> secrets) {
         keyring.secrets(secrets);
     }

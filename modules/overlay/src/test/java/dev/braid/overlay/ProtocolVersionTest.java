@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.datagram.Header;
 import dev.braid.overlay.datagram.Keyring;
-import dev.braid.overlay.datagram.Protocol;
 import dev.braid.overlay.datagram.Route;
 import dev.braid.overlay.packet.PathHeader;
 import dev.braid.platform.Warning;
@@ -45,34 +44,10 @@ class ProtocolVersionTest {
     }
 
     @Test
-    void theLastReleaseIsRefusedOnlyOnceTheUpgradeIsOver() {
-        globe.machine("nyc-1").kill();
-        send(2, 9, Globe.SECRET);
-        globe.run(1);
-        assertThat(globe.count("wrong_version")).isZero();
-
-        globe.overlay("ams-1").refuseOlderReleases();
-        send(2, 9, Globe.SECRET);
-        globe.run(1);
-        assertThat(globe.overlay("ams-1").warnings())
-                .anyMatch(warning -> warning.problem().contains("nyc-1 runs an older release"));
-
-        globe.machine("nyc-1").start();
-        globe.run(10);
-        assertThat(globe.overlay("ams-1").warnings()).isEmpty();
-        assertThat(globe.count("wrong_version")).isOne();
-    }
-
-    @Test
     void aVersionIsBelievedOnlyUnderTheClustersSeal() {
         greet(1, new byte[32]);
         globe.run(1);
         assertThat(globe.count("wrong_secret")).isOne();
         assertThat(globe.overlay("ams-1").warnings()).extracting(Warning::code).isEmpty();
-    }
-
-    @Test
-    void aLaterReleaseIsMetInTheNewestVersionThatBothSpeak() {
-        assertThat(Protocol.agree(Protocol.NEWEST + 3)).isEqualTo(Protocol.NEWEST);
     }
 }

@@ -50,10 +50,7 @@ public interface Replicas {
     List<Report> reports();
 
     /** A checkpoint that the catalog expects on this node's disk, and which is there. */
-    record Kept(Partition partition, long window) {
-        /** Nodes of 0.3 name only the partition. */
-        public static final long UNTOLD = 0;
-    }
+    record Kept(Partition partition, long window) {}
 
     default List<Kept> keptCheckpoints() {
         return List.of();

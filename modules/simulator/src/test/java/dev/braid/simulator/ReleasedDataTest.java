@@ -80,7 +80,7 @@ class ReleasedDataTest {
             for (String stream : STREAMS) batches.get(stream).add(send(nodes.getFirst(), stream, window));
         }
 
-        assertThat(cluster.catalog().isUpgraded()).isTrue();
+        assertThat(cluster.catalog().oneOffsSortedFrom()).isLessThan(last + WINDOWS_AFTER);
         assertThat(cluster.catalog().revokedTokens()).containsExactly("former-colleague");
         for (String stream : STREAMS) {
             List<String> lines = Files.readAllLines(directory.resolve(stream + ".jsonl"));
@@ -99,56 +99,15 @@ class ReleasedDataTest {
                                         event.get("query").asText(),
                                         event.get("window").asLong()) + "}");
             }
+        if (release.startsWith("38dce010")) {
+            assertThat(delivered.toString()).contains("{\"old_name\":8}", "{\"new_name\":8}");
+            assertThat(rows(nodes.getFirst(), "replaced", last + WINDOWS_AFTER)).isEqualTo("[{\"new_name\":8}]");
+            assertThat(Files.readString(directory.resolve("measurements.jsonl")))
+                    .contains("straggler-60", "unstamped", "late-one-off", "\"ttl\":64");
+        }
         for (var declared : new SqlPlanner().plan(List.of(), Files.readString(directory.resolve("queries.sql"))))
             if (declared instanceof Planner.DeclaredQuery query)
                 assertEqualsReference(nodes.getLast(), query, batches, last + WINDOWS_AFTER);
-    }
-
-    @Test
-    void aQueryBegunDuringAnUpgradeHasAPlanThatOlderNodesRead() throws IOException {
-        Map<String, byte[]> files = unpack("f52223d5");
-        long last = JSON.readTree(
-                        Files.readAllLines(directory.resolve("windows.jsonl")).getLast())
-                .get("window")
-                .asLong();
-        List<NodeId> nodes = boot(files, Windows.endMillis(last));
-        world.runFor(Duration.ofMillis(1500));
-        NodeId absent = cluster.catalog().members().getFirst();
-        NodeId asked = nodes.get(nodes.getFirst().equals(absent) ? 1 : 0);
-        cluster.machine(absent).kill();
-        world.runFor(Duration.ofSeconds(20));
-        String sql = "CREATE QUERY %s AS SELECT ts FROM measurements ORDER BY source";
-        request(asked, "POST", "queries", sql.formatted("during"));
-
-        cluster.machine(absent).start();
-        world.runUntil(() -> cluster.catalog().isUpgraded(), PATIENCE);
-        request(asked, "POST", "queries", sql.formatted("during") + ";" + sql.formatted("later"));
-        assertThat(cluster.catalog().queries())
-                .filteredOn(query -> List.of("during", "later").contains(query.name()))
-                .extracting(query -> query.name() + " " + query.plan().needsUpgrade())
-                .containsExactlyInAnyOrder("during false", "later true");
-    }
-
-    @Test
-    void theUpgradeIsOverOnlyOnceEveryNodeHasReported() throws IOException {
-        Map<String, byte[]> files = unpack("f52223d5");
-        long last = JSON.readTree(
-                        Files.readAllLines(directory.resolve("windows.jsonl")).getLast())
-                .get("window")
-                .asLong();
-        List<NodeId> nodes = boot(files, Windows.endMillis(last));
-        world.runFor(Duration.ofMillis(1500));
-        NodeId absent = cluster.catalog().members().getFirst();
-        NodeId asked = nodes.get(nodes.getFirst().equals(absent) ? 1 : 0);
-        cluster.machine(absent).kill();
-        world.runFor(Duration.ofSeconds(20));
-        assertThat(cluster.catalog().isUpgraded()).isFalse();
-        assertThat(status(asked).get("problems").toString())
-                .contains("upgrade-unfinished", "run this release: " + absent);
-
-        cluster.machine(absent).start();
-        assertThat(world.runUntil(() -> cluster.catalog().isUpgraded(), PATIENCE))
-                .isTrue();
     }
 
     @ParameterizedTest
@@ -169,7 +128,12 @@ class ReleasedDataTest {
         next = feed(node, next, 8);
         Set<String> before = lossByOrigin(node, next);
         assertThat(before.toString()).contains("origin_as");
-        String sql = cluster.catalog().queries().getLast().sql().replace("CREATE QUERY", "CREATE OR REPLACE QUERY");
+        String sql = cluster.catalog().queries().stream()
+                .filter(query -> query.name().equals("loss_by_origin"))
+                .findFirst()
+                .orElseThrow()
+                .sql()
+                .replace("CREATE QUERY", "CREATE OR REPLACE QUERY");
         for (String column : List.of("dropped", "missed")) {
             request(node, "POST", "queries", sql.replace("loss_percent", column));
             next = feed(node, next, 24);
@@ -246,13 +210,6 @@ class ReleasedDataTest {
         assertThat(JSON.readTree(rows(node, "recent", next - 1)).at("/0/n").asLong())
                 .as("the pings of five minutes, of which the last 10 s had 30")
                 .isGreaterThanOrEqualTo(30);
-    }
-
-    private JsonNode status(NodeId node) throws IOException {
-        var request = new Control.Request("GET", List.of("status"), Map.of(), new byte[0]);
-        Control.Response response =
-                ask(node, (member, reply) -> member.control().handle(request, reply));
-        return JSON.readTree(response.json());
     }
 
     /** Returns the window after those that it has sent. */

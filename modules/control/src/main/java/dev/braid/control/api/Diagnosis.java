@@ -16,7 +16,6 @@ import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.CheckpointHolders;
 import dev.braid.control.lifecycle.QuerySites;
 import dev.braid.control.messaging.Seconds;
-import dev.braid.control.placer.Upgrade;
 import dev.braid.platform.Warning;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.wire.Windows;
@@ -92,7 +91,6 @@ final class Diagnosis {
             running.forEach(this::unfinishedResumes);
             state.topology().sites().forEach(this::unopened);
             state.draining().forEach(this::unfinishedDrain);
-            unfinishedUpgrade();
         } else
             add(
                     "no-placer",
@@ -184,17 +182,6 @@ final class Diagnosis {
                     0,
                     "It keeps replicas, and can't be removed",
                     "Start, add or undrain a node at a second site, or suspend the sites that are being retired");
-    }
-
-    private void unfinishedUpgrade() {
-        List<NodeId> awaited = state.catalog().isUpgraded() ? List.of() : Upgrade.awaited(state, view);
-        if (!awaited.isEmpty())
-            add(
-                    "upgrade-unfinished",
-                    "These nodes are not known to run this release: " + some(awaited),
-                    0,
-                    "The fixes that need every node are not in effect yet",
-                    "Upgrade and start them. Remove a node that is gone for good, or suspend its site");
     }
 
     private void unreachableSites() {

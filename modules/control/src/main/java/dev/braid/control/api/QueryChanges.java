@@ -114,12 +114,7 @@ final class QueryChanges {
                     && going.isReplacement())
                 throw new Refusal(409, name + " is being changed; try again in a few seconds");
         if (begun.isEmpty() || !doesMore) declare.accept(draft);
-        else if (state.catalog().isUpgraded())
-            context.placer().handovers().beginScript(state, draft, begun, declare, refused);
-        else
-            throw new Refusal(
-                    409,
-                    "until every node is upgraded, a script that replaces a query can do nothing else; send its other statements first");
+        else context.placer().handovers().beginScript(state, draft, begun, declare, refused);
     }
 
     void drop(Call call) {
@@ -240,7 +235,6 @@ final class QueryChanges {
         QueryPlan plan = old != null && exists
                 ? new TableSuccession(context.view(), state, old).planOf(declared)
                 : declared.plan();
-        if (!state.catalog().isUpgraded() && plan.needsUpgrade()) plan = declared.formerPlan();
         if (old != null && old.isOpen()) {
             context.placer().handovers().replace(state, draft, old, declared.sql(), plan);
             return;

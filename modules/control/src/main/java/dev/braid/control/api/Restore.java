@@ -35,8 +35,6 @@ final class Restore {
         if (backup.path("format").asInt() != CatalogPages.BACKUP_FORMAT)
             throw new Refusal(400, "this is not a backup made by `braid catalog backup`");
         ClusterState state = context.state();
-        // A placer of 0.3 would read a stream that is declared twice with the columns of the first.
-        if (!state.catalog().isUpgraded()) throw new Refusal(409, "finish the upgrade first; see `braid status`");
         List<String> revoked = TokenNames.idsAndNames(ApiJson.texts(backup, "revoked"));
         // A cluster file may give a longer retention than the API takes.
         long keepWindows = Math.min(backup.path("retention_s").asLong(), CatalogChanges.LONGEST_KEEP_WINDOWS);

@@ -257,7 +257,6 @@ final class SiteChanges {
 
     /** A query that has waited may go on from windows that the site has let go. They had no rows of its new streams, so nobody asks for them. */
     private void noteGains(Draft draft, Site old, Site changed) {
-        if (!context.state().catalog().isUpgraded()) return;
         for (String stream : changed.gainedStreams().keySet()) {
             if (old.gainedStreams().containsKey(stream)) continue;
             for (Trio trio : old.trios()) {

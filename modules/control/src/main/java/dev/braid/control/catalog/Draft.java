@@ -2,7 +2,6 @@ package dev.braid.control.catalog;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
-import dev.braid.catalog.Level;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -44,7 +43,7 @@ public final class Draft {
     public Definitions definitions;
     public Topology topology;
     public NodeId placer;
-    public Level level;
+    public long oneOffsSortedFrom;
     public long keepWindows;
     public long safeBeforeWindow;
     public long expiredBeforeWindow;
@@ -68,7 +67,7 @@ public final class Draft {
         safeBeforeWindow = catalog.safeBeforeWindow();
         revokedTokens = new TreeSet<>(catalog.revokedTokens());
         placer = base.placer();
-        level = catalog.level();
+        oneOffsSortedFrom = catalog.oneOffsSortedFrom();
         expiredBeforeWindow = base.expiredBeforeWindow();
         nextQueryId = base.nextQueryId();
         definitions = base.definitions();
@@ -141,7 +140,7 @@ public final class Draft {
                 inputFromWindow,
                 triosFor(plan, silentSites),
                 List.copyOf(leftOut));
-        return level.number() > Level.OLDEST.number() ? version.namingExactly(LatestTable.of(plan)) : version;
+        return version.namingExactly(LatestTable.of(plan));
     }
 
     /** Adds a stream, view, table or function, unless it stands so already. A later text shadows an earlier one. */
@@ -295,7 +294,7 @@ public final class Draft {
                 safeBeforeWindow,
                 List.copyOf(revokedTokens),
                 List.copyOf(sharedJobs),
-                level);
+                oneOffsSortedFrom);
         return new ClusterState(
                 catalog,
                 placer,

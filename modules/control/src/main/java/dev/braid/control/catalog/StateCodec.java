@@ -2,7 +2,6 @@ package dev.braid.control.catalog;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
-import dev.braid.catalog.Level;
 import dev.braid.catalog.Placement;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.SharedJob;
@@ -133,10 +132,8 @@ final class StateCodec {
                         state.definitions().bindings().entrySet(),
                         (out, binding) -> out.digest(binding.getKey()).varint(binding.getValue()));
         Fields.writeTexts(section.apply(REVOKED), catalog.revokedTokens());
-        if (!catalog.level().equals(Level.OLDEST))
-            section.apply(LEVEL)
-                    .varint(catalog.level().number())
-                    .varint(catalog.level().fromWindow());
+        if (catalog.oneOffsSortedFrom() != Catalog.NOT_YET)
+            section.apply(LEVEL).varint(1).varint(catalog.oneOffsSortedFrom());
         section.apply(EXPIRED).varint(state.expiredBeforeWindow());
         section.apply(SLICE_ORDERS).list(state.sliceOrders(), (out, order) -> {
             Fields.writeOptional(out.text(order.query()).varint(order.stage()), order.zone(), WireWriter::text);
@@ -199,7 +196,7 @@ final class StateCodec {
                 head.safeBeforeWindow(),
                 sections.read(REVOKED, in -> TokenNames.idsAndNames(Fields.readTexts(in))),
                 List.copyOf(jobs),
-                sections.readOr(LEVEL, in -> new Level(Fields.readInt(in), in.varint()), Level.OLDEST));
+                sections.readOr(LEVEL, StateCodec::readOneOffsSortedFrom, Catalog.NOT_YET));
         return new ClusterState(
                 catalog,
                 head.placer(),
@@ -374,5 +371,11 @@ final class StateCodec {
     private static SliceOrder readSliceOrder(WireReader in) {
         return new SliceOrder(
                 in.text(), Fields.readInt(in), Fields.readOptional(in, WireReader::text), Fields.readInt(in));
+    }
+
+    /** A number that is always 1 comes first. */
+    private static long readOneOffsSortedFrom(WireReader in) {
+        in.varint();
+        return in.varint();
     }
 }

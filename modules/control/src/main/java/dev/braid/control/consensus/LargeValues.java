@@ -41,9 +41,7 @@ final class LargeValues {
     }
 
     void write(WireWriter out, byte[] value) {
-        boolean named = value.length >= Transfers.LARGE_BYTES
-                && store.encoded() != null
-                && store.state().catalog().isUpgraded();
+        boolean named = value.length >= Transfers.LARGE_BYTES && store.encoded() != null;
         out.bytes(named ? new WireWriter().u8(DIGEST_FORMAT).digest(keep(value)).toBytes() : value);
     }
 

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * @param stallMillis how late its timers have run lately, on average
  * @param upMillis how long its process has run, which is as far back as it remembers for certain
  * @param roomForSiteStages see {@link Replicas#roomForSiteStages}
- * @param level the newest {@link dev.braid.catalog.Level} that its release knows
  * @param notStoring the members of its trios that can't take a copy as far as it knows, itself included
  * @param keptFrom the oldest window that it has of each trio whose log it has merged
  * @param settledTrios those that are settled, if not all are
@@ -49,7 +48,6 @@ public record NodeReport(
         long upMillis,
         List<Testimony> testimonies,
         int roomForSiteStages,
-        int level,
         List<NodeId> notStoring,
         SortedMap<String, Long> keptFrom,
         List<String> settledTrios) {
@@ -75,8 +73,7 @@ public record NodeReport(
         return replicas.stream()
                         .anyMatch(report -> report.partition().equals(partition)
                                 && report.checkpoints().contains(window))
-                || keptCheckpoints.contains(new Replicas.Kept(partition, window))
-                || keptCheckpoints.contains(new Replicas.Kept(partition, Replicas.Kept.UNTOLD));
+                || keptCheckpoints.contains(new Replicas.Kept(partition, window));
     }
 
     public Results.@Nullable Standing standing(long query) {

@@ -1,6 +1,5 @@
 package dev.braid.control.health;
 
-import dev.braid.catalog.Level;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -156,7 +155,6 @@ public final class ReportBuilder {
                 Seconds.toMillis(platform.loop().nanos() - startNanos),
                 witness.testimonies(),
                 replicas.roomForSiteStages(),
-                Level.NEWEST,
                 notStoring,
                 keptFrom,
                 settled ? List.of() : settledTrios);

@@ -1,7 +1,5 @@
 package dev.braid.control.health;
 
-import dev.braid.catalog.Level;
-import dev.braid.catalog.Partition;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.Fields;
 import dev.braid.control.witness.Testimony;
@@ -38,9 +36,15 @@ final class ReportCodec {
                 report.sealedBefore().entrySet(),
                 (_, trio) -> out.text(trio.getKey()).varint(trio.getValue()));
         out.list(report.replicas(), ReportCodec::writeReplica);
-        out.list(report.keptCheckpoints(), (_, kept) -> Fields.writePartition(out, kept.partition()));
+        out.list(report.keptCheckpoints(), (_, kept) -> {
+            Fields.writePartition(out, kept.partition());
+            out.varint(kept.window());
+        });
         out.list(report.standings(), (_, standing) -> {
-            out.varint(standing.query()).varint(standing.nextWindow()).bool(standing.held());
+            out.varint(standing.query())
+                    .varint(standing.nextWindow())
+                    .varint(standing.safeBeforeWindow())
+                    .bool(standing.held());
             Fields.writeOptional(out, standing.failure(), WireWriter::text);
         });
         Fields.writeOptional(out, report.details(), ReportCodec::writeDetails);
@@ -48,10 +52,7 @@ final class ReportCodec {
                 .varint(report.heapBytes())
                 .varint(report.upMillis())
                 .list(report.testimonies(), Testimony::write)
-                .varint(report.roomForSiteStages())
-                .varint(report.level());
-        for (Results.Standing standing : report.standings()) out.varint(standing.safeBeforeWindow());
-        for (Replicas.Kept kept : report.keptCheckpoints()) out.varint(kept.window());
+                .varint(report.roomForSiteStages());
         out.list(report.notStoring(), Fields::writeNode);
         out.list(
                 report.keptFrom().entrySet(),
@@ -73,29 +74,18 @@ final class ReportCodec {
         long resultsSafeBefore = in.varint();
         SortedMap<String, Long> sealedBefore = readMap(in, WireReader::text, WireReader::varint);
         List<Replicas.Report> replicas = in.list(ReportCodec::readReplica);
-        List<Partition> keptPartitions = in.list(Fields::readPartition);
+        List<Replicas.Kept> keptCheckpoints = in.list(_ -> new Replicas.Kept(Fields.readPartition(in), in.varint()));
         List<Results.Standing> standings = in.list(_ -> new Results.Standing(
-                in.varint(), in.varint(), resultsSafeBefore, in.bool(), Fields.readOptional(in, WireReader::text)));
+                in.varint(), in.varint(), in.varint(), in.bool(), Fields.readOptional(in, WireReader::text)));
         NodeReport.Details details = Fields.readOptional(in, ReportCodec::readDetails);
         long stallMillis = in.varint();
         long heapBytes = in.varint();
         long upMillis = in.varint();
         List<Testimony> testimonies = in.list(Testimony::read);
         int room = Fields.readInt(in);
-        // 0.3 ends here.
-        int level = in.remaining() > 0 ? Fields.readInt(in) : Level.OLDEST.number();
-        if (in.remaining() > 0)
-            standings = standings.stream()
-                    .map(standing -> new Results.Standing(
-                            standing.query(), standing.nextWindow(), in.varint(), standing.held(), standing.failure()))
-                    .toList();
-        List<Replicas.Kept> keptCheckpoints = keptPartitions.stream()
-                .map(partition -> new Replicas.Kept(partition, in.remaining() > 0 ? in.varint() : Replicas.Kept.UNTOLD))
-                .toList();
-        List<NodeId> notStoring = in.remaining() > 0 ? in.list(Fields::readNode) : List.of();
-        SortedMap<String, Long> keptFrom =
-                in.remaining() > 0 ? readMap(in, WireReader::text, WireReader::varint) : new TreeMap<>();
-        List<String> settledTrios = in.remaining() > 0 ? in.list(WireReader::text) : List.of();
+        List<NodeId> notStoring = in.list(Fields::readNode);
+        SortedMap<String, Long> keptFrom = readMap(in, WireReader::text, WireReader::varint);
+        List<String> settledTrios = in.list(WireReader::text);
         return new NodeReport(
                 version,
                 wallMillis,
@@ -116,7 +106,6 @@ final class ReportCodec {
                 upMillis,
                 testimonies,
                 room,
-                level,
                 notStoring,
                 keptFrom,
                 settledTrios);

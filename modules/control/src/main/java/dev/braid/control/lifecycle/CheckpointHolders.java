@@ -37,9 +37,7 @@ public final class CheckpointHolders {
         this.state = state;
     }
 
-    /** Nodes of 0.3 fetch no copies, and a placer of 0.3 would take a running version's saved tables for those of a stop. */
     public void advance(Draft draft) {
-        if (!state.catalog().isUpgraded()) return;
         draft.queries.replaceAll(query -> query.hasUnboundedHistory()
                         && state.catalog().keepsTables(query)
                         && state.catalog().queries().contains(query)

@@ -127,8 +127,7 @@ public final class TableSuccession {
             return new Obstacle(
                     "no checkpoint of the LATEST tables of " + earlier.name() + " from before window " + firstWindow
                             + " can be reached with the input since, so they would lose rows; wait for their replicas, or drop the query first");
-        // Until the upgrade is over, only twins make second copies.
-        if ((state.catalog().isUpgraded() || (canWait && !beginsAgain)) && lacksASecondCopy(start))
+        if (lacksASecondCopy(start))
             return new Obstacle("a checkpoint of the LATEST tables of " + earlier.name()
                     + " is on one disk so far, and losing that would lose rows; try again shortly");
         return start;
@@ -289,12 +288,10 @@ public final class TableSuccession {
                 .toList();
     }
 
-    /** What the earlier version began with of the regions that it has no checkpoint of. Nodes of 0.3 would misread these. */
+    /** What the earlier version began with of the regions that it has no checkpoint of. */
     private List<TableOrigin.Table> parkedParts(
             Pair pair, List<TableOrigin.Checkpoint> own, CheckpointChooser chooser) {
-        if (!pair.table().regional()
-                || !state.catalog().isUpgraded()
-                || !(earlier.tableOrigin() instanceof TableOrigin former)) return List.of();
+        if (!pair.table().regional() || !(earlier.tableOrigin() instanceof TableOrigin former)) return List.of();
         var parts = new ArrayList<TableOrigin.Table>();
         for (TableOrigin.Table source : filling(List.of(pair), former.sources())) {
             List<TableOrigin.Checkpoint> rest = source.checkpoints().stream()

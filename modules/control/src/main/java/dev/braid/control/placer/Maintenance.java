@@ -108,9 +108,9 @@ final class Maintenance {
                 <= trio.members().size() / 2;
     }
 
-    /** A query that reads suspended sites alone may wait for ever. Nodes of 0.3 know only the window that holds for all. */
+    /** A query that reads suspended sites alone may wait for ever. */
     private static boolean holdsOnlyItsOwnSites(ClusterState state, Query query) {
-        if (state.suspendedSites().isEmpty() || !state.catalog().isUpgraded()) return false;
+        if (state.suspendedSites().isEmpty()) return false;
         return Zones.trios(state.topology(), query.plan()).stream()
                 .allMatch(trio -> state.suspendedSites()
                         .contains(state.topology().trio(trio).site()));

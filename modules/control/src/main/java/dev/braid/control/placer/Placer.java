@@ -147,7 +147,7 @@ public final class Placer {
                     now.reconciler.apply(state, draft);
                     now.migrations.advance(state, draft);
                     if (everything) {
-                        Upgrade.advance(state, draft, view);
+                        OneOffOrder.advance(draft, view);
                         now.handovers.stopFailures(state, draft);
                         now.storedTexts.review(state, draft);
                         now.querySites.renewVersions(state, draft);

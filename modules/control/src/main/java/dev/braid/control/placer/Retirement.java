@@ -72,7 +72,7 @@ final class Retirement {
         var holders = new CheckpointHolders(view, state);
         if (query.savedTables() instanceof TableOrigin saved
                 && saved.checkpoints().stream().allMatch(holders::canBeFetched))
-            return !state.catalog().isUpgraded() || !holders.lacksASecondCopy(saved);
+            return !holders.lacksASecondCopy(saved);
         var succession = new TableSuccession(view, state, query);
         TableOrigin found = succession.checkpointsFor(query.endWindow());
         if (found == null) return succession.canRunAgain();

@@ -23,7 +23,6 @@ final class SealMarks {
     private SealMarks() {}
 
     static void advance(ClusterState state, Draft draft, ClusterView view) {
-        if (!state.catalog().isUpgraded()) return;
         draft.feeds.replaceAll(feed -> advanced(feed, draft.topology.trio(feed.trio()), view));
     }
 

@@ -19,7 +19,6 @@ final class SiteSilences {
     private SiteSilences() {}
 
     static void advance(ClusterState state, Draft draft, ClusterView view) {
-        if (!state.catalog().isUpgraded()) return;
         draft.silences.clear();
         for (Site site : state.topology().sites()) {
             SiteSilence noted = state.findSilence(site.name());

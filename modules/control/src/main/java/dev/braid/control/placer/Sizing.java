@@ -257,11 +257,8 @@ public final class Sizing {
         boolean isJob = state.catalog().findJob(query.id()) != null;
         if (!splitting && (isJob || (!failure.isPause() && !isProtected)))
             handovers.stop(state, draft, query.id(), failure.reason());
-        else if (failure.isPause()
-                && !neverFitted
-                // Nodes of 0.3 can't take a table from a checkpoint.
-                && (!query.hasUnboundedHistory() || state.catalog().isUpgraded())
-                && draft.replicas.contains(copy.serving(true))) crowdedOut.put(copy, report.stateBytes());
+        else if (failure.isPause() && !neverFitted && draft.replicas.contains(copy.serving(true)))
+            crowdedOut.put(copy, report.stateBytes());
         return null;
     }
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class RequestWitness {
     private static final long NOTABLE_HOLD_MILLIS = 20;
 
-    /** Added to the declaration of a source whose batch was forwarded. Release 0.3 can't read that. */
+    /** Added to the declaration of a source whose batch was forwarded. */
     private static final int FORWARDED = Ingest.MOST_FAILOVER_MILLIS + 1;
 
     private final Peers peers;
@@ -29,7 +29,6 @@ public final class RequestWitness {
     private final Availability availability;
     private final Forwarders forwarders;
     private final PeerWatch peerWatch;
-    private boolean upgraded;
 
     public RequestWitness(
             Peers peers,
@@ -44,10 +43,6 @@ public final class RequestWitness {
         this.availability = availability;
         this.forwarders = forwarders;
         this.peerWatch = peerWatch;
-    }
-
-    public void configure(boolean clusterIsUpgraded) {
-        upgraded = clusterIsUpgraded;
     }
 
     /**
@@ -67,8 +62,7 @@ public final class RequestWitness {
         var id = new SourceId(stream, batch.source());
         if (batch.oneOff() != null || !roster.hasRoomFor(id)) return reply;
         Source source = roster.source(id);
-        if (batch.until() >= source.newestUntil)
-            declare(source, forwarded == null || upgraded ? failoverMillis : 0, forwarded != null && upgraded);
+        if (batch.until() >= source.newestUntil) declare(source, failoverMillis, forwarded != null);
         source.heardAt = Math.max(source.heardAt, availability.nowAt());
         if (!source.isNext(batch.from(), batch.until(), ledger.judgedBefore())) return reply;
         boolean isNew = batch.until() > source.progress(ledger.judgedBefore());

@@ -94,9 +94,8 @@ public final class CopyReconciler {
         failures[peer.slot()] = 0;
     }
 
-    /** A member of release 0.3 doesn't say. */
     private void readOldestKept(WireReader reply) {
-        if (reply.remaining() > 0) peersKeepFrom = Math.max(peersKeepFrom, reply.varint());
+        peersKeepFrom = Math.max(peersKeepFrom, reply.varint());
     }
 
     private final class Job {

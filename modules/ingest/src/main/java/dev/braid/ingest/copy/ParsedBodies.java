@@ -32,9 +32,8 @@ public final class ParsedBodies {
         this.peers = peers;
     }
 
-    public void note(Digest fingerprint, Label batch, boolean tellPeers) {
+    public void note(Digest fingerprint, Label batch) {
         remember(fingerprint, new Place(batch.firstWindow(), batch.key()));
-        if (!tellPeers) return;
         for (Peer peer : peers)
             peer.send(Item.PARSED)
                     .digest(fingerprint)
@@ -44,12 +43,6 @@ public final class ParsedBodies {
 
     public void receive(WireReader in) {
         remember(in.digest(), Place.read(in));
-    }
-
-    /** Two different bodies can be made to have the same checksums. */
-    public static void skipChecksummed(WireReader in) {
-        in.i64();
-        Place.read(in);
     }
 
     /** Null unless the body is known and its batch is here. */

@@ -22,7 +22,7 @@ public final class Calls {
         EXPORT_PAGE,
         /** How far a node that forwards batches has read, and when it last lost a request. */
         READ_THROUGH,
-        /** The fence of a peer that the asker shuts out. Release 0.3 doesn't know it. */
+        /** The fence of a peer that the asker shuts out. */
         FENCE
     }
 

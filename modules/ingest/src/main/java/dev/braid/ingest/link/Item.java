@@ -36,8 +36,6 @@ public enum Item {
     REPEAT(false),
     /** The sender lacks the bytes of such a copy. */
     LACKING(false),
-    /** What release 0.3 sends for {@link #PARSED}. It is ignored. */
-    CHECKSUMMED(false),
     /** How far the sender has come in shutting a dead member out. */
     FENCE(false),
     /** An endorsement of batches that a peer has confirmed. */

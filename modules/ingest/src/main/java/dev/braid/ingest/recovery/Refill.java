@@ -50,7 +50,6 @@ public final class Refill {
     private long syncedClosedBefore;
     private long syncingClosedBefore;
     private long closingTicket;
-    private boolean upgraded;
 
     public Refill(Peers peers, Store store, Ledger ledger) {
         this.peers = peers;
@@ -62,11 +61,6 @@ public final class Refill {
             closedByAllBefore = noted.closedByAllBefore();
         }
         mark(syncedLacksBefore);
-    }
-
-    /** A member of release 0.3 is told nothing, and passes for filled. */
-    public void configure(boolean allAreUpgraded) {
-        upgraded = allAreUpgraded;
     }
 
     public boolean isFilled() {
@@ -93,7 +87,7 @@ public final class Refill {
         Session session = sessions[peer.slot()];
         boolean news =
                 session.told != syncedLacksBefore || syncedClosedBefore >= session.toldClosedBefore + NEWS_WINDOWS;
-        if (!upgraded || !news) return;
+        if (!news) return;
         session.told = syncedLacksBefore;
         session.toldClosedBefore = syncedClosedBefore;
         peer.send(Item.REACH)

@@ -21,7 +21,7 @@ public interface Planner {
     /**
      * A query. If {@code replace}, it may take the place of one with its name.
      *
-     * @param formerPlan as 0.3 planned it, so that its tables can go on and its nodes can run it
+     * @param formerPlan as 0.3 planned it, so that its tables can go on
      */
     record DeclaredQuery(String name, String sql, QueryPlan plan, QueryPlan formerPlan, boolean replace)
             implements Declaration {

@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
  * @param sliceKeys the output columns whose hash picks a row's slice of the consumer
  * @param order for the final stage, the order of the result, with ties broken as in {@link Operator.TopN}. Output
  *     columns past those of the query's schema are dropped after sorting.
- * @param shownColumns if above 0, only so many first columns count towards the result's size. 0.3 can't read this.
+ * @param shownColumns if above 0, only so many first columns count towards the result's size.
  */
 public record Program(
         List<Operator> operators,

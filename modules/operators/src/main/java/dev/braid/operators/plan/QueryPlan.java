@@ -33,11 +33,6 @@ public record QueryPlan(int encodingVersion, Schema output, List<Stage> stages, 
         return new QueryPlan(encodingVersion, output, List.copyOf(changed), options);
     }
 
-    /** Whether a node of 0.3 could not read it. */
-    public boolean needsUpgrade() {
-        return Program.decode(stages.getLast().program()).shownColumns() > 0;
-    }
-
     /** The plan of a regional feed: the same stages, over the rows of one region's sites. */
     public QueryPlan within(String region) {
         List<Stage> narrowed = stages.stream()

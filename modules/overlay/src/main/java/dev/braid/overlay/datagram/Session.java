@@ -24,7 +24,6 @@ public final class Session {
     private final RandomGenerator random;
     private final int self;
     private final int peer;
-    private int version = Protocol.OLDEST;
     private long spare;
     private long local;
     private long remote;
@@ -44,19 +43,12 @@ public final class Session {
         return window != null;
     }
 
-    public int version() {
-        return version;
-    }
-
     public void unpair() {
         window = null;
     }
 
-    /**
-     * @param refusedEcho for a challenge, the echo of the datagram that it answers
-     * @param offeredVersion the newest protocol version that a challenge offers, or the datagram's own
-     */
-    public Verdict judge(Header header, int refusedEcho, int offeredVersion, long now) {
+    /** @param refusedEcho for a challenge, the echo of the datagram that it answers */
+    public Verdict judge(Header header, int refusedEcho, long now) {
         boolean toCurrentName = header.echo() == (int) local;
         if (window != null && toCurrentName && header.session() == remote) {
             if (!window.admit(header.number())) return Verdict.STALE;
@@ -74,7 +66,6 @@ public final class Session {
             return challenge || awaitingPeer ? Verdict.STALE : Verdict.UNKNOWN;
         }
         confirmed = !challenge;
-        version = Protocol.agree(offeredVersion);
         pairedAt = now;
         local = spare;
         spare = freshName();
@@ -86,17 +77,17 @@ public final class Session {
 
     public Header header(Kind kind, Route route) {
         return paired()
-                ? new Header(version, kind, self, peer, route, local, (int) remote, nextNumber++)
-                : new Header(Protocol.OLDEST, kind, self, peer, route, spare, 0, nextNumber++);
+                ? new Header(Protocol.VERSION, kind, self, peer, route, local, (int) remote, nextNumber++)
+                : new Header(Protocol.VERSION, kind, self, peer, route, spare, 0, nextNumber++);
     }
 
     public Header challenge(Header refused, Route route) {
         return new Header(
-                refused.version(), Kind.CHALLENGE, self, peer, route, spare, (int) refused.session(), nextNumber++);
+                Protocol.VERSION, Kind.CHALLENGE, self, peer, route, spare, (int) refused.session(), nextNumber++);
     }
 
     public Header inquiry() {
-        return new Header(Protocol.NEWEST, Kind.INQUIRY, self, peer, Route.DIRECT, spare, 0, nextNumber++);
+        return new Header(Protocol.VERSION, Kind.INQUIRY, self, peer, Route.DIRECT, spare, 0, nextNumber++);
     }
 
     /** Odd, so that its echo is never zero. */

@@ -54,11 +54,11 @@ public final class IncompatiblePeers {
     }
 
     private Warning warning(NodeId peer, int version) {
-        boolean older = version < Protocol.NEWEST;
+        boolean older = version < Protocol.VERSION;
         return new Warning(
                 "incompatible-version",
                 "%s runs %s release of Braid (protocol version %d), which %s (version %d) refuses"
-                        .formatted(peer, older ? "an older" : "a newer", version, self, Protocol.NEWEST),
+                        .formatted(peer, older ? "an older" : "a newer", version, self, Protocol.VERSION),
                 loop.wallMillis(),
                 "the two nodes exchange nothing",
                 "stop " + (older ? peer : self) + ", and start it with the same release as " + (older ? self : peer));

@@ -72,7 +72,6 @@ public final class Links {
     private final Metrics.Counter replayed;
     private final IncompatiblePeers incompatible;
 
-    private int oldestVersion = Protocol.OLDEST;
     private long ticks;
     private final StallClock stalls;
 
@@ -157,17 +156,6 @@ public final class Links {
         membership.catalog(cluster, version);
     }
 
-    public void refuseOlderReleases() {
-        oldestVersion = Protocol.NEWEST;
-    }
-
-    /** Whether a peer that speaks no newer version than this is refused. Notes it if so. */
-    boolean refuses(NodeId peer, int version) {
-        if (version >= oldestVersion) return false;
-        incompatible.heard(peer, version);
-        return true;
-    }
-
     public List<Peer> peers() {
         return new ArrayList<>(peers.values());
     }
@@ -222,7 +210,7 @@ public final class Links {
         Keyring.Bytes opened = keyring.open(header, buffer, offset, in.position() - offset, length);
         if (opened == null) forged.add(1);
         else if (inquiry) membership.receive(header, new WireReader(opened.array(), 0, opened.length()));
-        else if (header.to() == self && !Protocol.speaks(header.version()))
+        else if (header.to() == self && header.version() != Protocol.VERSION)
             incompatible.heard(
                     Objects.requireNonNull(geography.topology().findNode(header.from()))
                             .id(),

@@ -103,7 +103,7 @@ final class Membership {
         if (cluster == NONE || ++answers > MOST_ANSWERS_PER_TICK) return;
         if (answeringSession == 0) answeringSession = links.loop.random().nextLong() | 1;
         var header = new Header(
-                Protocol.NEWEST,
+                Protocol.VERSION,
                 Header.Kind.INQUIRY,
                 inquiry.to(),
                 inquiry.from(),

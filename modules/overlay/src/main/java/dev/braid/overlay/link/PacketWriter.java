@@ -4,7 +4,6 @@ import dev.braid.overlay.congestion.SentPacket;
 import dev.braid.overlay.datagram.Header;
 import dev.braid.overlay.datagram.Header.Kind;
 import dev.braid.overlay.datagram.Keyring;
-import dev.braid.overlay.datagram.Protocol;
 import dev.braid.overlay.datagram.Route;
 import dev.braid.overlay.datagram.Session;
 import dev.braid.overlay.packet.Ack;
@@ -76,14 +75,13 @@ final class PacketWriter {
         boolean backlog = links.awakeNanos() < BACKLOG_NANOS;
         if (backlog && (challenges > 0 || !refused.route().isDirect())) return;
         if (++challenges > MAX_CHALLENGES_PER_TICK) return;
-        body.clear().i32(refused.echo()).u8(Protocol.NEWEST).u8(PathHeader.ABSENT);
+        body.clear().i32(refused.echo()).u8(PathHeader.ABSENT);
         if (packet != null) {
             var arrivals = new AckTracker(packet);
             arrivals.add(packet, now);
             arrivals.acknowledge(links.conditions.stallMillis(), now).write(body);
         }
         long cluster = links.membership.cluster();
-        // As padding, which an older release skips.
         if (cluster != Membership.NONE)
             body.u8(PacketChunk.Type.PADDING.ordinal()).i64(cluster);
         links.transmit(

@@ -4,7 +4,6 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.Routes;
 import dev.braid.overlay.datagram.Header;
-import dev.braid.overlay.datagram.Protocol;
 import dev.braid.overlay.datagram.Route;
 import dev.braid.overlay.datagram.Session;
 import dev.braid.overlay.geography.Reach;
@@ -164,11 +163,8 @@ public final class Peer implements Link {
         long now = links.loop.nanos();
         boolean challenge = header.kind() == Header.Kind.CHALLENGE;
         int refusedEcho = challenge ? in.i32() : 0;
-        int offeredVersion = challenge ? in.u8() : header.version();
-        // First contact echoes nothing, and is made in the oldest version by every release.
-        if (header.echo() != 0 && links.refuses(id(), offeredVersion)) return true;
         PathHeader packet = PathHeader.read(in, header.route());
-        Session.Verdict verdict = session.judge(header, refusedEcho, offeredVersion, now);
+        Session.Verdict verdict = session.judge(header, refusedEcho, now);
         if (verdict == Session.Verdict.STALE) return false;
         if (verdict == Session.Verdict.UNKNOWN) {
             packets.challenge(header, packet, now);
@@ -212,7 +208,7 @@ public final class Peer implements Link {
 
     private void nameCluster() {
         long own = links.membership.cluster();
-        if (own != Membership.NONE && session.version() >= Protocol.NAMES_CLUSTERS)
+        if (own != Membership.NONE)
             send(Note.fleeting(Note.begin(PacketChunk.Type.CLUSTER).i64(own), links.loop));
     }
 

@@ -3,7 +3,6 @@ package dev.braid.replica.flow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Catalog;
-import dev.braid.catalog.Level;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.SharedJob;
@@ -111,7 +110,7 @@ class FencedStreamsTest {
                         0,
                         List.of(),
                         List.of(job),
-                        Level.OF_NEW_CLUSTER),
+                        0),
                 NODE);
     }
 
