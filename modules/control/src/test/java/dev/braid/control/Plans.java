@@ -78,7 +78,7 @@ final class Plans implements Planner {
                 Schema.of(new Field("n", Type.BIGINT, true)),
                 stages,
                 shape.equals("impatient")
-                        ? new QueryOptions(QueryOptions.RegionalFeeds.OFF, 5000)
+                        ? new QueryOptions(QueryOptions.RegionalFeeds.OFF, 5000, 0)
                         : QueryOptions.DEFAULT);
     }
 

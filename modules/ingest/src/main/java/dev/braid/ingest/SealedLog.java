@@ -1,6 +1,7 @@
 package dev.braid.ingest;
 
 import dev.braid.frame.Batch;
+import dev.braid.frame.LateRows;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -10,9 +11,10 @@ public interface SealedLog {
     /**
      * One stream's part of a sealed window. Each batch has one source's rows, and may reach into other windows.
      *
+     * @param arrivals the late rows that arrived in this window. Each arrives once, after its own window.
      * @param missingSources how many sources were given up on in this window
      */
-    record SealedWindow(long window, List<Batch> batches, int missingSources) {}
+    record SealedWindow(long window, List<Batch> batches, List<LateRows> arrivals, int missingSources) {}
 
     /** This member knows the seal of every kept window below this one. */
     long sealedBefore();
@@ -30,4 +32,13 @@ public interface SealedLog {
      * called instead if the window is no longer kept.
      */
     void read(long window, String stream, Consumer<SealedWindow> reply, Runnable gone);
+
+    /** The same with the window's arrivals, which {@link #read} leaves out: a backlog can be many times a window's size. */
+    void readWithArrivals(long window, String stream, Consumer<SealedWindow> reply, Runnable gone);
+
+    /**
+     * This log as a query with an allowed lateness sees it. Each window is sealed so many windows later, and its batches
+     * include those that have arrived by then. Its arrivals are the rows of earlier windows that came too late even for that.
+     */
+    SealedLog delayedBy(long windows);
 }

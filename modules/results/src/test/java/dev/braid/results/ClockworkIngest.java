@@ -69,7 +69,18 @@ final class ClockworkIngest implements Ingest, SealedLog {
     public void read(long window, String stream, Consumer<SealedWindow> reply, Runnable gone) {
         assertThat(window).isLessThan(sealedBefore);
         if (window < oldestKept()) gone.run();
-        else reply.accept(new SealedWindow(window, List.of(), missingSources(window)));
+        else reply.accept(new SealedWindow(window, List.of(), List.of(), missingSources(window)));
+    }
+
+    @Override
+    public void readWithArrivals(long window, String stream, Consumer<SealedWindow> reply, Runnable gone) {
+        read(window, stream, reply, gone);
+    }
+
+    @Override
+    public SealedLog delayedBy(long windows) {
+        assertThat(windows).isZero();
+        return this;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.braid.sql;
 
 import dev.braid.frame.Batch;
+import dev.braid.frame.LateRows;
 import dev.braid.frame.Rows;
 import dev.braid.operators.Compactor;
 import dev.braid.operators.CompiledQuery;
@@ -27,8 +28,17 @@ import java.util.function.ToLongFunction;
  * what every console must get.
  */
 public final class ReferenceRun {
-    /** Batches that one site sealed into a window of a stream. Their rows of other windows are ignored. */
-    public record Input(String site, String region, String stream, List<Batch> batches) {}
+    /**
+     * What one site has of a stream for a window.
+     *
+     * @param batches their rows of other windows are ignored
+     * @param arrivals the late rows that tables take in this window
+     */
+    public record Input(String site, String region, String stream, List<Batch> batches, List<LateRows> arrivals) {
+        public Input(String site, String region, String stream, List<Batch> batches) {
+            this(site, region, stream, batches, List.of());
+        }
+    }
 
     /** What one partition of a stage gave in a window. */
     private record Output(String region, byte[] frame) {}

@@ -55,7 +55,7 @@ class LostSiteSyntaxTest {
     void readsAQuerysOptions() {
         assertThat(plan("WITH (regional_feeds = 'always', leave_out_after = '1 min') AS SELECT n FROM s")
                         .options())
-                .isEqualTo(new QueryOptions(QueryOptions.RegionalFeeds.ALWAYS, 60_000));
+                .isEqualTo(new QueryOptions(QueryOptions.RegionalFeeds.ALWAYS, 60_000, 0));
         assertThatThrownBy(() -> plan("WITH (leave_out_after = '1 s') AS SELECT n FROM s"))
                 .hasMessageContaining("at least");
         assertThatThrownBy(() -> plan("WITH (regional_feeds = 'yes') AS SELECT n FROM s"))

@@ -100,17 +100,21 @@ public final class QueryCodec {
             Fields.writeTexts(out, stage.reach().exceptRegions());
             Fields.writeTexts(out, stage.reach().exceptSites());
         }
+        // Stored definitions are found by the digest of these bytes, so a plan without the option keeps those it had.
+        if (plan.latenessWindows() > 0) out.varint(plan.latenessWindows());
     }
 
     /** The reader must end where the plan does. Fields added since 0.2 follow the base, while bytes remain. */
     static QueryPlan readPlan(WireReader in) {
         QueryPlan base = readBasePlan(in);
         if (in.remaining() == 0) return base;
-        var options = new QueryOptions(in.oneOf(QueryOptions.RegionalFeeds.values()), in.varint());
+        QueryOptions.RegionalFeeds feeds = in.oneOf(QueryOptions.RegionalFeeds.values());
+        long leaveOutAfterMillis = in.varint();
         var stages = new ArrayList<Stage>();
         for (Stage stage : base.stages())
             stages.add(stage.with(new Stage.Reach(
                     stage.reach().regions(), stage.reach().sites(), Fields.readTexts(in), Fields.readTexts(in))));
+        var options = new QueryOptions(feeds, leaveOutAfterMillis, in.remaining() == 0 ? 0 : in.varint());
         return new QueryPlan(base.encodingVersion(), base.output(), List.copyOf(stages), options);
     }
 

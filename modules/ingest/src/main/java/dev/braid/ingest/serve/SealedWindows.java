@@ -83,6 +83,17 @@ public final class SealedWindows implements SealedLog {
         start(new Read(window, stream, reply, gone));
     }
 
+    @Override
+    public void readWithArrivals(long window, String stream, Consumer<SealedWindow> reply, Runnable gone) {
+        read(window, stream, reply, gone);
+    }
+
+    @Override
+    public SealedLog delayedBy(long windows) {
+        if (windows > 0) throw new IllegalArgumentException("no query has an allowed lateness");
+        return this;
+    }
+
     private void start(Read read) {
         if (!attempt(read)) waiting.add(read);
     }
@@ -119,7 +130,7 @@ public final class SealedWindows implements SealedLog {
         }
         int missing = 0;
         for (SourceId source : seal.missing()) if (source.stream().equals(read.stream)) missing++;
-        load(read, entries, new SealedWindow(read.window, new ArrayList<>(entries.size()), missing));
+        load(read, entries, new SealedWindow(read.window, new ArrayList<>(entries.size()), List.of(), missing));
         return true;
     }
 

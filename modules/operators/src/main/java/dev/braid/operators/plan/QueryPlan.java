@@ -1,6 +1,7 @@
 package dev.braid.operators.plan;
 
 import dev.braid.frame.Schema;
+import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -33,6 +34,21 @@ public record QueryPlan(int encodingVersion, Schema output, List<Stage> stages, 
         return new QueryPlan(encodingVersion, output, List.copyOf(changed), options);
     }
 
+    /** See {@link QueryOptions#latenessWindows}. */
+    public long latenessWindows() {
+        return options.latenessWindows();
+    }
+
+    /** The query's present: the window whose input is being gathered at a moment. */
+    public long windowAt(long epochMillis) {
+        return Windows.of(epochMillis) - latenessWindows();
+    }
+
+    /** The moment from which a window's input can be complete. Its delay and deadline count from then. */
+    public long dueMillis(long window) {
+        return Windows.endMillis(window + latenessWindows());
+    }
+
     /** The plan of a regional feed: the same stages, over the rows of one region's sites. */
     public QueryPlan within(String region) {
         List<Stage> narrowed = stages.stream()
@@ -44,6 +60,6 @@ public record QueryPlan(int encodingVersion, Schema output, List<Stage> stages, 
                 encodingVersion,
                 output,
                 narrowed,
-                new QueryOptions(QueryOptions.RegionalFeeds.OFF, options.leaveOutAfterMillis()));
+                new QueryOptions(QueryOptions.RegionalFeeds.OFF, options.leaveOutAfterMillis(), latenessWindows()));
     }
 }

@@ -25,7 +25,7 @@ final class QuerySyntax {
     static Statement.Query query(SqlTokens in, Supplier<Statement.Select> select) {
         var syntax = new QuerySyntax(in);
         if (in.skip("WITH")) in.list(syntax::option);
-        var options = new QueryOptions(syntax.regionalFeeds, syntax.leaveOutAfterMillis);
+        var options = new QueryOptions(syntax.regionalFeeds, syntax.leaveOutAfterMillis, 0);
         return new Statement.Query(options, syntax.ranking, select.get());
     }
 
