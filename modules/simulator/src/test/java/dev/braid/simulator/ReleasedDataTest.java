@@ -65,7 +65,7 @@ class ReleasedDataTest {
     private SimulatedCluster cluster;
 
     @ParameterizedTest
-    @ValueSource(strings = {"79992af", "c73b1ab", "f52223d5"})
+    @ValueSource(strings = {"79992af", "c73b1ab", "f52223d5", "38dce010", "38dce010-tables"})
     void everythingIsThereAndTheQueriesGoOnFromTheirState(String release) throws IOException {
         Map<String, byte[]> files = unpack(release);
         List<String> delivered = Files.readAllLines(directory.resolve("windows.jsonl"));
@@ -111,7 +111,7 @@ class ReleasedDataTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"c73b1ab", "f52223d5"})
+    @ValueSource(strings = {"c73b1ab", "f52223d5", "38dce010"})
     void aTableOfAnEarlierReleaseOutlivesItsInputAndItsQuerysVersion(String release) throws IOException {
         Map<String, byte[]> files = unpack(release);
         long last = JSON.readTree(
