@@ -522,6 +522,7 @@ components:
         window: {type: integer, format: int64}
         late: {type: boolean}
         missing_sources: {type: integer}
+        partial: {type: boolean, description: Present if the window looks back on input that the query never had}
         left_out_sites: {type: array, items: {type: string}}
         tables_lack_sites: {type: array, items: {type: string}, description: The sites that count though a table lacks some of their earlier rows}
         kept_in_tables: {type: array, items: {type: string}, description: The sites left out whose earlier rows a table may still have}

@@ -3,6 +3,7 @@ package dev.braid.catalog;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.operators.plan.LatestTable;
+import dev.braid.operators.plan.LookBack;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import java.util.Collections;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * answers for its name from {@code firstWindow} up to {@code endWindow}, which is {@link #OPEN} until it has ended.
  *
  * @param holdWindow the version is about to end: until {@code endWindow} is fixed, consoles get no window from this one on
- * @param inputFromWindow earlier input counts as empty; a version that only changes the sites inherits it
+ * @param inputFromWindow earlier input counts as empty. It lies before {@code firstWindow} if the version goes on with an earlier one's past.
  * @param trios those whose rows count, sorted
  * @param leftOutSites the suspended or silent sites whose rows would otherwise count, sorted
  * @param inheritedTables the first window of each table, by {@link #fileIdOf}. One that is missing began with this version's input.
@@ -163,6 +164,14 @@ public record Query(
     /** The table holds the changes from this window on. */
     public long firstWindowOf(LatestTable table) {
         return inheritedTables.getOrDefault(fileIdOf(table), inputFromWindow);
+    }
+
+    /** The first window whose whole look-back this version has. Earlier ones are partial. It may decode the plan. */
+    public long wholeFromWindow() {
+        long past = inputFromWindow;
+        if (tableOrigin != null)
+            for (TableOrigin.Table table : tableOrigin.tables()) past = Math.max(past, table.endWindow());
+        return past + LookBack.of(plan);
     }
 
     public boolean hasUnboundedHistory() {

@@ -42,7 +42,12 @@ public final class WindowReader implements AutoCloseable {
     private static final int MOST_PATIENCE = 320;
 
     /** One window. The event is all of its JSON, and the rows are an array of objects. */
-    public record Window(long window, boolean late, JsonNode rows, JsonNode event) {}
+    public record Window(long window, boolean late, JsonNode rows, JsonNode event) {
+        /** Whether it looks back on input that the query never had, as a new query's first windows do. */
+        public boolean partial() {
+            return event.path("partial").asBoolean();
+        }
+    }
 
     private record Arrival(Window window, int chars) {}
 

@@ -72,6 +72,7 @@ final class EventEncoder {
             json.writeNumberField("window", window.window());
             json.writeBooleanField("late", late);
             json.writeNumberField("missing_sources", window.missingSources());
+            if (window.partial()) json.writeBooleanField("partial", true);
             if (!window.leftOutSites().isEmpty()) Json.texts(json, "left_out_sites", window.leftOutSites());
             if (!window.keptInTables().isEmpty()) Json.texts(json, "kept_in_tables", window.keptInTables());
             if (!window.tablesLackSites().isEmpty()) Json.texts(json, "tables_lack_sites", window.tablesLackSites());

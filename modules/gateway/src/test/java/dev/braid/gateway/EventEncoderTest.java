@@ -18,6 +18,16 @@ class EventEncoderTest {
         Reference.reachabilityFence(encoder);
     }
 
+    @Test
+    void onlyAPartialWindowSaysSo() {
+        var encoder = new EventEncoder("q");
+        var partial = new ResultWindow(1, 0, List.of(), new byte[0], 0, List.of(), List.of(), true);
+        assertThat(encoder.sharedHead(partial, false)).asString().contains("\"partial\":true");
+        assertThat(encoder.sharedHead(new ResultWindow(2, 0, List.of(), new byte[0]), false))
+                .asString()
+                .doesNotContain("partial");
+    }
+
     private static byte[] encode(EventEncoder encoder) {
         var window = new ResultWindow(7, 0, List.of(), new byte[1 << 20]);
         assertThat(encoder.sharedHead(window, false)).asString().contains("id: 7");

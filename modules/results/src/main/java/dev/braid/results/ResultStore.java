@@ -34,6 +34,7 @@ final class ResultStore {
     private final List<String> leftOutSites;
     private final List<String> keptInTables;
     private final List<String> tablesLackSites;
+    private final long wholeFrom;
     private final WindowCache recent;
 
     /** History that found the disk full, on its way to a console. */
@@ -46,6 +47,7 @@ final class ResultStore {
         leftOutSites = query.leftOutSites();
         keptInTables = query.sitesKeptInTables(topology);
         tablesLackSites = query.sitesLackingInTables();
+        wholeFrom = query.wholeFromWindow();
     }
 
     static String directory(Query query) {
@@ -136,6 +138,13 @@ final class ResultStore {
             moreRows = in.varint();
         }
         return new ResultWindow(
-                window, missingSources, leftOutSites, in.raw(in.remaining()), moreRows, keptInTables, tablesLackSites);
+                window,
+                missingSources,
+                leftOutSites,
+                in.raw(in.remaining()),
+                moreRows,
+                keptInTables,
+                tablesLackSites,
+                window < wholeFrom);
     }
 }

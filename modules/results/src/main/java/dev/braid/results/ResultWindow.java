@@ -5,6 +5,7 @@ import java.util.List;
 /**
  * One window of a query's results, the same at every node. The rows are a JSON array of objects, in UTF-8.
  *
+ * @param partial whether it looks back on input from before the query began, or that was no longer kept
  * @param moreRows how many further rows were cut off because the result was too large
  * @param keptInTables those of the sites left out whose earlier rows may count all the same
  * @param tablesLackSites the sites that count, though tables lack some of their earlier rows
@@ -16,8 +17,9 @@ public record ResultWindow(
         byte[] rowsJson,
         long moreRows,
         List<String> keptInTables,
-        List<String> tablesLackSites) {
+        List<String> tablesLackSites,
+        boolean partial) {
     public ResultWindow(long window, int missingSources, List<String> leftOutSites, byte[] rowsJson) {
-        this(window, missingSources, leftOutSites, rowsJson, 0, List.of(), List.of());
+        this(window, missingSources, leftOutSites, rowsJson, 0, List.of(), List.of(), false);
     }
 }

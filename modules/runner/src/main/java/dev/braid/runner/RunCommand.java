@@ -150,6 +150,7 @@ public final class RunCommand implements Tool {
             String rows = new String(result.rowsJson(), StandardCharsets.UTF_8);
             if (!without.equals(leftOut.of(name, window)) || (skipEmpty && rows.equals("[]"))) return;
             out.print("{\"query\":\"" + name + "\",\"window\":" + window + ",\"late\":false,\"missing_sources\":0"
+                    + (run.isPartial(window) ? ",\"partial\":true" : "")
                     + (without.isEmpty() ? "" : ",\"left_out_sites\":" + LeftOutSites.json(without))
                     + (result.moreRows() > 0 ? ",\"more_rows\":" + result.moreRows() : "") + ",\"rows\":" + rows
                     + "}\n");

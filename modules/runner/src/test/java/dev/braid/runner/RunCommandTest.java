@@ -74,8 +74,8 @@ class RunCommandTest {
         String input = "s=" + file("s.jsonl", batch.formatted("ams", "", 1) + batch.formatted("fra", leftOut, 10));
         assertThat(run("--input", input).lines().map(line -> line.replaceFirst(".*sources\":0,", "")))
                 .containsExactly(
-                        "\"rows\":[{\"total\":11}]}",
-                        "\"left_out_sites\":[\"fra\"],\"rows\":[{\"total\":2}]}",
+                        "\"partial\":true,\"rows\":[{\"total\":11}]}",
+                        "\"partial\":true,\"left_out_sites\":[\"fra\"],\"rows\":[{\"total\":2}]}",
                         "\"rows\":[{\"total\":33}]}");
         assertThat(run("--input", input, "--count-late")).contains("22").doesNotContain("left_out");
     }

@@ -28,9 +28,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +85,121 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
         run(10);
         texts = new TextCheck(cluster);
         for (Site site : topology.sites()) startSource(site, Traffic.USUAL);
+    }
+
+    @Test
+    void aReplacementHasItsWholePastFromItsFirstWindow() {
+        long created = submit(lagged("brief", 3));
+        follow(created);
+        run(45);
+        long first = submit(lagged("longer", 40));
+        run(12);
+        assertLive();
+        assertThat(deliveries.lateFrom(created + 5)).isEmpty();
+        assertThat(rows(deliveries.of("q").get(first))).contains("longer");
+        assertThat(partialWindows()).containsExactly(created, created + 1, created + 2);
+        checkEveryWindow();
+    }
+
+    @Test
+    void aReplacementThatLooksBackBeforeItsQueryBeganSaysSo() {
+        long created = submit(lagged("brief", 1));
+        follow(created);
+        run(5);
+        submit(lagged("middle", 2));
+        run(5);
+        long first = submit(lagged("longer", 20));
+        run(18);
+        assertThat(partialWindows())
+                .containsExactlyElementsOf(
+                        LongStream.concat(LongStream.of(created), LongStream.range(first, created + 20))
+                                .boxed()
+                                .toList());
+        checkEveryWindow();
+    }
+
+    @Test
+    void aReplacementWhosePastHasExpiredTakesWhatIsKeptAndSaysSo() {
+        request("PUT retention", "{\"retention_s\": 60}");
+        create(lagged("brief", 1));
+        run(90);
+        long first = submit(lagged("longer", 90));
+        run(15);
+        assertLive();
+        assertThat(newest().inputFromWindow()).isBetween(first - 89, first - 30);
+        assertThat(partialWindows()).contains(first);
+    }
+
+    @Test
+    void aReplacementWaitsForThePastOfASiteThatIsCutOff() {
+        create(lagged("brief", 1));
+        run(20);
+        loseSite();
+        long first = submit(lagged("longer", 25));
+        run(10);
+        assertThat(deliveries.of("q").lastKey()).isLessThan(first);
+        heal.run();
+        run(10);
+        assertLive();
+        assertThat(partialWindows()).hasSize(1);
+        checkEveryWindow();
+    }
+
+    @Test
+    void aMendedQueryHasItsPast() {
+        create(EVERY_PAIR);
+        burst();
+        assertThat(world.runUntil(() -> !newest().isOpen(), Duration.ofSeconds(20)))
+                .isTrue();
+        run(3);
+        long first = submit(lagged("light", 6));
+        consoles.clear();
+        follow(first);
+        run(8);
+        assertLive();
+        assertThat(newest().inputFromWindow()).isEqualTo(first - 6);
+        assertThat(partialWindows()).isEmpty();
+    }
+
+    @Test
+    void aFeedSaysWhichRowsOfOtherRegionsItLacks() {
+        String text = "CREATE OR REPLACE QUERY q WITH (regional_feeds = 'standby') AS ";
+        String regional = "SELECT region, COUNT(*) AS n FROM measurements GROUP BY region";
+        assertThat(lacksOf(text + regional + " ORDER BY n LIMIT 3")).isEmpty();
+        assertThat(lacksOf(text + "SELECT target, COUNT(*) AS n FROM measurements GROUP BY target"))
+                .containsExactly("measurements");
+        assertThat(lacksOf(text + "SELECT COUNT(*) AS n FROM measurements")).containsExactly("measurements");
+        assertThat(lacksOf(text + """
+                        SELECT m.region, COUNT(*) AS n FROM measurements m
+                        JOIN LAGGED(TABLE route_changes, DESCRIPTOR(ts), INTERVAL '5' SECOND) r ON r.prefix CONTAINS m.target
+                        GROUP BY m.region""")).containsExactly("route_changes");
+    }
+
+    /** The streams that any feed of a script's query lacks. */
+    private List<String> lacksOf(String script) {
+        var streams = new TreeSet<String>();
+        for (JsonNode feed :
+                request("POST queries", script).path("queries").path(0).path("regional_feeds"))
+            for (JsonNode lack : feed.path("lacks")) {
+                streams.add(lack.path("stream").asText());
+                assertThat(lack.path("sites"))
+                        .isNotEmpty()
+                        .noneMatch(site -> sitesOf(feed.path("region").asText()).contains(site.asText()));
+            }
+        return List.copyOf(streams);
+    }
+
+    private static String lagged(String column, int seconds) {
+        return ("CREATE OR REPLACE QUERY q AS SELECT COUNT(*) AS %s"
+                        + " FROM LAGGED(TABLE measurements, DESCRIPTOR(ts), INTERVAL '%d' SECOND)")
+                .formatted(column, seconds);
+    }
+
+    private List<Long> partialWindows() {
+        return deliveries.of("q").values().stream()
+                .filter(ResultWindow::partial)
+                .map(ResultWindow::window)
+                .toList();
     }
 
     @Test
@@ -225,8 +342,9 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
         run(20);
         assertLive();
         assertThat(newest().sql()).contains("light");
-        assertThat(newest().inputFromWindow()).isEqualTo(first);
+        assertThat(newest().inputFromWindow()).isEqualTo(first - 5);
         assertThat(rows(deliveries.of("q").get(first - 1))).contains("light");
+        assertThat(deliveries.of("q").values()).noneMatch(ResultWindow::partial);
     }
 
     @Test

@@ -37,11 +37,17 @@ final class PostgresTable implements Destination {
     private static final String COLUMNS = """
             query text NOT NULL, window_number bigint NOT NULL, window_start timestamptz NOT NULL,
             missing_sources integer NOT NULL, left_out_sites json, more_rows bigint NOT NULL, rows json NOT NULL,
-            kept_in_tables json, tables_lack_sites json,
+            kept_in_tables json, tables_lack_sites json, partial boolean NOT NULL DEFAULT false,
             PRIMARY KEY (query, window_number)""";
 
-    /** A table that release 0.3 made lacks these. They are added only when needed, since that takes the owner's rights. */
-    private static final List<String> RARE_COLUMNS = List.of("kept_in_tables", "tables_lack_sites");
+    /** A column that few windows fill, named as its field of the event. */
+    private record Rare(String name, String type, String constraint) {}
+
+    /** A table that an earlier release made lacks these. They are added only when needed, since that takes the owner's rights. */
+    private static final List<Rare> RARE_COLUMNS = List.of(
+            new Rare("kept_in_tables", "json", ""),
+            new Rare("tables_lack_sites", "json", ""),
+            new Rare("partial", "boolean", " NOT NULL DEFAULT false"));
 
     /** A restore makes the table, then fills it, and adds the key last. Until then, the table doesn't show its newest window. */
     private static final String HAS_KEY =
@@ -120,12 +126,15 @@ final class PostgresTable implements Destination {
     /** Only while the table is as it was last seen, since a restore may change it and leave the connection open. */
     @Override
     public void write(WindowReader.Window window) throws IOException {
-        List<String> rare = RARE_COLUMNS.stream().filter(window.event()::has).toList();
-        for (String column : rare) addIfAbsent(column);
+        List<Rare> rare = RARE_COLUMNS.stream()
+                .filter(column -> window.event().has(column.name()))
+                .toList();
+        for (Rare column : rare) addIfAbsent(column);
         try (PreparedStatement insert = connection.prepareStatement("INSERT INTO " + table
                 + " (query, window_number, window_start, missing_sources, left_out_sites, more_rows, rows"
-                + rare.stream().map(column -> ", " + column).collect(Collectors.joining()) + ")"
-                + " SELECT ?, ?, to_timestamp(?), ?, ?::json, ?, ?::json" + ", ?::json".repeat(rare.size())
+                + rare.stream().map(column -> ", " + column.name()).collect(Collectors.joining()) + ")"
+                + " SELECT ?, ?, to_timestamp(?), ?, ?::json, ?, ?::json"
+                + rare.stream().map(column -> ", ?::" + column.type()).collect(Collectors.joining())
                 + " WHERE " + HAS_KEY + " AND " + (last.isEmpty() ? "NOT " : "") + "EXISTS (SELECT FROM " + table
                 + " WHERE query = ? AND window_number BETWEEN ? AND ?) ON CONFLICT DO NOTHING")) {
             insert.setString(1, query);
@@ -135,8 +144,8 @@ final class PostgresTable implements Destination {
             insert.setString(5, Objects.toString(window.event().get("left_out_sites"), null));
             insert.setLong(6, window.event().path("more_rows").asLong());
             int next = 8;
-            for (String column : rare)
-                insert.setString(next++, window.event().path(column).toString());
+            for (Rare column : rare)
+                insert.setString(next++, window.event().path(column.name()).toString());
             insert.setString(next++, table);
             insert.setString(next++, query);
             insert.setLong(next++, last.orElse(Long.MIN_VALUE));
@@ -179,12 +188,14 @@ final class PostgresTable implements Destination {
         }
     }
 
-    private void addIfAbsent(String name) throws IOException {
+    private void addIfAbsent(Rare rare) throws IOException {
+        String name = rare.name();
         try (Statement statement = connection.createStatement();
                 ResultSet none = statement.executeQuery("SELECT * FROM " + table + " LIMIT 0")) {
             for (int column = none.getMetaData().getColumnCount(); column > 0; column--)
                 if (none.getMetaData().getColumnName(column).equals(name)) return;
-            statement.execute("ALTER TABLE " + table + " ADD COLUMN IF NOT EXISTS " + name + " json");
+            statement.execute("ALTER TABLE " + table + " ADD COLUMN IF NOT EXISTS " + name + " " + rare.type()
+                    + rare.constraint());
         } catch (SQLException e) {
             throw failure(new SQLException("adding the column " + name + ": " + e.getMessage(), e.getSQLState(), e));
         }

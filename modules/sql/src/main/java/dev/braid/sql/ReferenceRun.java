@@ -11,6 +11,7 @@ import dev.braid.operators.Result;
 import dev.braid.operators.SiteRunner;
 import dev.braid.operators.StageRunner;
 import dev.braid.operators.plan.LatestTable;
+import dev.braid.operators.plan.LookBack;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import java.util.ArrayList;
@@ -54,6 +55,7 @@ public final class ReferenceRun {
     private final List<List<List<Output>>> outputs = new ArrayList<>();
 
     private final int longestLag;
+    private final long wholeFrom;
     private List<List<Output>> latest = List.of();
     private long window;
 
@@ -76,6 +78,7 @@ public final class ReferenceRun {
                 .toArray();
         this.query = query;
         window = firstWindow;
+        wholeFrom = firstWindow + LookBack.of(plan);
         longestLag = plan.stages().stream()
                 .flatMap(stage -> stage.inputs().stream())
                 .mapToInt(Stage.Edge::lagWindows)
@@ -86,6 +89,11 @@ public final class ReferenceRun {
     /** The window that {@link #next} will run. */
     public long window() {
         return window;
+    }
+
+    /** Whether a window looks back on input from before the run began. */
+    public boolean isPartial(long result) {
+        return result < wholeFrom;
     }
 
     /** Before the first window, fills the tables that began earlier, as a cluster's trios would. */

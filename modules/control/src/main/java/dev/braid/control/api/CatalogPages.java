@@ -4,9 +4,11 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.TableOrigin;
+import dev.braid.catalog.Zones;
 import dev.braid.cluster.Location;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Definitions;
@@ -15,7 +17,9 @@ import dev.braid.control.catalog.SliceOrder;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.operators.plan.CrossRegionStreams;
 import dev.braid.operators.plan.LatestTable;
+import dev.braid.operators.plan.QueryPlan;
 import dev.braid.wire.Digest;
 import java.util.List;
 import java.util.OptionalLong;
@@ -149,13 +153,29 @@ final class CatalogPages {
         ArrayNode feeds = page.putArray("regional_feeds");
         for (String region : state.feedRegions(query)) {
             Query feed = state.newest(query.feedName(region));
-            feeds.addObject()
+            ObjectNode line = feeds.addObject()
                     .put("region", region)
                     .put("query", query.feedName(region))
                     .put("running", feed != null && feed.isOpen());
+            putLacks(line, state.topology(), query.plan(), region);
         }
         putColumns(page, query.plan().output());
         return page.put("sql", query.sql());
+    }
+
+    /** The rows from elsewhere that the whole query would mix into a region's result rows, and that its feed doesn't read. */
+    private static void putLacks(ObjectNode feed, Topology topology, QueryPlan whole, String region) {
+        ArrayNode lacks = feed.putArray("lacks");
+        for (String stream : CrossRegionStreams.of(whole)) {
+            List<String> sites = topology.sites().stream()
+                    .filter(site -> !site.region().equals(region))
+                    .filter(site -> whole.stages().stream()
+                            .anyMatch(
+                                    stage -> stream.equals(stage.stream()) && Zones.reads(Query.NEXT_ID, stage, site)))
+                    .map(Site::name)
+                    .toList();
+            if (!sites.isEmpty()) ApiJson.putTexts(lacks.addObject().put("stream", stream), "sites", sites);
+        }
     }
 
     /** In the words of the cluster file. */

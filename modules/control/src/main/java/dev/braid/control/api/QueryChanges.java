@@ -19,6 +19,7 @@ import dev.braid.control.catalog.ServedRequest;
 import dev.braid.control.catalog.SliceOrder;
 import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
+import dev.braid.control.lifecycle.Past;
 import dev.braid.control.lifecycle.RegionalFeeds;
 import dev.braid.control.lifecycle.TableSuccession;
 import dev.braid.control.placement.Families;
@@ -253,7 +254,9 @@ final class QueryChanges {
                 case TableSuccession.Start possible -> possible;
                 case TableSuccession.Obstacle(String reason) -> throw new Refusal(409, reason);
             };
-        long inputFrom = Math.min(first, start.inputFromWindow());
+        long inputFrom = old != null && exists && start.inputFromWindow() == Query.OPEN
+                ? Past.inputFrom(context.view(), state, old, plan, first)
+                : Math.min(first, start.inputFromWindow());
         Query created = draft.newVersion(name, declared.sql(), start.plan(), first, inputFrom)
                 .withTables(start.origin(), null);
         if (from.isPresent() && first < draft.safeBeforeWindow) checkInputStays(state, created);

@@ -78,6 +78,18 @@ public record ClusterState(
         return chain;
     }
 
+    /** False for a version that only changes the sites of the one before it, and for a feed that starts after its query. */
+    public boolean beginsAText(Query version) {
+        String name = Query.parentName(version.name());
+        return catalog.queries().stream()
+                .noneMatch(earlier -> earlier.id() < version.id()
+                        && earlier.name().equals(name)
+                        && earlier.sql().equals(version.sql())
+                        && earlier.stoppedBecause() == null
+                        && earlier.firstWindow() < version.firstWindow()
+                        && earlier.endWindow() >= version.firstWindow());
+    }
+
     /** The oldest window that a new version can read, with a margin so that every trio hears of it before that input expires. */
     public long oldestInput(long presentWindow) {
         long formed =

@@ -115,7 +115,16 @@ public final class Handovers {
     /** Has a feed take its query's text, input and tables, unless it must wait. */
     void follow(ClusterState state, Draft draft, Query feed, Query parent, QueryPlan plan) {
         if (mayPlan(state, feed) && mayReplaceFeed(state, draft, feed, plan))
-            hold(state, draft, replacement(state, draft, feed, parent.sql(), plan, parent.inputFromWindow()));
+            hold(
+                    state,
+                    draft,
+                    replacement(
+                            state,
+                            draft,
+                            feed,
+                            parent.sql(),
+                            plan,
+                            firstWithItsText(state, parent).firstWindow()));
     }
 
     private boolean mayReplaceFeed(ClusterState state, Draft draft, Query feed, QueryPlan plan) {
@@ -130,7 +139,7 @@ public final class Handovers {
             ClusterState state, Draft draft, Query old, String sql, QueryPlan plan, long earliest) {
         long from = Math.max(
                 Math.max(
-                        Windows.of(view.millis()) + LEAD_WINDOWS,
+                        Windows.of(view.millis()) + LEAD_WINDOWS + Past.leadWindows(view, state, old, plan),
                         firstWithItsText(state, old).firstWindow()),
                 earliest);
         Query successor =

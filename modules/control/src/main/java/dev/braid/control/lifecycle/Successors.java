@@ -74,14 +74,14 @@ final class Successors {
         if (handover.successor() instanceof Query successor) {
             if (!handover.isReplacement()) past.forEach(this::renew);
             else if (parent() instanceof Query parent) begin(successor, parent, parent.inputFromWindow(), Query.OPEN);
-            else begin(successor, chain.getLast(), cut, Query.OPEN);
+            else begin(successor, chain.getLast(), Query.OPEN);
         } else if (handover.stoppedBecause() != null) {
             Query failed = lastKept();
             List<Query> waiting = past.stream()
                     .dropWhile(version -> isSameText(version, failed))
                     .toList();
             if (!waiting.isEmpty() && cut < waiting.getFirst().firstWindow())
-                begin(waiting.getFirst(), failed, cut, waiting.getFirst().firstWindow());
+                begin(waiting.getFirst(), failed, waiting.getFirst().firstWindow());
             waiting.forEach(this::renew);
         }
     }
@@ -177,7 +177,11 @@ final class Successors {
         return null;
     }
 
-    /** A text that starts at the cut. */
+    /** A text that starts at the cut, with its query's past. */
+    private void begin(Query text, Query follows, long endWindow) {
+        begin(text, follows, Past.inputFrom(view, state, follows, text.plan(), cut), endWindow);
+    }
+
     private void begin(Query text, Query follows, long inputFromWindow, long endWindow) {
         var silent = new ArrayList<>(Handover.silentSitesOf(text));
         keepOut(silent, text, Math.max(inputFromWindow, cut - Horizons.lookBack(text.plan())));

@@ -285,9 +285,8 @@ public final class Sizing {
 
     private void noteNewQueries(ClusterState state) {
         for (Query query : state.catalog().queries())
-            if (query.id() >= knownBeforeId
-                    && query.priority() != Priority.PROTECTED
-                    && query.inputFromWindow() == query.firstWindow()) createdNanos.put(query.id(), loop.nanos());
+            if (query.id() >= knownBeforeId && query.priority() != Priority.PROTECTED && state.beginsAText(query))
+                createdNanos.put(query.id(), loop.nanos());
         knownBeforeId = state.nextQueryId();
         createdNanos.values().removeIf(nanos -> loop.nanos() - nanos > PROBATION_NANOS);
     }

@@ -25,6 +25,7 @@ record Alert(SortedMap<String, String> labels, SortedMap<String, String> annotat
     private static final JsonFactory JSON = new JsonFactory();
     private static final String NAME_LABEL = "alertname";
     private static final String PLACE_LABEL = "braid_row";
+    private static final String PARTIAL_ANNOTATION = "braid_partial";
 
     /** An alert, and the time for which it is asserted. */
     record Lease(Alert alert, long startsMillis, long endsMillis) {}
@@ -40,6 +41,7 @@ record Alert(SortedMap<String, String> labels, SortedMap<String, String> annotat
                 // Rows that differ only in numbers, such as that of an AS, would be taken for one alert.
                 int place = rowsByLabels.merge(new TreeMap<>(alert.labels), 1, Integer::sum);
                 if (place > 1) alert.labels.put(PLACE_LABEL, Integer.toString(place));
+                if (window.partial()) alert.annotations.put(PARTIAL_ANNOTATION, "true");
                 alerts.add(alert);
             }
         } catch (IOException impossible) {

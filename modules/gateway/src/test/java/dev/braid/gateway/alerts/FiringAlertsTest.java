@@ -203,9 +203,25 @@ class FiringAlertsTest {
         new FiringAlerts(loop, "incidents", this::receive, n -> skipped += n, () -> {})
                 .window(
                         new ResultWindow(
-                                FIRST, 0, List.of(), "[]".getBytes(StandardCharsets.UTF_8), 7, List.of(), List.of()),
+                                FIRST,
+                                0,
+                                List.of(),
+                                "[]".getBytes(StandardCharsets.UTF_8),
+                                7,
+                                List.of(),
+                                List.of(),
+                                false),
                         false);
         assertThat(skipped).isEqualTo(7);
+    }
+
+    @Test
+    void anAlertFromAPartialWindowSaysSo() {
+        byte[] rows = "[{\"site\":\"ams\"}]".getBytes(StandardCharsets.UTF_8);
+        for (boolean partial : List.of(true, false))
+            assertThat(Alert.of("q", new ResultWindow(FIRST, 0, List.of(), rows, 0, List.of(), List.of(), partial)))
+                    .singleElement()
+                    .matches(alert -> alert.annotations().containsKey("braid_partial") == partial);
     }
 
     @Test

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.braid.frame.Schema;
 import dev.braid.frame.Type;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -116,6 +117,16 @@ public sealed interface Operator {
 
     /** As {@link Input}, for one section of a producer's bundles. */
     record Section(int edge, int index) implements Operator {}
+
+    /** The indexes of its inputs. */
+    default List<Integer> reads() {
+        var inputs = new ArrayList<Integer>();
+        withInputs(input -> {
+            inputs.add(input);
+            return input;
+        });
+        return inputs;
+    }
 
     /** The same operator over other inputs. */
     default Operator withInputs(IntUnaryOperator change) {

@@ -7,6 +7,8 @@ import dev.braid.cluster.Site;
 import dev.braid.frame.Batch;
 import dev.braid.frame.JsonRows;
 import dev.braid.operators.plan.LatestTable;
+import dev.braid.operators.plan.StageTable;
+import dev.braid.replica.flow.Horizons;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.client.Deliveries;
 import dev.braid.simulator.client.SentBatch;
@@ -92,12 +94,28 @@ public final class ResultCheck {
         return query.tableOrigin() instanceof TableOrigin origin ? origin.firstWindow() : query.inputFromWindow();
     }
 
+    /** Every text reads as far back as it looks, down to its query's beginning. A table has its own start, which is checked apart. */
+    private long promisedInputFrom(Query version) {
+        if (!StageTable.all(version.plan()).isEmpty()) return tablesFrom(version);
+        long beginning = version.inputFromWindow();
+        long reached = version.firstWindow();
+        for (Query earlier : catalog.queries().reversed())
+            if (earlier.name().equals(Query.parentName(version.name()))
+                    && earlier.id() < version.id()
+                    && earlier.firstWindow() <= reached
+                    && earlier.endWindow() >= reached) {
+                reached = earlier.firstWindow();
+                beginning = Math.min(beginning, reached);
+            }
+        return Math.max(beginning, version.firstWindow() - Horizons.lookBack(version.plan()));
+    }
+
     private void check(Query query) {
         SortedMap<Long, ResultWindow> delivered = deliveries
                 .of(query.name())
                 .subMap(query.firstWindow(), Math.max(query.firstWindow(), query.endWindow()));
 
-        var reference = new ReferenceRun(query.plan(), catalog.topology().regions(), tablesFrom(query));
+        var reference = new ReferenceRun(query.plan(), catalog.topology().regions(), promisedInputFrom(query));
         reference.seed(query::firstWindowOf, window -> inputs(query, window));
         for (ResultWindow got : delivered.values()) {
             while (reference.window() < got.window()) reference.next(inputs(query, reference.window()));
@@ -108,6 +126,8 @@ public final class ResultCheck {
                         "wrong-window",
                         what + " should be " + new String(expected, StandardCharsets.UTF_8) + " but was "
                                 + new String(got.rowsJson(), StandardCharsets.UTF_8));
+            if (got.partial() != reference.isPartial(got.window()))
+                throw new Violation("wrong-partial", what + (got.partial() ? " is whole" : " lacks some of its past"));
             if (!got.leftOutSites().equals(query.leftOutSites()))
                 throw new Violation(
                         "wrong-sites",

@@ -53,6 +53,6 @@ public final class Deliveries {
 
     private static String describe(ResultWindow window) {
         return new String(window.rowsJson(), StandardCharsets.UTF_8) + " missing " + window.missingSources()
-                + " without " + window.leftOutSites();
+                + " without " + window.leftOutSites() + (window.partial() ? ", partial" : "");
     }
 }

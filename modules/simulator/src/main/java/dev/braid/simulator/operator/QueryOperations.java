@@ -12,6 +12,7 @@ public final class QueryOperations {
     private static final List<String> BODIES = List.of(
             "SELECT site, COUNT(*) AS n, SUM(rtt_us) AS total FROM measurements GROUP BY site",
             "SELECT prefix, COUNT(*) AS n FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '5' SECOND) GROUP BY prefix",
+            "SELECT window_start, region, COUNT(*) AS n FROM TUMBLE(TABLE pings, DESCRIPTOR(ts), INTERVAL '20' SECOND) GROUP BY window_start, region",
             "SELECT * FROM degraded WHERE region = 'r0' ORDER BY severity DESC, prefix LIMIT 3");
 
     private final SimulatedAdmin client;
@@ -52,8 +53,9 @@ public final class QueryOperations {
     }
 
     private void replace() {
+        String query = client.dice.one(List.of("region_health", "anomalies WITH (regional_feeds = 'standby')"));
         client.request(
-                "replace query", "POST queries", "CREATE OR REPLACE QUERY region_health AS " + client.dice.one(BODIES));
+                "replace query", "POST queries", "CREATE OR REPLACE QUERY " + query + " AS " + client.dice.one(BODIES));
     }
 
     /** Queries of a table that trios keep and of one that checkpoints do, whose versions differ in a column's name and a filter on the key. */
