@@ -42,8 +42,8 @@ final class ExportFilter {
             return value -> value.asText().equalsIgnoreCase(text);
         }
         if (type.equals("INET") || type.equals("CIDR")) {
-            Net prefix = net(text);
-            return value -> value.isTextual() && prefix.contains(net(value.asText()));
+            Net prefix = NetText.meaning(text);
+            return value -> value.isTextual() && prefix.contains(NetText.meaning(value.asText()));
         }
         try {
             var number = new BigDecimal(text);
@@ -51,10 +51,6 @@ final class ExportFilter {
         } catch (NumberFormatException _) {
             throw new MalformedException("--only: " + text + " is not a number");
         }
-    }
-
-    private static Net net(String text) {
-        return text.contains("/") ? NetText.prefix(text) : NetText.address(text);
     }
 
     boolean admitsSite(JsonNode site) {

@@ -7,12 +7,27 @@ package dev.braid.frame;
 public record Net(long high, long low, int shape) implements Comparable<Net> {
     public static final int V6 = 256;
 
+    private static final int MAPPING_BITS = 96;
+
     public boolean isV6() {
         return shape >= V6;
     }
 
     public int length() {
         return shape & (V6 - 1);
+    }
+
+    /**
+     * The IPv4 address or prefix that this stands for, if it lies in {@code ::ffff:0:0/96} (RFC 4291, 2.5.5.2). Batches keep the
+     * form that was sent, which is part of their identity, and whatever compares or computes with a value takes this one.
+     */
+    public Net unmapped() {
+        return isMapped(high, low) ? new Net(low << 32, 0, length() - MAPPING_BITS) : this;
+    }
+
+    /** No other value has these bits, since those past a prefix's length are zero. */
+    static boolean isMapped(long high, long low) {
+        return (high | ((low >>> 32) ^ 0xffff)) == 0;
     }
 
     /** The enclosing prefix with at most this many bits. */

@@ -38,6 +38,15 @@ public final class NetColumn extends Column {
         shapes[row] = (short) shape;
     }
 
+    /** Gives these rows their {@link Net#unmapped} form. */
+    public void unmap(int from, int count) {
+        for (int row = from; row < from + count; row++)
+            if (Net.isMapped(highs[row], lows[row])) {
+                Net net = get(row).unmapped();
+                set(row, net.high(), net.low(), net.shape());
+            }
+    }
+
     @Override
     void resize(int capacity) {
         highs = Arrays.copyOf(highs, capacity);

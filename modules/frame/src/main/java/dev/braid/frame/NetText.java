@@ -30,6 +30,11 @@ public final class NetText {
         return prefix(bytes, 0, bytes.length);
     }
 
+    /** What a query or a filter means by an address or a prefix. */
+    public static Net meaning(String text) {
+        return (text.contains("/") ? prefix(text) : address(text)).unmapped();
+    }
+
     public static String formatPrefix(Net net) {
         return formatAddress(net) + "/" + net.length();
     }

@@ -67,6 +67,20 @@ class NetTextTest {
         assertThatThrownBy(() -> NetText.prefix("10.0.0.0/33")).hasMessageContaining("length");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "::ffff:1.2.3.4,1.2.3.4/32",
+        "::ffff:1.2.3.0/120,1.2.3.0/24",
+        "::ffff:0:0/96,0.0.0.0/0",
+        "::fffe:0:0/95,::fffe:0:0/95",
+        "::1.2.3.4,::102:304/128",
+        "1::ffff:1.2.3.4,1::ffff:102:304/128",
+        "::1:ffff:1.2.3.4,::1:ffff:102:304/128"
+    })
+    void onlyTheMappedRangeMeansIpv4(String text, String meaning) {
+        assertThat(NetText.formatPrefix(NetText.meaning(text))).isEqualTo(meaning);
+    }
+
     @Property
     void theJdkReadsWhatIsPrinted(@ForAll long high, @ForAll long low) {
         var net = new Net(high | (1L << 61), low, Net.V6 + 128);

@@ -3,7 +3,6 @@ package dev.braid.runner;
 import dev.braid.agent.formats.Csv;
 import dev.braid.agent.formats.Format;
 import dev.braid.agent.formats.JsonLines;
-import dev.braid.agent.formats.Records;
 import dev.braid.agent.formats.TextInput;
 import dev.braid.agent.formats.TextValues;
 import dev.braid.frame.BatchParser;
@@ -26,7 +25,6 @@ final class InputReader {
     private static final int BINARY_BATCH_VERSION = 1;
     private static final int MOST_BINARY_BYTES = 16 << 20;
     private static final int SNIFFED_CHARS = 1 << 16;
-    private static final Pattern BATCH_LINE = Pattern.compile("\\s*\\{[^\\n]*\"rows\"\\s*:\\s*\\[");
     private static final Pattern JSON = Pattern.compile("\\s*(\\{|\\[|$)");
 
     private final InputFile file;
@@ -83,7 +81,7 @@ final class InputReader {
 
     private void readText(BufferedReader text, Format.Sink sink) throws IOException {
         String start = start(text);
-        if (BATCH_LINE.matcher(start).lookingAt()) readBatchLines(text);
+        if (BatchTexts.startsWithBatch(start)) readBatches(text);
         else if (JSON.matcher(start).lookingAt()) new JsonLines(rows.rowSchema(), values).read(text, sink);
         else new Csv(rows.rowSchema(), values).read(text, sink);
     }
@@ -96,8 +94,8 @@ final class InputReader {
         return start.toString();
     }
 
-    private void readBatchLines(BufferedReader text) throws IOException {
-        Records.lines(text, line -> {
+    private void readBatches(BufferedReader text) throws IOException {
+        BatchTexts.read(text, line -> {
             byte[] bytes = line.getBytes(StandardCharsets.UTF_8);
             // There is no present here to give a row without a time, so it gets one that is refused.
             ParsedBatch parsed = batches.json(bytes, 0, bytes.length, -1);

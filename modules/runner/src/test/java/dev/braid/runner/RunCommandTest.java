@@ -3,6 +3,7 @@ package dev.braid.runner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.frame.Batch;
+import dev.braid.frame.Net;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.wire.MalformedException;
@@ -101,6 +102,53 @@ class RunCommandTest {
         String one = "{\"ts\":1800000000600,\"n\":1}", two = "{\"ts\":1800000000600,\"n\":2}";
         assertThat(run("--input", "s=" + file("sent.jsonl", batch.formatted(one, two) + batch.formatted(two, one))))
                 .contains("\"total\":3}");
+    }
+
+    @Test
+    void batchesGiveTheSameHoweverTheyAreLaidOut() throws IOException {
+        String one = "{\"source\":\"}\\\"{\",\"from\":0,\"until\":9,\"rows\":[{\"ts\":1,\"n\":1},{\"ts\":2,\"n\":2}]}";
+        String two = "{\"source\":\"b\",\"from\":0,\"until\":9,\"rows\":[{\"ts\":3,\"n\":4}]}";
+        String indented = one.replace(",", ",\r\n  ").replace("[", "\n[\n");
+        for (String text : List.of(
+                one + "\n" + two,
+                one + two,
+                indented + "\n" + two,
+                two + "\n\n" + indented,
+                "[\n" + indented + ",\n" + two + "\n]"))
+            assertThat(run("--input", "s=" + file("laid-out.json", text))).contains("\"sources\":2,\"total\":7");
+        assertThat(run("--input", "s=" + file("cut.json", two + "\n" + indented.substring(0, indented.length() - 2))))
+                .contains("cut.json: line 2", "cut short");
+    }
+
+    @Test
+    void aMappedAddressIsItsIpv4AddressByEveryWayIn() throws IOException {
+        file("q.sql", """
+                CREATE STREAM s (ts TIMESTAMP, a INET, p CIDR, t VARCHAR);
+                CREATE QUERY q AS SELECT PREFIX(a, 24, 48) AS net, FAMILY(a) AS v, p, COUNT(*) AS n FROM s
+                WHERE a = '::ffff:192.0.2.7' AND a = CAST(t AS INET) AND p CONTAINS CAST(t AS CIDR)
+                  AND CAST('::ffff:192.0.0.0/112' AS CIDR) CONTAINS a
+                GROUP BY 1, 2, 3
+                """);
+        String row =
+                "{\"ts\":5000,\"a\":\"::FFFF:c000:207\",\"p\":\"::ffff:192.0.2.0/120\",\"t\":\"::ffff:192.0.2.7\"}";
+        var rows = new Rows(Schema.parse("ts TIMESTAMP NOT NULL, a INET, p CIDR, t VARCHAR"));
+        rows.longs(0).add(5_000);
+        rows.nets(1).add(new Net(0, 0xffff_c000_0207L, Net.V6 + 128));
+        rows.nets(2).add(new Net(0, 0xffff_c000_0200L, Net.V6 + 120));
+        rows.texts(3).add("192.0.2.7");
+        Path binary = Files.write(
+                directory.resolve("s.bin"),
+                Batch.of("b", 5_000, 6_000, false, rows).bytes());
+        String batch = "{\"source\":\"j\",\"from\":5000,\"until\":6000,\"rows\":[" + row + "]}";
+        String csv = "ts,a,p,t\n1970-01-01T00:00:05Z,192.0.2.7,192.0.2.0/24,::ffff:192.0.2.7\n";
+        assertThat(run(
+                        "--input",
+                        "s=" + binary,
+                        "--input",
+                        "s=" + file("s.json", batch),
+                        "--input",
+                        "s=" + file("s.csv", csv)))
+                .endsWith("[{\"net\":\"192.0.2.0/24\",\"v\":4,\"p\":\"192.0.2.0/24\",\"n\":3}]}\n");
     }
 
     @Test

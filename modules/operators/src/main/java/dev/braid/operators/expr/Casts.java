@@ -126,8 +126,8 @@ public final class Casts implements Kernel {
                         default -> null;
                     };
                 case TIMESTAMP -> text.indexOf('-', 1) > 0 ? parseTime(text) : Long.parseLong(text);
-                case INET -> NetText.address(text);
-                case CIDR -> text.indexOf('/') < 0 ? NetText.address(text) : NetText.prefix(text);
+                case INET -> NetText.address(text).unmapped();
+                case CIDR -> NetText.meaning(text);
                 case BIGINT, DECIMAL, DOUBLE, VARCHAR -> convert(new BigDecimal(text), to, to);
             };
         } catch (NumberFormatException | DateTimeException | ArithmeticException | MalformedException _) {

@@ -86,7 +86,7 @@ final class UserMethod extends RowKernel {
                 case null -> null;
                 case String text -> Texts.bounded(Texts.wellFormed(text));
                 case Double number -> Double.isFinite(number) ? number : null;
-                case Net net -> net.truncate(net.isV6() ? 128 : 32);
+                case Net net -> net.truncate(net.isV6() ? 128 : 32).unmapped();
                 case Long number -> number;
                 case Boolean truth -> truth;
                 default -> throw new QueryLimitException(method.getName() + " returns a type that no column holds");

@@ -134,6 +134,7 @@ public final class ScanNode extends OperatorNode {
         switch (column) {
             case TextColumn texts -> System.arraycopy(texts.values(), from, vector.texts(), 0, count);
             case NetColumn nets -> {
+                nets.unmap(from, count);
                 System.arraycopy(nets.highs(), from, vector.lane(Vector.HIGH), 0, count);
                 System.arraycopy(nets.lows(), from, vector.lane(Vector.LOW), 0, count);
                 widen(nets.shapes(), from, count, vector.lane(Vector.SHAPE));

@@ -111,8 +111,8 @@ final class Typing {
                 return new Expr.Literal(Long.toString(Casts.parseTime(text.strip())), type);
             return new Expr.Literal(
                     type.equals(Type.INET)
-                            ? NetText.formatAddress(NetText.address(text))
-                            : NetText.formatPrefix(text.contains("/") ? NetText.prefix(text) : NetText.address(text)),
+                            ? NetText.formatAddress(NetText.address(text).unmapped())
+                            : NetText.formatPrefix(NetText.meaning(text)),
                     type);
         } catch (MalformedException | DateTimeParseException | ArithmeticException e) {
             throw SqlNodes.refuse(where, "'" + text + "' is no " + type + ": " + e.getMessage());
