@@ -41,8 +41,10 @@ final class Declarations {
     private final Map<String, Statement> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final Map<String, StreamDefinition> streams = new TreeMap<>();
     private final Set<String> queries = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    private final long startMillis;
 
-    Declarations(boolean ofEarlierRelease) {
+    Declarations(boolean ofEarlierRelease, long startMillis) {
+        this.startMillis = startMillis;
         names = new Namespace(ofEarlierRelease);
     }
 
@@ -184,10 +186,10 @@ final class Declarations {
         return new Relation(relation.rel(), columns, relation.order());
     }
 
-    private static QueryPlan plan(Relation query, Rel rel, Statement.Select select, RankingMode rankingMode) {
+    private QueryPlan plan(Relation query, Rel rel, Statement.Select select, RankingMode rankingMode) {
         if (RelLineage.streams(rel).isEmpty()) throw select.at().refuse("a query must read a stream");
         Costs.check(rel);
-        TimeBounds.check(query.rel(), select.at());
+        TimeBounds.check(query.rel(), select.at(), startMillis);
         List<Field> fields = Lists.map(
                 Lists.upTo(query.names().size()),
                 i -> new Field(query.names().get(i), rel.types().get(i), true));

@@ -4,6 +4,7 @@ import dev.braid.operators.plan.Outline;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.sql.algebra.Lists;
+import dev.braid.sql.algebra.TimeBounds;
 import dev.braid.sql.script.Misreadings;
 import dev.braid.sql.script.Outlines;
 import dev.braid.sql.script.Script;
@@ -22,14 +23,19 @@ public final class SqlPlanner implements Planner {
 
     @Override
     public List<Declaration> plan(List<String> earlier, String script) {
+        return planStartingAt(earlier, script, TimeBounds.ANY_START);
+    }
+
+    @Override
+    public List<Declaration> planStartingAt(List<String> earlier, String script, long startMillis) {
         List<Statement> statements = Script.parse(script);
         Misreadings.check(script);
-        return plan(new Declarations(false), earlier, statements);
+        return plan(new Declarations(false, startMillis), earlier, statements);
     }
 
     @Override
     public List<Declaration> planStored(List<String> earlier, String script) {
-        return plan(new Declarations(true), earlier, Script.parse(script));
+        return plan(new Declarations(true, TimeBounds.ANY_START), earlier, Script.parse(script));
     }
 
     private static List<Declaration> plan(Declarations declarations, List<String> earlier, List<Statement> statements) {

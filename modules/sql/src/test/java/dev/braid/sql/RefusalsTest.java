@@ -30,6 +30,11 @@ class RefusalsTest {
             CREATE VIEW v AS SELECT ^'open FROM m | never closed
             CREATE VIEW v AS SELECT^\u00A0n FROM m | U+00A0
             CREATE VIEW ^v AS SELECT n FROM m WHERE tag = 'Z\uFFFDrich' | as UTF-8
+            CREATE QUERY q AS ^SELEC n FROM m | expected a SELECT
+            CREATE QUERY q AS SELECT n FROM m WHERE tag = ^‘a’ | curly quote
+            CREATE QUERY q AS SELECT n AS ^“a” FROM m | curly quote
+            CREATE QUERY q AS SELECT n ^– 1 FROM m | this character can't stand
+            CREATE QUERY q AS SELECT n ^# 1 FROM m | this character can't stand
             CREATE VIEW v AS ^DELETE FROM m | expected a SELECT
             CREATE TABLE t (n BIGINT NOT NULL) AS VALUES (1), ^(NULL) | NOT NULL
             CREATE TABLE t (n BIGINT) AS VALUES (^1.5) | expected BIGINT

@@ -2,9 +2,14 @@ package dev.braid.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.SqlException;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -97,6 +102,74 @@ class TimeBoundsTest {
             })
     void acceptsABoundWithinTheRows(String from) {
         assertThat(Agreement.plan(VIEWS + from).stages()).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "m WHERE ts BETWEEN TIMESTAMP '2027-01-15 07:50:00' AND TIMESTAMP '2027-01-15 07:59:59'",
+                "m WHERE ts >= '2027-01-15 00:00:00'",
+                "m WHERE '2027-01-15 07:59:59' > ts",
+                "m WHERE ts > TIMESTAMP '2027-01-15 08:00:00' - INTERVAL '1' HOUR",
+                "m WHERE FLOOR(ts TO MINUTE) IN ('2027-01-15 07:58:00', '2027-01-15 09:00:00')",
+                "m WHERE EPOCH_MS(ts) / 1000 > 1799999000",
+                "m WHERE ts > FROM_EPOCH_MS(1799999000000)",
+                "m HAVING SUM(n) FILTER (WHERE ts < '2027-01-15 07:00:00') > 1",
+                "counts WHERE ts = '2027-01-15 07:59:00'",
+                "hop5 WHERE ts > '2027-01-15 07:59:50'",
+                "hop5 WHERE window_start = '2027-01-15 07:00:00' GROUP BY window_start, window_end"
+            })
+    void aClusterRefusesAFixedTimeBeforeItsRowsButAFileMayHaveIt(String from) {
+        assertThatThrownBy(() -> planAtEight(from)).hasMessageContaining("reaches back to 2027-01-15T0");
+        assertThat(Agreement.plan(VIEWS + from).stages()).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "m WHERE ts BETWEEN '2027-01-15 08:00:00' AND '2027-01-15 09:00:00'",
+                "m WHERE FLOOR(ts TO HOUR) = '2027-01-15 08:00:00'",
+                "m WHERE THIS_SECOND() >= '2027-01-01 00:00:00'",
+                "m WHERE EPOCH_MS(ts) - EPOCH_MS(THIS_SECOND()) < 500 AND EXTRACT(HOUR FROM ts) < 9",
+                "m WHERE MOD(EPOCH_MS(ts), 2) = 0",
+                "hop5 WHERE ts > '2027-01-15 07:59:57'",
+                "m LEFT JOIN lag5 l ON m.n = l.n WHERE COALESCE(l.ts, TIMESTAMP '1970-01-01 00:00:00') <= m.ts",
+                "LATEST(TABLE r, DESCRIPTOR(ts), DESCRIPTOR(prefix)) WHERE ts > '2001-01-01 00:00:00'"
+            })
+    void aClusterAcceptsAFixedTimeThatItsRowsCanHave(String from) {
+        assertThat(planAtEight(from)).isNotEmpty();
+    }
+
+    private static List<Planner.Declaration> planAtEight(String from) {
+        return new SqlPlanner().planStartingAt(List.of(TestData.STREAMS), VIEWS + from, 1_800_000_000_400L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 59, 60, 61, 300, 3599, 3600, 3601, 86_400})
+    void everyAdvisedWindowIsAccepted(int seconds) {
+        String condition = " WHERE ts > THIS_SECOND() - " + seconds + " * INTERVAL '1' SECOND";
+        String advice = String.valueOf(
+                catchThrowable(() -> Agreement.plan(VIEWS + "m" + condition)).getMessage());
+        List<String> windows = Pattern.compile("(HOP|LAGGED)\\(.*?SECOND\\)")
+                .matcher(advice)
+                .results()
+                .map(MatchResult::group)
+                .toList();
+        assertThat(windows).hasSize(seconds > 3600 ? 0 : 2);
+        for (String window : windows) {
+            String kept = advice.contains("In place of the condition") ? "" : condition;
+            assertThat(Agreement.plan(VIEWS + window.replace("TABLE t", "TABLE m") + kept)
+                            .stages())
+                    .isNotEmpty();
+        }
+    }
+
+    @Test
+    void aLongConditionCanChooseAmongEachSecondsTotals() {
+        assertThat(Agreement.plan("""
+                        CREATE QUERY q AS WITH t AS (SELECT THIS_SECOND() AS ts, site, COUNT(*) AS c FROM m GROUP BY site)
+                        SELECT SUM(c) FROM HOP(TABLE t, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '3600' SECOND)
+                        WHERE ts >= FLOOR(THIS_SECOND() TO HOUR)""").stages()).isNotEmpty();
     }
 
     @Test

@@ -56,7 +56,11 @@ final class Explanations {
 
     /** Plans a script and changes nothing. */
     void ofScript(Call call) {
-        scripts.plan(call, new Outliner(context.planner()), declarations -> explain(call, declarations));
+        scripts.plan(
+                call,
+                OptionalLong.empty(),
+                new Outliner(context.planner()),
+                declarations -> explain(call, declarations));
     }
 
     void explain(Call call, List<Planner.Declaration> declarations) {

@@ -8,11 +8,13 @@ import dev.braid.operators.plan.Outline;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.platform.Loop;
+import dev.braid.wire.Windows;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -32,18 +34,20 @@ final class PlanningQueue {
         this.context = context;
     }
 
-    /** Plans the call's body on top of the present definitions. */
-    void plan(Call call, Outliner outliner, Consumer<List<Planner.Declaration>> then) {
+    /** Plans the call's body on top of the present definitions, for queries that start at that window or else now. */
+    void plan(Call call, OptionalLong from, Outliner outliner, Consumer<List<Planner.Declaration>> then) {
         if (call.request().body().length > MOST_SCRIPT_BYTES) throw new Refusal(413, "a script may have 1 MiB at most");
         String script = new String(call.request().body(), StandardCharsets.UTF_8);
         if (script.isBlank()) throw new Refusal(400, "the body must be SQL");
         ClusterState state = context.state();
+        long startMillis =
+                Windows.startMillis(from.orElse(Windows.of(context.loop().wallMillis())));
         run(
                 call,
                 () -> {
                     outliner.read(state);
-                    List<Planner.Declaration> declarations =
-                            context.planner().plan(usedBy(script, state.definitions(), outliner), script);
+                    List<Planner.Declaration> declarations = context.planner()
+                            .planStartingAt(usedBy(script, state.definitions(), outliner), script, startMillis);
                     declarations.forEach(declaration -> outliner.of(declaration.sql()));
                     return declarations;
                 },

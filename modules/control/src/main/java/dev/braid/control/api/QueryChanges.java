@@ -64,7 +64,7 @@ final class QueryChanges {
         OptionalLong from = start(call);
         Definitions basis = context.state().definitions();
         var outliner = new Outliner(context.planner());
-        scripts.plan(call, outliner, declarations -> {
+        scripts.plan(call, from, outliner, declarations -> {
             if (!mayDeclareStreams && declarations.stream().anyMatch(this::isNewStream))
                 throw new Refusal(
                         403,

@@ -37,6 +37,11 @@ public interface Planner {
      */
     List<Declaration> plan(List<String> earlier, String script);
 
+    /** The same for queries that will start at about this time. It also refuses conditions on fixed times that they can't read. */
+    default List<Declaration> planStartingAt(List<String> earlier, String script, long startMillis) {
+        return plan(earlier, script);
+    }
+
     /** The same for a text that an earlier release ran. It is spared new checks of its spelling, and refused if its meaning has changed. */
     default List<Declaration> planStored(List<String> earlier, String script) {
         return plan(earlier, script);

@@ -14,7 +14,7 @@ public final class Costs {
     /** A replica with no twin replays this much before it can answer. */
     public static final int MAX_WINDOW_SECONDS = 3600;
 
-    private static final int MAX_SECONDS_OF_ROWS = 60;
+    static final int MAX_SECONDS_OF_ROWS = 60;
     private static final int MAX_OPERATORS = 300;
 
     /** How many rows each row may be paired with in a join without a key. */

@@ -1,6 +1,7 @@
 package dev.braid.sql.algebra;
 
 import dev.braid.frame.Type;
+import dev.braid.operators.expr.Casts;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Op;
 import dev.braid.sql.algebra.RelativeTime.Moment;
@@ -42,6 +43,8 @@ record PossibleTimes(List<RelativeTime> cases) {
         if (expr instanceof Expr.Ref ref) return columns.get(ref.column());
         if (expr instanceof Expr.Literal(String text, Type type)) {
             if (text == null) return new PossibleTimes(List.of());
+            if (type.equals(Type.TIMESTAMP) && Casts.convert(text, Type.VARCHAR, type) instanceof Long millis)
+                return of(RelativeTime.constant(millis.doubleValue()));
             return isNumber(type) ? of(RelativeTime.constant(Double.parseDouble(text))) : UNKNOWN;
         }
         if (expr.type().equals(Type.BOOLEAN)) return UNKNOWN;

@@ -60,6 +60,9 @@ record RelativeTime(Map<Moment, Double> factors, double least, double most) {
     /** Where a difference is zero, the first time is after the second by between these many milliseconds. */
     record Gap(Moment first, Moment second, long least, long most) {}
 
+    /** Where a difference is zero, the time is this many milliseconds after the epoch, at the earliest. */
+    record FixedTime(Moment time, long millis) {}
+
     static RelativeTime of(Moment moment) {
         return new RelativeTime(Map.of(moment, 1.0), 0, 0);
     }
@@ -148,6 +151,15 @@ record RelativeTime(Map<Moment, Double> factors, double least, double most) {
         if (factor == 0 || factor != -terms.getLast().getValue()) return null;
         return new Gap(
                 terms.getFirst().getKey(), terms.getLast().getKey(), millis(-most / factor), millis(-least / factor));
+    }
+
+    /** Null unless this is a multiple of one time, plus a constant. */
+    @Nullable
+    FixedTime fixedTime() {
+        if (factors.size() != 1) return null;
+        Map.Entry<Moment, Double> term = factors.entrySet().iterator().next();
+        double earliest = Math.min(-least / term.getValue(), -most / term.getValue());
+        return Double.isFinite(earliest) ? new FixedTime(term.getKey(), millis(earliest)) : null;
     }
 
     /** Bounded, so that no sum of them overflows. */

@@ -6,6 +6,7 @@ import dev.braid.operators.plan.Op;
 import dev.braid.sql.algebra.RelativeTime.Moment;
 import dev.braid.sql.script.Position;
 import dev.braid.wire.Windows;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,15 +21,20 @@ public final class TimeBounds {
     private static final List<Op> COMPARISONS = List.of(
             Op.EQUAL, Op.NOT_EQUAL, Op.IN, Op.NOT_DISTINCT, Op.LESS, Op.LESS_OR_EQUAL, Op.GREATER, Op.GREATER_OR_EQUAL);
 
-    private final Position query;
+    /** For a query that may be run over any time, such as that of a file. */
+    public static final long ANY_START = Long.MIN_VALUE / 2;
 
-    private TimeBounds(Position query) {
+    private final Position query;
+    private final long startMillis;
+
+    private TimeBounds(Position query, long startMillis) {
+        this.startMillis = startMillis;
         this.query = query;
     }
 
     /** Checks a query as it was written, with its views. */
-    public static void check(Rel rel, Position at) {
-        new TimeBounds(at).columns(rel);
+    public static void check(Rel rel, Position at, long startMillis) {
+        new TimeBounds(at, startMillis).columns(rel);
     }
 
     /** What is known of each column as a time. */
@@ -99,9 +105,27 @@ public final class TimeBounds {
             check(args, input, joining);
             if (!(expr instanceof Expr.Call call) || !COMPARISONS.contains(call.op())) continue;
             PossibleTimes left = PossibleTimes.of(args.getFirst(), input);
-            for (Expr right : args.subList(1, args.size()))
-                for (var difference : left.minus(PossibleTimes.of(right, input)).cases())
-                    check(call.op(), difference, joining);
+            for (Expr right : args.subList(1, args.size())) {
+                List<RelativeTime> differences =
+                        left.minus(PossibleTimes.of(right, input)).cases();
+                for (RelativeTime difference : differences) check(call.op(), difference, joining);
+                checkFixedTimes(differences);
+            }
+        }
+    }
+
+    /** Refuses a comparison with a time from before any row that the query will read. */
+    private void checkFixedTimes(List<RelativeTime> differences) {
+        // Beside another row's time, as in COALESCE(last.ts, '1970-01-01'), a fixed one only stands for "never".
+        if (differences.stream().anyMatch(difference -> difference.factors().size() > 1)) return;
+        for (RelativeTime difference : differences) {
+            RelativeTime.FixedTime fixed = difference.fixedTime();
+            if (fixed == null || fixed.time() == Moment.NOW) continue;
+            if (fixed.millis() < Windows.startMillis(Windows.of(startMillis)) + fixed.time().earliest)
+                throw query.refuse(
+                        ("a condition here reaches back to %s, but the query starts later, and the rows that it "
+                                        + "compares %s. Leave the condition out, or run the query over an export with braid run")
+                                .formatted(Instant.ofEpochMilli(fixed.millis()), reachOf(fixed.time())));
         }
     }
 
@@ -157,17 +181,28 @@ public final class TimeBounds {
         if (earlier == Moment.NOW)
             throw query.refuse("a condition here compares a row's time with one after this second, where no row is");
         long seconds = Math.ceilDiv(needed, Windows.LENGTH_MILLIS);
-        throw query.refuse(
-                        ("a condition here reaches %d s back, but the rows that it compares %s. Read the earlier rows "
-                                        + "FROM HOP(TABLE t, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '%d' SECOND), "
-                                        + "or FROM LAGGED(TABLE t, DESCRIPTOR(ts), INTERVAL '%1$d' SECOND) to leave out this second")
-                                .formatted(
-                                        seconds,
-                                        earlier.windowed
-                                                ? "reach only " + Math.ceilDiv(-earlier.earliest, Windows.LENGTH_MILLIS)
-                                                        + " s back"
-                                                : "are those of this second alone",
-                                        seconds + 1))
+        throw query.refuse("a condition here reaches %d s back, but the rows that it compares %s. %s"
+                        .formatted(seconds, reachOf(earlier), adviceFor(seconds)))
                 .askingForEarlierRows();
+    }
+
+    private static String reachOf(Moment time) {
+        return time.windowed
+                ? "reach only " + Math.ceilDiv(-time.earliest, Windows.LENGTH_MILLIS) + " s back"
+                : "are those of this second alone";
+    }
+
+    /** Only what {@link Costs} would accept. */
+    private static String adviceFor(long seconds) {
+        if (seconds > Costs.MAX_WINDOW_SECONDS)
+            return "No window reaches back over %d s, so store the results of a shorter TUMBLE and combine them"
+                    .formatted(Costs.MAX_WINDOW_SECONDS);
+        String windows = ("FROM HOP(TABLE t, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '%d' SECOND), "
+                        + "or FROM LAGGED(TABLE t, DESCRIPTOR(ts), INTERVAL '%d' SECOND) to leave out this second")
+                .formatted(Math.min(seconds + 1, Costs.MAX_WINDOW_SECONDS), seconds);
+        if (seconds <= Costs.MAX_SECONDS_OF_ROWS) return "Read the earlier rows " + windows;
+        return ("In place of the condition, read the earlier rows %s, and group them straight away. To keep the condition, "
+                        + "let t be each second's totals, with THIS_SECOND() AS ts")
+                .formatted(windows);
     }
 }

@@ -120,7 +120,10 @@ final class CalciteFront {
 
     private static String reason(SqlParseException e) {
         String first = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
+        if (first.startsWith("Lexical error")) return "this character can't stand outside quotes";
         return first.replaceFirst(" (?:near|at) line [0-9]+, column [0-9]+\\.?", "")
+                .replaceFirst("^Non-query expression encountered.*", "expected a SELECT")
+                .replaceFirst("^Query expression encountered.*", "a SELECT here needs parentheses around it")
                 .replaceFirst("^Encountered \"<EOF>\"", "the statement ends too soon")
                 .replaceFirst(
                         "^Encountered (\".*\")$", "unexpected $1; a reserved word needs double quotes to be a name");

@@ -2,6 +2,8 @@ package dev.braid.sql.script;
 
 /** Cuts a script into tokens: enough to find its statements, and to read the parts that Calcite has no grammar for. */
 final class Lexer {
+    private static final String CURLY_QUOTES = "‘’‚“”„«»";
+
     private final String script;
     private int offset;
     private int line = 1;
@@ -25,6 +27,8 @@ final class Lexer {
         }
         if (Character.isSpaceChar(first) || Character.isISOControl(first) || first == '\uFFFD')
             throw at.refuse("U+%04X can't stand here; retype it, or save the script as UTF-8".formatted((int) first));
+        if (CURLY_QUOTES.indexOf(first) >= 0)
+            throw at.refuse(first + " is a curly quote; retype it as ' around a text, or \" around a name");
         step();
         while (isWordPart(first) && offset < script.length() && isWordPart(script.charAt(offset))) step();
         SqlToken.Kind kind = isWordPart(first) ? SqlToken.Kind.WORD : SqlToken.Kind.SIGN;
