@@ -81,8 +81,10 @@ final class Alarms {
                     trio,
                     "This node has just started in " + trio + ", and is " + member.recovery.activity() + ".",
                     "It takes no batches. If a second member is down, the site saves nothing and results are stale.",
-                    "Start that member, on an empty disk if need be, or replace it. As a last resort, override the wait:"
-                            + " if this node's disk is not current, that can lose acknowledged batches and change a window.");
+                    member.recovery.isHeldUpForLong()
+                            ? "Start that member, on an empty disk if need be, or replace it. As a last resort, override the wait:"
+                                    + " if this node's disk is not current, that can lose acknowledged batches and change a window."
+                            : "This passes by itself once the trio's members run. Start any that doesn't.");
             return;
         }
         for (Peer peer : member.peers)

@@ -69,6 +69,19 @@ class RecoveryTest {
     }
 
     @Test
+    void theOverrideIsAdvisedOnlyAfterALongWaitForAnAbsentMember() {
+        for (int step = 0; step < 300; step++)
+            assertThat(site.run(10).ingest(0).warnings().toString()).doesNotContain("override");
+        site.machine(2).kill();
+        site.run(3000).machine(0).losePower();
+        site.run(1000).machine(0).start();
+        assertThat(site.run(20_000).ingest(0).warnings().toString())
+                .contains("ingest-merging")
+                .doesNotContain("override");
+        assertThat(site.run(110_000).ingest(0).warnings().toString()).contains("override");
+    }
+
+    @Test
     void aStartThatWaitsForItsOwnDiskNamesNoPeer() {
         site.run(3000).machine(0).kill();
         site.machine(0).disk().syncNanos = 2_000_000_000;

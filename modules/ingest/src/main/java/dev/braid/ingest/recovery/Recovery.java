@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
  * be empty or old, and look current to a peer that missed its writes. Only a standing fence excuses one of them. Later it catches up whenever a session begins.
  */
 public final class Recovery {
+    private static final long LONG_WAIT_NANOS = 120_000_000_000L;
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
     private static final long RETRY_NANOS = 200_000_000;
@@ -51,6 +52,7 @@ public final class Recovery {
     }
 
     private final Loop loop;
+    private final long startedNanos;
     private final Peers peers;
     private final Store store;
     private final Ledger ledger;
@@ -94,6 +96,7 @@ public final class Recovery {
         this.agreement = agreement;
         this.reconciler = reconciler;
         this.history = history;
+        startedNanos = loop.nanos();
         sides = new Side[] {new Side(loop.nanos()), new Side(loop.nanos())};
     }
 
@@ -174,14 +177,22 @@ public final class Recovery {
             refill.lackNothing();
             return peer.id();
         }
-        for (Peer peer : peers) {
-            if (ready
-                    || merged[peer.slot()]
-                    || peer.isOpen()
-                    || !peers.other(peer).isOpen()) continue;
-            doWithout(peer);
-            return peer.id();
-        }
+        if (!(onlyAbsentPeer() instanceof Peer absent)) return null;
+        doWithout(absent);
+        return absent.id();
+    }
+
+    /** Whether {@link #stopWaiting} would end a wait that is longer than members take to start one after another. */
+    public boolean isHeldUpForLong() {
+        return onlyAbsentPeer() != null && loop.nanos() - startedNanos > LONG_WAIT_NANOS;
+    }
+
+    private @Nullable Peer onlyAbsentPeer() {
+        for (Peer peer : peers)
+            if (!ready
+                    && !merged[peer.slot()]
+                    && !peer.isOpen()
+                    && peers.other(peer).isOpen()) return peer;
         return null;
     }
 
