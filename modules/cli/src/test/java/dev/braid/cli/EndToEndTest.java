@@ -60,6 +60,13 @@ class EndToEndTest {
                             .body())
                     .contains("\"down\":[\"sin-2\"]");
             demo.awaitOutput("over: kill sin-2");
+            Matcher console = Pattern.compile("(\\S+)/#token=([^&]+)").matcher(demo.output());
+            assertThat(console.find()).isTrue();
+            String replacement = "CREATE OR REPLACE QUERY anomalies AS SELECT COUNT(*) AS n FROM measurements";
+            assertThat(post(console.group(1) + "/v1/queries", console.group(2), replacement)
+                            .statusCode())
+                    .isBetween(200, 202);
+            demo.awaitOutput("anomalies was replaced");
             demo.askToStop();
 
             demo.assertSucceedsAndLeavesNoProcess();

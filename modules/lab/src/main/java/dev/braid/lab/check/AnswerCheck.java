@@ -55,7 +55,8 @@ final class AnswerCheck {
         }
         if (compared == 0) evidence.findings.add(Promise.EVIDENCE, "no window could be compared with the oracle's");
         windowsWithRows.forEach((query, windows) -> {
-            if (windows == 0) evidence.findings.add(Promise.EVIDENCE, query + " had no rows in any checked window");
+            if (windows == 0 && !evidence.changedAfter.containsKey(query))
+                evidence.findings.add(Promise.EVIDENCE, query + " had no rows in any checked window");
         });
         possibleVersions.forEach((query, versions) -> {
             if (versions.size() > 1) evidence.findings.add(Promise.EVIDENCE, query + " never reached its last version");

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Holds a run's records against the promises. */
 public final class Check {
@@ -47,7 +48,18 @@ public final class Check {
 
     /** The seconds whose windows the scenario wants compared with the oracle's: the last ones. */
     public Span usualSpan() {
-        long until = evidence.lastWindow() + 1 - evidence.clock.firstMeasuredWindow();
+        return spanUpTo(evidence.lastWindow());
+    }
+
+    /** The usual span, and the last seconds of each query that was changed from outside. */
+    public List<Span> lastSpans() {
+        return Stream.concat(Stream.of(evidence.lastWindow()), evidence.changedAfter.values().stream())
+                .map(this::spanUpTo)
+                .toList();
+    }
+
+    private Span spanUpTo(long window) {
+        long until = window + 1 - evidence.clock.firstMeasuredWindow();
         return new Span(
                 Math.max(
                         -evidence.clock.warmUp(),
@@ -96,8 +108,9 @@ public final class Check {
         timings.clear();
         List<CheckedQuery> standing = CheckedQuery.standing(evidence.scenario);
         for (int console = 0; console < evidence.scenario.consoles().count(); console++)
-            for (Following following :
+            for (Following planned :
                     Following.of(console, evidence.scenario, standing, evidence.clock, evidence.endMillis)) {
+                Following following = planned.upTo(evidence.changedAfter.getOrDefault(planned.query(), Long.MAX_VALUE));
                 var copies = byConsoleAndQuery.getOrDefault(console + " " + following.query(), List.of());
                 if (copies.isEmpty()) evidence.findings.add(Promise.EVIDENCE, "console " + console + " left no record");
                 copies.forEach(copy -> streams.run(copy, following));

@@ -40,6 +40,7 @@ final class RunFacts {
     final Map<String, Scenario.Phase> phases = new LinkedHashMap<>();
     final SortedMap<Long, Integer> lag = new TreeMap<>();
     final ReceiptTimes receipts = new ReceiptTimes();
+    final SortedMap<String, Long> changedAfter = new TreeMap<>();
     final Findings findings = new Findings();
     final SortedSet<String> seen = new TreeSet<>();
 
@@ -66,6 +67,7 @@ final class RunFacts {
         records.loads().forEach(load -> absorb(load.lag(), load.findings()));
         for (LoadRecord load : records.loads()) receipts.addEncoded(load.receiptMicros());
         records.watches().forEach(watch -> absorb(watch.lag(), watch.findings()));
+        records.watches().forEach(watch -> changedAfter.putAll(watch.changedAfter()));
         for (ClusterRecord cluster : records.clusters()) {
             faults.addAll(cluster.faults());
             findings.addAll(cluster.findings());

@@ -48,11 +48,15 @@ public final class DemoCommand implements Tool {
             Interrupt interrupt = Interrupt.catchSignals();
             plan = run.plan;
             welcome(run, panel);
-            records = run.play(interrupt::requested);
+            var changes = new AnalystChanges(run, say);
+            records = run.play(() -> {
+                changes.lookIfDue();
+                return interrupt.requested();
+            });
         }
         System.out.println("\nChecking what the consoles got against DuckDB.");
         var check = new Check(plan, records);
-        RunReport report = check.run(check.usualSpan(), directory);
+        RunReport report = check.run(check.lastSpans(), directory);
         report.print(System.out);
         if (report.verdict() == RunReport.Verdict.HELD) Directories.delete(directory);
         else System.out.println("The logs and records are in " + directory);

@@ -23,4 +23,8 @@ public record Following(String query, long atMillis, long firstWindow, long last
                     Math.min(last, clock.firstMeasuredWindow() + query.until() - 1)));
         return followed;
     }
+
+    public Following upTo(long window) {
+        return new Following(query, atMillis, firstWindow, Math.min(lastWindow, window));
+    }
 }

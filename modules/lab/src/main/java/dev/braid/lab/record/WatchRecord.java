@@ -1,16 +1,22 @@
 package dev.braid.lab.record;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 
-/** What one host's consoles got. */
+/**
+ * What one host's consoles got.
+ *
+ * @param changedAfter for a query that someone outside the scenario replaced or dropped, the last window that is recorded
+ */
 public record WatchRecord(
         String host,
         long firstWindow,
         List<Answer> answers,
         List<Subscription> subscriptions,
         SortedMap<Long, Integer> lag,
-        List<Finding> findings) {
+        List<Finding> findings,
+        SortedMap<String, Long> changedAfter) {
     public static final int LATE = 1;
     public static final int WHILE_STALE = 2;
 
@@ -31,6 +37,25 @@ public record WatchRecord(
             List<Connection> connections,
             List<Alarm> alarms,
             List<Silence> silences) {
+
+        /** Without what came from the first window after this one on. */
+        public Subscription upTo(long lastWindow) {
+            int count = (int) Arrays.stream(windows())
+                    .takeWhile(window -> window <= lastWindow)
+                    .count();
+            return new Subscription(
+                    console,
+                    query,
+                    from,
+                    Arrays.copyOf(steps, count),
+                    Arrays.copyOf(delays, count),
+                    Arrays.copyOf(flags, count),
+                    connections,
+                    alarms.stream()
+                            .filter(alarm -> alarm.awaitedWindow() <= lastWindow)
+                            .toList(),
+                    silences);
+        }
 
         public long[] windows() {
             long[] windows = new long[steps.length];

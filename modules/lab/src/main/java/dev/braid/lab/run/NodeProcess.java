@@ -136,7 +136,7 @@ final class NodeProcess {
         if (metrics.isPresent()) Files.write(logs.resolve(node.name() + ".metrics"), metrics.get());
     }
 
-    private Optional<byte[]> get(String path, String token) {
+    Optional<byte[]> get(String path, String token) {
         try {
             var request =
                     (HttpURLConnection) URI.create(node.url() + path).toURL().openConnection(Proxy.NO_PROXY);

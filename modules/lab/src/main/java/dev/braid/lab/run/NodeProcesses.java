@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -146,6 +147,13 @@ public final class NodeProcesses implements AutoCloseable {
                 traffic,
                 List.copyOf(overlay),
                 findings.list());
+    }
+
+    /** The page as the first node that answers has it. */
+    public Optional<byte[]> getFromAny(String path, String token) {
+        return processes.values().stream()
+                .flatMap(process -> process.get(path, token).stream())
+                .findFirst();
     }
 
     void saveMetrics(String token) throws IOException {

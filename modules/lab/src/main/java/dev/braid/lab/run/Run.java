@@ -39,11 +39,11 @@ public final class Run implements AutoCloseable {
     public final Clock clock;
     public final NodeProcesses nodes;
     public final Faults faults;
+    public final Watch watch;
 
     private final Place place;
     private final @Nullable EmulatorProcess emulator;
     private final Load load;
-    private final Watch watch;
     private final Thread director;
 
     /** Returns once the cluster is ready and the input is about to start. */

@@ -18,9 +18,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Plays one host's share of the consoles, from the moment it is made. Each follows its queries at two nodes. */
 public final class Watch implements AutoCloseable {
@@ -34,6 +38,7 @@ public final class Watch implements AutoCloseable {
     private final EventLoop loop = group.next();
     private final ConsoleStream.Desk desk;
     private final Map<ConsoleStream, Following> subscribers = new LinkedHashMap<>();
+    private final SortedMap<String, Long> changedAfter = new ConcurrentSkipListMap<>();
     private final ScheduleLag lag = new ScheduleLag();
 
     /** The listener gets each window's event when it is first seen, on the consoles' thread. */
@@ -68,6 +73,26 @@ public final class Watch implements AutoCloseable {
         }
     }
 
+    /** For each query, the newest window that all of its streams have had. */
+    public Map<String, Long> reachedByAll() {
+        return loop.submit(() -> subscribers.entrySet().stream()
+                        .collect(Collectors.toMap(
+                                entry -> entry.getValue().query(),
+                                entry -> entry.getKey().latest(),
+                                Math::min)))
+                .syncUninterruptibly()
+                .getNow();
+    }
+
+    /** Someone outside the scenario has changed this query, so its later windows are neither awaited nor recorded. */
+    public void noteChange(String query, long afterWindow) {
+        changedAfter.put(query, afterWindow);
+    }
+
+    private long lastRecorded(String query) {
+        return changedAfter.getOrDefault(query, Long.MAX_VALUE);
+    }
+
     /** Waits until every stream has reached the input's end, or the time to drain is up. */
     public WatchRecord finish(long endMillis) throws InterruptedException {
         return finish(endMillis, () -> false);
@@ -85,14 +110,22 @@ public final class Watch implements AutoCloseable {
         return new WatchRecord(
                 host,
                 clock.firstWindow(),
-                desk.answers().list(),
-                subscribers.keySet().stream().map(ConsoleStream::record).toList(),
+                desk.answers().list().stream()
+                        .filter(answer -> answer.window() <= lastRecorded(answer.query()))
+                        .toList(),
+                subscribers.keySet().stream()
+                        .map(ConsoleStream::record)
+                        .map(stream -> stream.upTo(lastRecorded(stream.query())))
+                        .toList(),
                 lag.bySecond(),
-                desk.findings().list());
+                desk.findings().list(),
+                new TreeMap<>(changedAfter));
     }
 
     private boolean reached(long window) {
         return loop.submit(() -> subscribers.entrySet().stream()
+                        .filter(entry ->
+                                !changedAfter.containsKey(entry.getValue().query()))
                         .allMatch(entry -> entry.getKey().latest()
                                 >= Math.min(window, entry.getValue().lastWindow())))
                 .syncUninterruptibly()

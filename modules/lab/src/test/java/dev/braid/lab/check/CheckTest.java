@@ -261,7 +261,7 @@ class CheckTest {
                 .toList();
         return new RunRecords(
                 List.of(load()),
-                List.of(new WatchRecord(Hosts.LOOPBACK, START, answers, streams, lag, List.of())),
+                List.of(new WatchRecord(Hosts.LOOPBACK, START, answers, streams, lag, List.of(), new TreeMap<>())),
                 List.of(new ClusterRecord(
                         Hosts.LOOPBACK, List.of(), new TreeMap<>(), heaps, new TreeMap<>(), overlay, List.of())));
     }
