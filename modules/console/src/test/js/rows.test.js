@@ -43,6 +43,7 @@ test('filters go by region, family, overlap and origin', () => {
   assert.deepEqual(passing({ search: '10.0.0.0/8' }), [0]);
   assert.deepEqual(passing({ search: '10.1.2.77' }), [0]);
   assert.deepEqual(passing({ search: '2001:DB8:5:0:0:0:0:1' }), [2]);
+  assert.deepEqual(passing({ search: '::ffff:10.1.2.77' }), [0]);
   assert.deepEqual(passing({ search: '::/0' }), [2]);
   assert.deepEqual(passing({ search: 'AS64500' }), [0]);
   assert.deepEqual(passing({ search: 'Euro' }), [1, 2]);

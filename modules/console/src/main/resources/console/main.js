@@ -1,8 +1,9 @@
 import { App } from './app.js';
 import { takeSecrets } from './data/address.js';
-import { Cluster, messageOf, Refusal } from './data/cluster.js';
+import { Cluster, messageOf, onSignOutElsewhere, Refusal } from './data/cluster.js';
 import { rememberLab } from './data/lab.js';
 import { render } from './libraries.js';
+import { forgetVerdict } from './views/editor.js';
 import { shell } from './views/shell.js';
 import { signIn } from './views/sign-in.js';
 import { loadLand } from './views/world-map.js';
@@ -29,6 +30,7 @@ async function enter(token) {
 function leave(reason) {
   app?.close();
   app = undefined;
+  forgetVerdict();
   document.title = 'Braid';
   render(signIn(reason, enter), document.body);
 }
@@ -40,10 +42,15 @@ function tokenFromLink() {
 }
 
 addEventListener('hashchange', () => {
+  forgetVerdict();
   const token = tokenFromLink();
   if (token) enter(token);
   else app?.refresh();
 });
 document.addEventListener('visibilitychange', () => app?.refresh());
 addEventListener('pagehide', () => app?.suspend());
+onSignOutElsewhere(() => {
+  leave('');
+  sessionStorage.clear();
+});
 enter(tokenFromLink());

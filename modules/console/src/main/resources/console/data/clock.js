@@ -1,5 +1,11 @@
 const LEAST_STEP_MS = 1000;
 
+/** @param {number} millisSinceEpoch */
+export function timestamp(millisSinceEpoch) {
+  const date = new Date(millisSinceEpoch);
+  return Number.isNaN(date.getTime()) ? String(millisSinceEpoch) : date.toISOString();
+}
+
 /**
  * The nodes' time, since a laptop's can be minutes off. The browser's wall clock can be set back, and its steady clock
  * stands still while the laptop sleeps. Either would make old results look fresh, so the later of the two counts.

@@ -10,6 +10,11 @@ const MOST_FAILURES = 3;
 /** Set while the browser holds the cookie of a login that its user has ended. */
 const SIGNED_OUT = `braid.signed-out.${new URL('.', location.href).pathname}`;
 
+/** @param {() => void} listener called when another tab of this browser signs out */
+export function onSignOutElsewhere(listener) {
+  addEventListener('storage', ({ key, newValue }) => key === SIGNED_OUT && newValue && listener());
+}
+
 /** A node's answer that says no. */
 export class Refusal extends Error {
   /** @param {number} status @param {{error?: string, oldest_window?: number, line?: number, column?: number}} body */

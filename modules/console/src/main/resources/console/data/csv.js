@@ -3,12 +3,20 @@
 const NUMBER = /^-?\d+(\.\d+)?(e[+-]?\d+)?$/i;
 const FORMULA = /^(\s*[=+\-@＝＋－＠]|[\t\r\n])/;
 
-/** @param {string[]} columns @param {Pick<Result, 'window' | 'rows'>[]} results */
+/**
+ * If some window is partial, a last column says which.
+ * @param {string[]} columns @param {Pick<Result, 'window' | 'rows' | 'partial'>[]} results
+ */
 export function toCsv(columns, results) {
-  const lines = results.flatMap(({ window, rows }) =>
-    rows.map((row) => [new Date(window * 1000).toISOString(), ...columns.map((column) => row[column] ?? null)]),
+  const marks = results.some((result) => result.partial) ? ['window_partial'] : [];
+  const lines = results.flatMap(({ window, rows, partial = false }) =>
+    rows.map((row) => [
+      new Date(window * 1000).toISOString(),
+      ...columns.map((column) => row[column] ?? null),
+      ...marks.map(() => partial),
+    ]),
   );
-  return [['window_utc', ...columns], ...lines].map((line) => `${line.map(field).join(',')}\r\n`).join('');
+  return [['window_utc', ...columns, ...marks], ...lines].map((line) => `${line.map(field).join(',')}\r\n`).join('');
 }
 
 /** @param {Value} value */

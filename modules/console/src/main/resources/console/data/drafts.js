@@ -5,8 +5,10 @@ const CURRENT = 'braid.draft';
 const SAVED = 'braid.draft.saved';
 const SET_ASIDE = 'braid.draft.aside';
 
-const EXAMPLE = `-- A query runs once a second, on the rows of that second.
-CREATE QUERY loss_by_site AS
+const COMMENT = /(?:--|\/\/).*|\/\*[\s\S]*?\*\//g;
+
+const EXAMPLE = `CREATE QUERY loss_by_site AS
+-- A query runs once a second, on the rows of that second.
 SELECT site, COUNT(*) AS sent, COUNT(*) - COUNT(rtt_us) AS lost
 FROM measurements
 GROUP BY site
@@ -22,9 +24,20 @@ export function setDraft(sql) {
   sessionStorage.setItem(CURRENT, sql);
 }
 
-/** @param {string} sql */
-export function markSaved(sql) {
-  sessionStorage.setItem(SAVED, sql);
+/**
+ * The cluster keeps a statement from its first word to its last. The comments around it are only in this tab's drafts.
+ * @param {string} statement
+ */
+export function withItsComments(statement) {
+  const isOnlyStatement = (/** @type {string} */ script) =>
+    script.includes(statement) && !script.replace(statement, '').replace(COMMENT, '').replaceAll(';', '').trim();
+  return [draft(), ...draftsSetAside().toReversed()].find(isOnlyStatement) ?? statement;
+}
+
+/** @param {string} script that the cluster has taken @param {string[]} statements as it keeps them */
+export function markSaved(script, statements) {
+  const around = statements.reduce((rest, statement) => rest.replace(statement, ''), script);
+  if (!around.match(COMMENT)) sessionStorage.setItem(SAVED, script);
 }
 
 /** @returns {string[]} the unsaved drafts that others have replaced */

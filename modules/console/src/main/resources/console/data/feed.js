@@ -1,3 +1,4 @@
+import { keepArrivals, recallArrivals } from './arrivals.js';
 import { Refusal } from './cluster.js';
 import { RETRY_MS, readEvents, SILENCE_MS, sleep } from './events.js';
 import { Windows } from './windows.js';
@@ -44,12 +45,7 @@ export class Feed {
     this.#cluster = cluster;
     this.query = query;
     this.#onChange = onChange;
-    // Only this browser knows when a window reached it, so it keeps that through a reload.
-    this.windows.arrivals = new Map(JSON.parse(sessionStorage.getItem(this.#arrivalsKey) ?? '[]'));
-  }
-
-  get #arrivalsKey() {
-    return `braid.arrivals.${this.query}`;
+    this.windows.arrivals = recallArrivals(query);
   }
 
   /** The subscriptions that are alive. */
@@ -65,12 +61,10 @@ export class Feed {
   }
 
   stop() {
+    if (this.#running) keepArrivals(this.query, this.windows.arrivals);
     this.#running = false;
     this.#loading?.abort();
     this.#subscriptions.clear();
-    // The storage is small, so it gets only the marks that matter.
-    const late = [...this.windows.arrivals].filter(([, arrival]) => arrival.late);
-    if (late.length) sessionStorage.setItem(this.#arrivalsKey, JSON.stringify(late));
   }
 
   /** Keeps these windows, and fetches those that aren't here. @param {number} from @param {number} to */

@@ -6,7 +6,15 @@ export function parsePrefix(text) {
   const width = address.includes(':') ? 128 : 32;
   const bits = width === 128 ? parseV6(address) : parseV4(address);
   if (bits === undefined || Number(length) > width) return undefined;
-  return { width, bits, length: Number(length ?? width) };
+  return unmapped({ width, bits, length: Number(length ?? width) });
+}
+
+/** As in queries, `::ffff:192.0.2.7` is `192.0.2.7`. @param {Prefix} prefix @returns {Prefix} */
+function unmapped(prefix) {
+  const { bits, length } = prefix;
+  return bits >> 32n === 0xffffn && length >= 96
+    ? { width: 32, bits: bits & 0xffffffffn, length: length - 96 }
+    : prefix;
 }
 
 /** Whether one contains the other. @param {Prefix} a @param {Prefix} b */

@@ -1,4 +1,5 @@
 import { rank } from '../data/anomalies.js';
+import { hasColumns } from '../data/columns.js';
 import { rowFilter } from '../data/filters.js';
 import { freshness } from '../data/freshness.js';
 import { html, nothing } from '../libraries.js';
@@ -6,7 +7,7 @@ import { exportRanking, exportRows } from './export.js';
 import { choice, filterBar } from './filter-bar.js';
 import { prefixPanel } from './prefix.js';
 import { ranking } from './ranking.js';
-import { regionalRanking } from './regional.js';
+import { regionalRanking, regionalResults } from './regional.js';
 import { regionMap, regionMatrix } from './regions.js';
 import { absence, timeline } from './timeline.js';
 
@@ -15,6 +16,7 @@ import { absence, timeline } from './timeline.js';
 
 const HISTORY_SECONDS = 300;
 const NEEDED_COLUMNS = ['region', 'prefix', 'score', 'sent', 'lost', 'rtt_us', 'base_rtt_us', 'route_changes'];
+const HEALTH_COLUMNS = ['region', 'probes', 'sent', 'lost', 'rtt_sum_us', 'rtt_p99_ms'];
 
 /** @type {[string, string][]} */
 const SPANS = [
@@ -43,7 +45,7 @@ function dashboard(app, query) {
   const last = window ?? 0;
   const first = last - HISTORY_SECONDS + 1;
   feed.want(first, last);
-  const history = feed.windows.between(first, last);
+  const history = feed.windows.between(first, last).filter((result) => hasColumns(query, result, NEEDED_COLUMNS));
   const span = SPANS.some(([value]) => value === app.place.span) ? Number(app.place.span || 1) : 1;
   const all = rank(history, last - span + 1);
   const passes = rowFilter(app.place, query.columns);
@@ -59,23 +61,37 @@ function dashboard(app, query) {
 
   const incomplete = (feed.windows.missing()?.to ?? -1) > last - span;
   const results = incomplete ? [] : feed.windows.between(last - span + 1, last);
-  const known = Boolean(feed.windows.get(window)) && !outdated && !incomplete;
+  const unlike = results.some((result) => !history.includes(result));
+  const known = Boolean(feed.windows.get(window)) && !outdated && !incomplete && !unlike;
   const regions = { names, sites, health, history, results, anomalies: all, window: last, known };
+  const staleAfter = feed.windows.newest ?? 0;
+  const regional = outdated ? regionalResults(app, query, staleAfter) : undefined;
+  const label = regional ? 'Export the stale rows' : 'Export CSV';
   const exports =
     span === 1
-      ? exportRows(app, 'Export CSV', query, results)
-      : [exportRanking(query, results, listed), exportRows(app, 'Export each second', query, results)];
+      ? exportRows(app, label, query, results)
+      : [exportRanking(label, query, results, listed), exportRows(app, 'Export each second', query, results)];
 
   let emptiness = 'No anomalies.';
   if (!feed.windows.get(window)) emptiness = absence(feed, window);
+  else if (unlike) emptiness = 'The query had other columns then. Queries shows them.';
   else if (all.length) emptiness = 'No listed anomaly passes the filters. Each second lists only its worst.';
   else if (!measured) emptiness = 'No data: no probe measured anything in this second.';
   else if (incomplete) emptiness = 'Loading…';
-  else if (results.some((result) => result.left_out_sites)) emptiness = 'No anomalies in what was counted.';
+  else if (results.some((result) => result.left_out_sites || result.partial))
+    emptiness = 'No anomalies in what was counted.';
+
+  const since = regional?.history.filter((result) => result.window > staleAfter) ?? [];
+  const charts = app.place.prefix ? prefixPanel(app, history, since, names, since.at(-1)?.window ?? last) : nothing;
 
   return html`
-    ${timeline(app, feed, { emptyIsGood: measured })}
-    ${outdated ? regionalRanking(app, query) : nothing}
+    ${timeline(app, feed, { emptyIsGood: measured, present: regional?.newest })}
+    ${
+      regional
+        ? html`<div class="current ${since.length && app.place.prefix ? 'columns' : ''}">
+            ${regionalRanking(app, query, regional)}${since.length ? charts : nothing}</div>`
+        : nothing
+    }
     <div class="columns results">
       <section class="card">
         <header>
@@ -86,7 +102,7 @@ function dashboard(app, query) {
         ${listed.length ? ranking(app, listed, last, span) : html`<p class="placeholder">${emptiness}</p>`}
       </section>
       <div class="stack">
-        ${app.place.prefix ? prefixPanel(app, history, names, last) : nothing}
+        ${since.length ? nothing : charts}
         ${regionMap(app, regions)}
         ${regionMatrix(app, regions)}
       </div>
@@ -95,8 +111,10 @@ function dashboard(app, query) {
 
 /** Two queries' windows don't arrive together, so the one before will do. @param {App} app @param {number} window */
 function regionHealth(app, window) {
-  if (!app.queries?.some(({ name }) => name === 'region_health')) return undefined;
-  const feed = app.feed('region_health');
+  const query = app.queries?.find(({ name }) => name === 'region_health');
+  if (!query) return undefined;
+  const feed = app.feed(query.name);
   feed.want(window - 1, window);
-  return feed.windows.get(window) ?? feed.windows.get(window - 1);
+  const result = feed.windows.get(window) ?? feed.windows.get(window - 1);
+  return result && hasColumns(query, result, HEALTH_COLUMNS) ? result : undefined;
 }

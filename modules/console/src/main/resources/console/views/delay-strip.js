@@ -3,14 +3,18 @@ import { html, repeat } from '../libraries.js';
 import { clock, count } from './format.js';
 
 /** @import { App } from '../app.js' */
+/** @import { Place } from '../data/address.js' */
 /** @import { Feed } from '../data/feed.js' */
 
 const MARKS = 120;
 const FULL_HEIGHT_MS = 2500;
 
-/** One mark for each window, as tall as its delay. A click pauses there. @param {App} app @param {Feed} feed */
-export function delayStrip(app, feed) {
-  const { at } = app.place;
+/**
+ * One mark for each window, as tall as its delay. A click pauses there.
+ * @param {App} app @param {Feed} feed @param {number | undefined} at
+ * @param {Partial<Place>} past where to look at a window, if not in this view
+ */
+export function delayStrip(app, feed, at, past) {
   const overdue = Math.floor((app.cluster.now() - DEADLINE_MS) / 1000) - 1;
   const present = Math.max(feed.windows.newest ?? 0, overdue);
   const last = at === undefined ? present : Math.min(present, at + MARKS / 2);
@@ -25,19 +29,19 @@ export function delayStrip(app, feed) {
   return html`
     <figure class="strip">
       <div class="marks" role="img" aria-label=${summary}>
-        ${repeat(windows, String, (window) => mark(app, feed, window))}
+        ${repeat(windows, String, (window) => mark(app, feed, window, window === at, past))}
         <span class="deadline" style="bottom: ${(100 * DEADLINE_MS) / FULL_HEIGHT_MS}%">2 s deadline</span>
       </div>
       <figcaption class="hint"><span>${clock(last - MARKS + 1)}</span><span>${summary}</span><span>${clock(last)}</span></figcaption>
     </figure>`;
 }
 
-/** @param {App} app @param {Feed} feed @param {number} window */
-function mark(app, feed, window) {
+/** @param {App} app @param {Feed} feed @param {number} window @param {boolean} chosen @param {Partial<Place>} past */
+function mark(app, feed, window, chosen, past) {
   const { kind, words, delayMs } = describe(feed, window, app.cluster.now());
   return html`
-    <a class="mark ${kind} ${window === app.place.at ? 'chosen' : ''}" data-window=${window} tabindex="-1"
-      href=${app.link({ at: window })} title="${clock(window)} UTC: ${words}"
+    <a class="mark ${kind} ${chosen ? 'chosen' : ''}" data-window=${window} tabindex="-1"
+      href=${app.link({ ...past, at: window })} title="${clock(window)} UTC: ${words}"
       style="--height: ${Math.round(100 * Math.min(1, delayMs / FULL_HEIGHT_MS))}%"></a>`;
 }
 

@@ -1,5 +1,5 @@
 import { messageOf, Refusal } from '../data/cluster.js';
-import { draft, draftsSetAside, markSaved, openDraft, setDraft } from '../data/drafts.js';
+import { draft, draftsSetAside, markSaved, openDraft, setDraft, withItsComments } from '../data/drafts.js';
 import { html, live } from '../libraries.js';
 import { entered, sentence } from './format.js';
 import { highlight, wordAt } from './sql-text.js';
@@ -7,11 +7,14 @@ import { highlight, wordAt } from './sql-text.js';
 /** @import { App } from '../app.js' */
 /** @import { Explanation, Query, Stream } from '../data/replies.js' */
 
+const NO_STATEMENT = 'The script has no statement.';
 const TYPING_PAUSE_MS = 600;
+/** What a script lacked may have been declared since. */
+const RECHECK_MS = 10_000;
 
 /**
  * What the cluster said of one version of the text.
- * @type {{sql: string, queries?: Explanation[], error?: string, line?: number, column?: number} | undefined}
+ * @type {{sql: string, queries?: Explanation[], definitions?: string[], error?: string, line?: number, column?: number} | undefined}
  */
 let verdict;
 /** @type {string | undefined} */
@@ -20,10 +23,18 @@ let scheduled;
 let timer;
 let submitting = false;
 
+/** A verdict holds for the cluster as it was, and for the user who asked. */
+export function forgetVerdict() {
+  clearTimeout(timer);
+  verdict = scheduled = undefined;
+}
+
 /** Opens a running query in the editor. @param {App} app @param {Query} query */
 export function edit(app, query) {
-  openDraft(query.sql.replace(/^CREATE\s+QUERY/im, 'CREATE OR REPLACE QUERY'));
-  markSaved(draft());
+  const replacement = query.sql.replace(/^CREATE\s+QUERY/i, 'CREATE OR REPLACE QUERY');
+  openDraft(withItsComments(query.sql));
+  setDraft(draft().replace(query.sql, () => replacement));
+  markSaved(draft(), [replacement]);
   app.go({ view: 'sql' });
   app.refresh();
 }
@@ -49,7 +60,7 @@ export function editorView(app) {
           <header>
             <h2>SQL editor</h2>
             <span class="hint">${allowed ? 'Checked as you type. Ctrl+Enter runs it.' : 'Checking and running SQL need the role analyst.'}</span>
-            <button class="primary" ?disabled=${!allowed || submitting} @click=${() => submit(app)}>${submitting ? 'Starting…' : 'Run'}</button>
+            <button class="primary" ?disabled=${!allowed || submitting || !sql.trim()} @click=${() => submit(app)}>${submitting ? 'Starting…' : 'Run'}</button>
           </header>
           ${draftsSetAside().map((text) => setAside(app, text))}
           <div class="editor">
@@ -90,7 +101,8 @@ function scriptPath(app) {
 /** @param {typeof verdict} current */
 function summary(current) {
   if (!current) return 'Checking…';
-  return current.error ? sentence(current.error) : '✓ The script is valid.';
+  if (current.error) return sentence(current.error);
+  return current.queries?.length || current.definitions?.length ? '✓ The script is valid.' : NO_STATEMENT;
 }
 
 /** @param {string} sql @param {typeof verdict} current */
@@ -116,25 +128,32 @@ function checkSoon(app, sql) {
   timer = setTimeout(async () => {
     const outcome = await app.cluster.change('POST', `${scriptPath(app)}?dry_run=true`, sql).catch((error) => {
       // No answer is no verdict, so the next drawing asks again.
-      if (!(error instanceof Refusal && error.isFinal)) scheduled = undefined;
+      if (!(error instanceof Refusal && error.isFinal)) askAgain();
       return refusalOf(error);
     });
     if (sql === draft()) verdict = { sql, ...outcome };
+    if (sql === scheduled && outcome.error) timer = setTimeout(askAgain, RECHECK_MS);
     app.refresh();
   }, TYPING_PAUSE_MS);
 }
 
+function askAgain() {
+  scheduled = undefined;
+}
+
 /** @param {App} app */
 async function submit(app) {
-  if (submitting) return;
   const sql = draft();
+  if (submitting || !sql.trim()) return;
   submitting = true;
   app.refresh();
   try {
     const { queries, definitions } = await app.changeQueries('POST', scriptPath(app), sql);
-    markSaved(sql);
-    if (queries.length) app.go({ view: 'queries', query: queries.at(-1).name, at: undefined });
-    else app.attempt(async () => `Declared ${definitions.join(', ')}`);
+    markSaved(sql, app.queries?.map((query) => query.sql) ?? []);
+    forgetVerdict();
+    const unfiltered = { search: '', region: '', family: '', at: undefined };
+    if (queries.length) app.go({ view: 'queries', query: queries.at(-1).name, ...unfiltered });
+    else app.attempt(async () => (definitions.length ? `Declared ${definitions.join(', ')}` : NO_STATEMENT));
   } catch (error) {
     clearTimeout(timer);
     verdict = { sql, ...refusalOf(error) };

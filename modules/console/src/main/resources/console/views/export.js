@@ -1,4 +1,4 @@
-import { columnsOf } from '../data/columns.js';
+import { columnsOf, readable } from '../data/columns.js';
 import { toCsv } from '../data/csv.js';
 import { rowFilter } from '../data/filters.js';
 import { html } from '../libraries.js';
@@ -18,7 +18,7 @@ export function exportRows(app, label, query, results) {
     download(
       `${query.name}-${results.at(-1)?.window}`,
       columns.map((column) => column.name),
-      results.map((result) => ({ ...result, rows: result.rows.filter(passes) })),
+      results.map((result) => ({ ...result, rows: readable(result.rows, columns).filter(passes) })),
     );
   };
   return html`<button ?disabled=${!results.length} @click=${save}>${label}</button>`;
@@ -26,22 +26,25 @@ export function exportRows(app, label, query, results) {
 
 /**
  * A button that saves the ranking over these windows: each path's worst second, with its summed score.
- * @param {Query} query @param {Result[]} results @param {Anomaly[]} ranking
+ * @param {string} label @param {Query} query @param {Result[]} results @param {Anomaly[]} ranking
  */
-export function exportRanking(query, results, ranking) {
-  const save = () =>
+export function exportRanking(label, query, results, ranking) {
+  const save = () => {
+    const columns = columnsOf(query, results);
     download(
       `${query.name}-ranking-${results[0]?.window}-${results.at(-1)?.window}`,
-      ['rank', 'summed_score', ...columnsOf(query, results).map((column) => column.name)],
+      ['rank', 'summed_score', ...columns.map((column) => column.name)],
       ranking.map(({ score, worst, worstAt }, index) => ({
         window: worstAt,
-        rows: [{ ...worst, rank: index + 1, summed_score: score }],
+        partial: results.some((result) => result.partial),
+        rows: readable([{ ...worst, rank: index + 1, summed_score: score }], columns),
       })),
     );
-  return html`<button ?disabled=${!results.length} @click=${save}>Export CSV</button>`;
+  };
+  return html`<button ?disabled=${!results.length} @click=${save}>${label}</button>`;
 }
 
-/** @param {string} name @param {string[]} columns @param {Pick<Result, 'window' | 'rows'>[]} results */
+/** @param {string} name @param {string[]} columns @param {Pick<Result, 'window' | 'rows' | 'partial'>[]} results */
 function download(name, columns, results) {
   const link = document.createElement('a');
   // Without a byte-order mark, Excel misreads UTF-8.

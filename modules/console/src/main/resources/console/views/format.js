@@ -1,15 +1,17 @@
+import { timestamp } from '../data/clock.js';
+
 /** @import { Value } from '../data/replies.js' */
 
 const WHOLE = new Intl.NumberFormat('en');
 
 /** @param {Value | undefined} value */
 export function count(value) {
-  return WHOLE.format(Number(value));
+  return Number.isFinite(Number(value)) ? WHOLE.format(Number(value)) : '–';
 }
 
 /** @param {Value | undefined} micros */
 export function millis(micros) {
-  if (micros === null || micros === undefined) return '–';
+  if (micros === null || !Number.isFinite(Number(micros))) return '–';
   const value = Number(micros) / 1000;
   return `${value < 10 ? value.toFixed(1) : count(Math.round(value))} ms`;
 }
@@ -24,12 +26,6 @@ export function percent(share) {
 export function duration(seconds) {
   if (seconds < 120) return `${Math.floor(seconds)} s`;
   return seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${Math.floor(seconds / 3600)} h`;
-}
-
-/** @param {number} millisSinceEpoch */
-export function timestamp(millisSinceEpoch) {
-  const date = new Date(millisSinceEpoch);
-  return Number.isNaN(date.getTime()) ? String(millisSinceEpoch) : date.toISOString();
 }
 
 /** The time of day in UTC. @param {number} window */

@@ -19,7 +19,7 @@ export function networkView(app) {
   const network = page.value;
   const names = app.queries?.map(({ name }) => name) ?? [];
   const query = [app.place.query, 'anomalies', ...names].find((name) => names.includes(name));
-  const strip = query ? timeline(app, app.feed(query), { emptyIsGood: true, controls: false }) : nothing;
+  const strip = query ? timeline(app, app.feed(query), { emptyIsGood: true, hasPast: false }) : nothing;
   if (!network) return html`${strip}<p class="placeholder">${sentence(page.error) || 'Loading…'}</p>`;
 
   const faults = labFaults(app);
@@ -45,6 +45,7 @@ export function networkView(app) {
               <span class="key detour"><span>detour</span></span>
             </p>
           </header>
+          ${app.place.at === undefined ? nothing : html`<p class="hint foot">This view always shows the present. The results stay paused.</p>`}
           ${page.error ? html`<p class="failure foot">This picture is out of date: ${page.error}.</p>` : nothing}
           ${network.blind_because ? html`<p class="failure foot blind">${sentence(network.blind_because)}</p>` : nothing}
           ${networkMap(app, { sites: network.sites, nodes, cables, detours, cut })}

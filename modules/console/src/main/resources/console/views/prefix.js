@@ -7,14 +7,16 @@ import { clock, plural } from './format.js';
 /** @import { App } from '../app.js' */
 /** @import { Result, Row } from '../data/replies.js' */
 
-const CHART_SECONDS = 180;
+export const CHART_SECONDS = 180;
 const COLOURS = ['#3d9bff', '#f2913b', '#2fbf8f', '#d873c4', '#bfae2a', '#3fc1d8', '#9b8cff', '#ee6a6a'];
 
 /**
  * One prefix's latency and loss over time, from each region.
- * @param {App} app @param {Result[]} history of the anomalies @param {string[]} regions @param {number} last
+ * @param {App} app @param {Result[]} final the anomalies' windows
+ * @param {Result[]} regional later ones, from the regions that still report @param {string[]} regions @param {number} last
  */
-export function prefixPanel(app, history, regions, last) {
+export function prefixPanel(app, final, regional, regions, last) {
+  const history = [...final, ...regional];
   const { prefix } = app.place;
   const windows = range(Math.max(last - CHART_SECONDS + 1, history[0]?.window ?? 0), last);
   const listed = history.map((result) => ({ ...result, rows: result.rows.filter((row) => row.prefix === prefix) }));
@@ -62,8 +64,9 @@ export function prefixPanel(app, history, regions, last) {
       ${timeChart('Latency', { unit: ' ms', height: 130, leastTop: 1, windows, series: [...latency, ...baseline] })}
       ${timeChart('Loss', { unit: '%', height: 80, leastTop: 10, windows, series: loss })}
       <p class="hint foot">
-        ${recorded ? `Recorded by the query ${recordingName(prefix)}.` : 'Only seconds in which it was listed.'}
-        ${changes.length ? `${plural(changes.length, 'routing change')} in these charts, newest first:` : routing(listed)}
+        ${recorded ? coverage(recordingName(prefix), recorded, windows) : 'Only seconds in which it was listed.'}
+        ${regional[0] ? `From ${clock(regional[0].window)}, by the regions that still report.` : nothing}
+        ${changes.length ? `${plural(changes.length, 'routing change')} recorded, newest first:` : routing(listed.slice(0, final.length))}
       </p>
       ${changes.length ? html`<ul class="changes" tabindex="0" aria-label="Routing changes">${changes.toReversed().map(routeChange)}</ul>` : nothing}
     </section>`;
@@ -76,6 +79,18 @@ function recording(app, last) {
   const feed = app.feed(name);
   feed.want(last - CHART_SECONDS + 1, last);
   return feed.windows.between(last - CHART_SECONDS + 1, last);
+}
+
+/** Which of the charts' seconds a recording gives. @param {string} name @param {Result[]} recorded @param {number[]} windows */
+function coverage(name, recorded, windows) {
+  const last = recorded.at(-1)?.window;
+  if (last === undefined) return `The query ${name} has none of this time. Only seconds in which it was listed.`;
+  const first = recorded.find(({ window }, index) => last - window === recorded.length - 1 - index)?.window ?? last;
+  const from = Math.max(first, windows[0] ?? first);
+  // Two queries' newest windows don't arrive together.
+  const isWhole = from === windows[0] && last >= (windows.at(-1) ?? last) - 2;
+  const rest = isWhole ? '' : ' Otherwise only seconds in which it was listed.';
+  return `Recorded by the query ${name} from ${clock(from)} to ${clock(last)}.${rest}`;
 }
 
 /** @param {{window: number, row: Row}} change */
@@ -101,7 +116,7 @@ function recordButton(app, isRecorded, history) {
     // A young cluster refuses a start before its first window.
     const from = Math.max(Math.floor(app.cluster.now() / 1000) - RECORDING_LOOK_BACK_SECONDS, history[0]?.window ?? 0);
     await app.changeQueries('POST', `queries?from=${from}`, recordingSql(prefix));
-    return `Recording ${prefix} until someone stops it`;
+    return `Recording ${prefix} from ${clock(from)} UTC until someone stops it`;
   };
   const stop = async () => {
     await app.changeQueries('DELETE', `queries/${recordingName(prefix)}`);

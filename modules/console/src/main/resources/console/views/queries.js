@@ -1,10 +1,10 @@
-import { columnsOf } from '../data/columns.js';
+import { columnsOf, readable } from '../data/columns.js';
 import { holdsAddresses, rowFilter } from '../data/filters.js';
 import { html, nothing } from '../libraries.js';
 import { edit } from './editor.js';
 import { exportRows } from './export.js';
 import { filterBar } from './filter-bar.js';
-import { count, plural, timestamp } from './format.js';
+import { count, plural } from './format.js';
 import { highlight } from './sql-text.js';
 import { absence, timeline } from './timeline.js';
 
@@ -26,7 +26,7 @@ export function queriesView(app) {
       <nav class="card list" aria-label="Queries">
         ${queries.map(
           (other) => html`
-            <a href=${app.link({ query: other.name })}
+            <a href=${app.link({ query: other.name, search: other === query ? app.place.search : '' })}
               aria-current=${other === query ? 'page' : nothing}>${other.name}
               ${other.state === 'running' ? nothing : html`<small>${other.state}</small>`}</a>`,
         )}
@@ -42,7 +42,7 @@ function results(app, query) {
   feed.want(window ?? 0, window ?? 0);
   const result = feed.windows.get(window);
   const columns = columnsOf(query, result ? [result] : []);
-  const rows = result?.rows.filter(rowFilter(app.place, columns)) ?? [];
+  const rows = readable(result?.rows ?? [], columns).filter(rowFilter(app.place, columns));
   /** @type {Site[]} */
   const sites = app.page('network', 60).value?.sites ?? [];
   const regions = sites.map((site) => site.region);
@@ -75,8 +75,7 @@ function table(columns, rows, window) {
 /** @param {Column} column @param {Row} row */
 function cell(column, row) {
   const value = row[column.name] ?? null;
-  const text = typeof value === 'number' && column.type === 'TIMESTAMP' ? timestamp(value) : String(value);
-  return html`<td class="${styleOf(column)} ${value === null ? 'null' : ''}">${text}</td>`;
+  return html`<td class="${styleOf(column)} ${value === null ? 'null' : ''}">${String(value)}</td>`;
 }
 
 /** @param {Column} column */
@@ -89,7 +88,7 @@ function styleOf(column) {
 function actions(app, query) {
   const drop = async () => {
     await app.changeQueries('DELETE', `queries/${encodeURIComponent(query.name)}`);
-    app.go({ query: '' });
+    app.go({ query: '', search: '' });
     return `Dropped ${query.name}`;
   };
   return html`

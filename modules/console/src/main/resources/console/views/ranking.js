@@ -18,6 +18,11 @@ export function ranking(app, anomalies, window, span) {
     const byKeyboard = event.target instanceof Element && event.target.matches(':focus-visible');
     if (byKeyboard && app.place.at === undefined) app.adjust({ at: window });
   };
+  const notes = [
+    span > 1 && "Scores are summed. The other figures are from each path's worst second.",
+    anomalies.length > MOST_ROWS &&
+      `These are the first ${MOST_ROWS} of ${count(anomalies.length)} paths. The export has all.`,
+  ].filter(Boolean);
   return html`
     <div class="scroll">
       <table class="ranking" data-window=${window} @focusin=${hold}>
@@ -36,12 +41,7 @@ export function ranking(app, anomalies, window, span) {
         <tbody>${anomalies.slice(0, MOST_ROWS).map((anomaly) => line(app, anomaly, window, trendSeconds))}</tbody>
       </table>
     </div>
-    ${
-      span > 1
-        ? html`<p class="hint foot">Scores are summed. The other figures are from each path's worst second.
-            ${anomalies.length > MOST_ROWS ? `These are the first ${MOST_ROWS} of ${count(anomalies.length)} paths.` : ''}</p>`
-        : nothing
-    }`;
+    ${notes.length ? html`<p class="hint foot">${notes.join(' ')}</p>` : nothing}`;
 }
 
 /** @param {App} app @param {Anomaly} anomaly @param {number} window @param {number} trendSeconds */

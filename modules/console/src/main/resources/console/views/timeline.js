@@ -1,8 +1,9 @@
+import { timestamp } from '../data/clock.js';
 import { freshness } from '../data/freshness.js';
 import { endOf } from '../data/windows.js';
 import { html, nothing } from '../libraries.js';
 import { delayStrip } from './delay-strip.js';
-import { clock, count, duration, entered, plural, timestamp } from './format.js';
+import { clock, count, duration, entered, plural } from './format.js';
 
 /** @import { App } from '../app.js' */
 /** @import { Feed } from '../data/feed.js' */
@@ -21,15 +22,19 @@ const MOST_PROBLEMS = 3;
 /**
  * How fresh a query's results are, and the controls that move through time.
  * @param {App} app @param {Feed} feed
- * @param {{emptyIsGood?: boolean, controls?: boolean}} [options]
+ * @param {object} [options]
+ * @param {boolean} [options.emptyIsGood]
+ * @param {boolean} [options.hasPast] whether the view can show an earlier time
+ * @param {number} [options.present] the newest window that the view has, if that isn't the feed's
  */
-export function timeline(app, feed, { emptyIsGood = false, controls = true } = {}) {
+export function timeline(app, feed, { emptyIsGood = false, hasPast = true, present = feed.windows.newest } = {}) {
+  const at = hasPast ? app.place.at : undefined;
   const now = app.cluster.now();
   const { state, cause } = freshness(feed, now, emptyIsGood);
-  const badge = app.place.at === undefined || state === 'stale' ? state : 'paused';
+  const badge = at === undefined || state === 'stale' ? state : 'paused';
   const { newest } = feed.windows;
   const age = state === 'stale' && newest !== undefined ? `${duration((now - endOf(newest)) / 1000)} old` : '';
-  const outdated = app.place.at === undefined && (state === 'stale' || state === 'connecting');
+  const outdated = at === undefined && (state === 'stale' || state === 'connecting');
   if (state === 'stale') document.title = `Stale · ${document.title}`;
   return html`
     <section class="card timeline ${outdated ? 'outdated' : ''}" data-state=${state}>
@@ -42,10 +47,10 @@ export function timeline(app, feed, { emptyIsGood = false, controls = true } = {
           </p>
         </div>
       </div>
-      ${delayStrip(app, feed)}
-      ${controls ? timeControls(app, feed) : nothing}
+      ${delayStrip(app, feed, at, hasPast ? {} : { view: 'queries', query: feed.query })}
+      ${hasPast ? timeControls(app, present) : nothing}
       ${state === 'stale' && feed.heard.length ? diagnosis(app, feed) : nothing}
-      ${caveats(app, feed)}
+      ${caveats(app, feed, at)}
     </section>`;
 }
 
@@ -57,10 +62,10 @@ export function absence(feed, window) {
   return window > newest ? "That window hasn't arrived yet." : 'Loading…';
 }
 
-/** @param {App} app @param {Feed} feed */
-function timeControls(app, feed) {
+/** @param {App} app @param {number | undefined} present */
+function timeControls(app, present) {
   const { at } = app.place;
-  const shown = at ?? feed.windows.newest;
+  const shown = at ?? present;
   if (shown === undefined) return html`<div class="controls"></div>`;
   const step = (/** @type {number} */ seconds) => () => app.adjust({ at: shown + seconds });
   return html`
@@ -72,7 +77,7 @@ function timeControls(app, feed) {
           : html`<input type="datetime-local" step="1" aria-label="Time in UTC" .value=${timestamp(at * 1000).slice(0, 19)}
               @change=${(/** @type {Event} */ event) => jump(app, entered(event))}><small>UTC</small>`
       }</span>
-      <button aria-label="Next second" ?disabled=${shown >= (feed.windows.newest ?? 0)} @click=${step(1)}>›</button>
+      <button aria-label="Next second" ?disabled=${shown >= (present ?? 0)} @click=${step(1)}>›</button>
       ${
         at === undefined
           ? html`<button class="pause" @click=${() => app.go({ at: shown })}>Pause</button>`
@@ -110,14 +115,14 @@ function diagnosis(app, feed) {
   return problems.slice(0, MOST_PROBLEMS).map(({ problem }) => html`<p class="remark">${problem}</p>`);
 }
 
-/** @param {App} app @param {Feed} feed */
-function caveats(app, feed) {
-  const { at } = app.place;
+/** @param {App} app @param {Feed} feed @param {number | undefined} at */
+function caveats(app, feed, at) {
   const result = feed.windows.get(at ?? feed.windows.newest);
   const arrival = at === undefined ? undefined : feed.windows.arrivals.get(at);
   const remarks = [
     at !== undefined && `Below is ${clock(at)} UTC, ${duration(Math.max(0, app.cluster.now() / 1000 - at))} ago.`,
     arrival?.late && `▲ This window came late, after ${count(Math.round(arrival.delayMs))} ms.`,
+    result?.partial && 'This window is partial: it looks back on input that the query never had.',
     result?.more_rows && `It had ${plural(result.more_rows, 'more row')} than a result can hold.`,
     result?.missing_sources && `This window lacks ${plural(result.missing_sources, 'silent source')}.`,
     result?.left_out_sites && `It leaves out the sites ${result.left_out_sites.join(', ')}.`,

@@ -28,7 +28,7 @@ class LostSiteTest {
                 for (int node = 6; node < 9; node++) cluster.kill(node);
                 long lostAt = System.currentTimeMillis() / 1000;
 
-                tab.await(".regional:has-text('Exact for europe, north_america.'):has-text('Missing: oceania.')");
+                tab.await(".regional:has-text('for europe, north_america'):has-text('Missing: oceania.')");
                 tab.await("xpath=//section[contains(@class, 'regional')]//table[@data-window > " + (lostAt + 5) + "]");
                 String shown = (String)
                         tab.page.locator(".regional table").evaluate("it => it.dataset.window + ' ' + it.innerText");

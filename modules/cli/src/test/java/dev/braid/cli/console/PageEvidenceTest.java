@@ -12,6 +12,8 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -56,6 +58,139 @@ class PageEvidenceTest {
         tab.await(".regional:has-text('Exact for'):not(:has-text('Missing'))");
         assertThat(tab.page.locator(".regional header").innerText())
                 .contains("Exact for america.", "europe leaves out fra", "asia lacks 2 silent sources");
+    }
+
+    @Test
+    void aFeedThatLacksOtherRegionsRowsIsNotCalledExact() {
+        open("", "[data-state=live]");
+        run("site.lacks = [{stream: 'route_changes', sites: ['syd']}]; site.stall('anomalies')");
+        tab.await(".regional:has-text('Not final for america, asia, europe: each lacks the route_changes of other')");
+        assertThat(tab.page.locator(".regional").innerText()).doesNotContain("Exact");
+    }
+
+    @Test
+    void duringACutTheControlsActOnTheRegionalRows() throws IOException {
+        open("prefix=10.0.0.0/24", "[data-state=live]");
+        run("""
+                site.queries['anomalies.asia'].rows =
+                  Array.from({length: 60}, (_, i) => site.anomaly('asia', `10.0.${i}.0/24`, 900 - i));
+                site.stall('anomalies');
+                """);
+        tab.awaitText("These are the first 50 of 60 paths");
+        tab.await(".prefix:has-text('by the regions that still report') .key:has-text('asia')");
+        long seen = tab.shownWindow();
+        tab.press("Share");
+        tab.awaitText("Below is");
+        long shared = tab.shownWindow();
+        assertThat(shared).isGreaterThanOrEqualTo(seen);
+        assertThat(tab.page.url()).endsWith("at=" + shared);
+        assertThat(tab.export("Export CSV"))
+                .hasSize(60)
+                .allMatch(line ->
+                        line.contains(Instant.ofEpochSecond(shared).toString().replace("Z", ".000Z")));
+        tab.press("Go live");
+        tab.await("xpath=//table[@data-window > " + shared + "]");
+        tab.press("Pause");
+        tab.awaitText("Below is");
+        assertThat(tab.shownWindow()).isGreaterThan(shared);
+    }
+
+    @Test
+    void aPartialWindowSaysSoOnScreenAndInItsExport() throws IOException {
+        open("", ".bubble.calm");
+        run("site.queries.anomalies.fields = site.queries.totals.fields = {partial: true}");
+        tab.awaitText("No anomalies in what was counted");
+        assertThat(tab.page.locator(".bubble.calm").count()).isZero();
+        run("location.hash = '" + TOTALS + "'");
+        tab.await(".rows td");
+        tab.awaitText("This window is partial");
+        assertThat(tab.export("Export CSV")).singleElement().asString().endsWith(",3,\"true\"");
+    }
+
+    @Test
+    void theNetworkIsNeverLabelledAsThePast() {
+        open("at=" + (System.currentTimeMillis() / 1000 - 600), ".badge.paused");
+        tab.visit("Network");
+        tab.awaitText("This view always shows the present");
+        assertThat(tab.page.locator("main").innerText()).doesNotContain("Below is", "Paused");
+    }
+
+    @Test
+    void theDelaySummaryKeepsEveryWindowThroughAReload() {
+        open(TOTALS, ".mark.on-time");
+        run("site.queries.totals.fields = {late: true}");
+        tab.await(".mark.late");
+        String marks = "marks => marks.map(mark => mark.title)";
+        var before = (List<?>) tab.page.locator(".mark.on-time, .mark.late").evaluateAll(marks);
+        tab.page.reload();
+        tab.await(".mark.late");
+        var after = (List<?>) tab.page.locator(".mark.on-time, .mark.late").evaluateAll(marks);
+        assertThat(after.subList(0, before.size())).isEqualTo(before);
+    }
+
+    @Test
+    void aRecordingClaimsOnlyTheTimeThatItHas() {
+        open("prefix=10.0.0.0/24&at=" + (System.currentTimeMillis() / 1000 - 600), ".prefix");
+        tab.press("Record every second");
+        tab.awaitText("has none of this time");
+        tab.press("Go live");
+        tab.await(".prefix:has-text('Recorded by'):has-text('Otherwise only seconds in which it was listed')");
+    }
+
+    @Test
+    void aChangedRegionHealthIsNotKnown() {
+        open("", ".bubble.calm");
+        run("site.queries.region_health.rows = [{region: 'asia', n: 3}]");
+        tab.await(".matrix tr:has-text('asia') td:text-is('not known')");
+        assertThat(tab.page.locator("main").innerText()).doesNotContain("NaN", "no data");
+    }
+
+    @Test
+    void aTimeIsTheSameOnScreenInSearchAndInTheExport() throws IOException {
+        open(TOTALS, ".rows td");
+        run("""
+                site.declare('times', [{t: 1800000000123}, {t: 0}], [{name: 't', type: 'TIMESTAMP'}]);
+                location.hash = 'view=queries&query=times&search=2027-01-15T08';
+                """);
+        tab.await(".rows td:text-is('2027-01-15T08:00:00.123Z')");
+        assertThat(tab.export("Export CSV")).singleElement().asString().endsWith(",\"2027-01-15T08:00:00.123Z\"");
+        tab.page.locator(".list").getByText("other").click();
+        tab.await(".rows td:text-is('7')");
+    }
+
+    @Test
+    void signingOutEndsTheOtherTabsToo() {
+        open(TOTALS, "[data-state=live]");
+        var other = new ConsolePage(tab.page.context(), "http://first.test/index.html", TOTALS);
+        other.await("[data-state=live]");
+        // These gateways never end a session, so only the browser can tell the other tab.
+        tab.press("Sign out");
+        other.await(".sign-in");
+    }
+
+    @Test
+    void theEditorDropsOldErrorsAndKeepsComments() {
+        open("view=sql&search=nothing", ".editor");
+        tab.field("SQL").fill("-- only this");
+        tab.awaitText("The script has no statement");
+        String script = "-- before\nCREATE QUERY mine AS SELECT 1; -- after";
+        run("site.refusal = 'no such view'");
+        tab.field("SQL").fill(script);
+        tab.await("#verdict:has-text('No such view')");
+        run("site.refusal = undefined");
+        tab.awaitText("The script is valid");
+        tab.press("Run");
+        tab.await(".rows td:text-is('1')");
+        tab.press("Edit");
+        assertThat(tab.field("SQL").inputValue()).isEqualTo(script.replace("CREATE", "CREATE OR REPLACE"));
+    }
+
+    @Test
+    void theEditorsHeadingStaysOnOneLineOnAPhone() {
+        open("view=sql", ".editor");
+        tab.page.setViewportSize(375, 700);
+        assertThat(tab.page.locator("h2:text-is('SQL editor')").boundingBox().height)
+                .isLessThan(30);
     }
 
     @Test

@@ -25,6 +25,13 @@
     /** What /v1/queries says, if not the truth. */
     list: undefined,
     saysStale: false,
+    /** What each regional feed lacks of other regions. */
+    lacks: [],
+    /** Why scripts are refused, if they are. */
+    refusal: undefined,
+    anomaly: (region, prefix, score) =>
+      ({ region, prefix, score, sent: 10, lost: 1, rtt_us: 9000, base_rtt_us: 3000, route_changes: 0 }),
+    declare: (name, rows, shape) => { site.queries[name] = query(name, rows, shape); },
     ends: 0,
     stall: (name) => { site.queries[name].last = present(); },
     recreate: (name, rows) => { site.queries[name] = { ...query(name, rows), id: 2, sql: 'second text' }; },
@@ -66,6 +73,13 @@
     return new Response(body.pipeThrough(new TextEncoderStream()));
   }
 
+  function run(script, isDry) {
+    if (site.refusal) return Response.json({ error: site.refusal }, { status: 400 });
+    const [sql, name] = /CREATE QUERY (\w+)[^;]*/.exec(script) ?? [];
+    if (name && !isDry) site.queries[name] = { ...query(name, [{ n: 1 }]), sql, first: present() };
+    return Response.json({ queries: name ? [{ name, columns: [], stages: [] }] : [], definitions: [] });
+  }
+
   const realFetch = fetch;
   window.fetch = async (address, options) => {
     const url = new URL(address, location.href);
@@ -74,11 +88,15 @@
     if (site.down.includes(url.host)) throw new TypeError('no answer');
     if (what === 'windows')
       return stream(url, url.searchParams.get('queries').split(',').map((item) => item.split(':')), options.signal);
+    if (what === 'queries' && options.method === 'POST') return run(options.body, url.searchParams.has('dry_run'));
+    if (windows && Number(url.searchParams.get('from')) < site.queries[name]?.first)
+      return Response.json({ error: 'not kept', oldest_window: site.queries[name].first }, { status: 410 });
     if (windows) return stream(url, [[name, url.searchParams.get('from')]], options.signal);
     return Response.json({
-      name: 'read', role: 'read', read_token: 'token', other_gateways: ['http://second.test/'], server_time: trueNow(),
+      name: 'read', role: 'analyst', read_token: 'token', other_gateways: ['http://second.test/'], server_time: trueNow(),
       queries: site.list ?? Object.values(site.queries),
-      regional_feeds: regions.map((region) => ({ region, query: `anomalies.${region}`, running: true })),
+      regional_feeds: regions.map((region) => ({ region, query: `anomalies.${region}`, running: true, lacks: site.lacks })),
+      links: [], detours: [], replicas: [],
       sites: places.map(([name, region], index) => ({ name, region, location: [10 * index, 40 * index], nodes: [] })),
     });
   };
