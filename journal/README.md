@@ -27,6 +27,8 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | File | Subject |
 | --- | --- |
 | [query-engine](query-engine.md) | The operators and their data layout |
+| [fixed-times](fixed-times.md) | Conditions on fixed times, and advice that works |
+| [mapped-addresses](mapped-addresses.md) | Where `::ffff:a.b.c.d` becomes IPv4 |
 | [sql-planning](sql-planning.md) | From SQL to stages |
 | [shared-stages](shared-stages.md) | Running similar queries as one |
 | [rank-first](rank-first.md) | Three plans for a global ranking |
@@ -45,7 +47,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [stand-ins](stand-ins.md) | When both replicas of a stage die |
 | [suspension](suspension.md) | Changing which sites feed a query |
 | [regional-feeds](regional-feeds.md) | Results while a site is lost, and streams that grow |
-| [console](console.md) | The web console |
+| [console-labels](console-labels.md), [console](console.md) | The web console, and what it may claim |
 | [sinks-and-exports](sinks-and-exports.md) | Results to Kafka and PostgreSQL, and rows to files |
 
 ## The network
