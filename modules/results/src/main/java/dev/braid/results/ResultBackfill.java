@@ -188,19 +188,38 @@ final class ResultBackfill implements FrameReceiver.Listener {
         boolean running = context.finalStage(version.query()) != null;
         boolean allLack = lacking.keySet().containsAll(context.peers());
         boolean forgone = sought < expired.before() && asked > context.peers().size();
+        if (!running && wasNeverGiven()) {
+            breakOff();
+            return true;
+        }
         if ((running && !beyondRecomputing) || !(allLack || forgone)) return false;
         long end = results.stretchEnd(
                 false, sought + 1, allLack ? version.next() : Math.min(version.next(), expired.before()));
         if (running) end = Math.min(end, sought + FETCH_WINDOWS);
         for (NodeId peer : context.peers()) end = Math.min(end, lacking.getOrDefault(peer, end));
-        if (!running && version.query().stoppedBecause() != null && end == version.next()) {
-            version.brokeOffAt(sought);
-            while (!readers.isEmpty() && readers.lastKey() >= sought)
-                refuse(readers.pollLastEntry().getValue());
-        } else lostBefore = Math.max(lostBefore, Math.max(sought + 1, end));
+        lostBefore = Math.max(lostBefore, Math.max(sought + 1, end));
         stop();
         step();
         return true;
+    }
+
+    /** Whether all console nodes have been asked, and most have nothing of a stopped version from here on. Silent ones hold nobody up. */
+    private boolean wasNeverGiven() {
+        int peers = context.peers().size();
+        boolean allWereAsked = lacking.size() >= peers || asked > peers;
+        return version.query().stoppedBecause() != null
+                && allWereAsked
+                && 2 * (lacking.size() + 1) > peers + 1
+                && results.stretchEnd(false, sought + 1, version.next()) == version.next()
+                && lacking.values().stream().allMatch(lacksBefore -> lacksBefore >= version.next());
+    }
+
+    private void breakOff() {
+        version.brokeOffAt(sought);
+        while (!readers.isEmpty() && readers.lastKey() >= sought)
+            refuse(readers.pollLastEntry().getValue());
+        stop();
+        step();
     }
 
     private void refuseBefore(long window) {

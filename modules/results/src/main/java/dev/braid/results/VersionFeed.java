@@ -127,7 +127,7 @@ final class VersionFeed implements FrameReceiver.Listener {
         expired.follow(expiredBefore());
     }
 
-    /** A stopped query may end some windows after the last that it gave. Those are not lost, and take no earlier ones along. */
+    /** A stopped version may end some windows after the last that it gave, if a later text could begin no sooner. Those are not lost, and take no earlier ones along. */
     void brokeOffAt(long window) {
         next = brokeOffAt = window;
         changed.run();
@@ -228,7 +228,8 @@ final class VersionFeed implements FrameReceiver.Listener {
         if (overran)
             warnings.add(new Warning(
                     "results-overran",
-                    where + " had run past the cut of a forced suspension, at window " + query.endWindow(),
+                    where + " had run past the end of a version that was stopped or cut by force, at window "
+                            + query.endWindow(),
                     troubleMillis,
                     "its consoles may have seen other rows than the rest for those windows",
                     "have those consoles read again from that window"));

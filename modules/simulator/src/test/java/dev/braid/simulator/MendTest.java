@@ -9,18 +9,18 @@ import dev.braid.cluster.Site;
 import dev.braid.operators.plan.StageTable;
 import dev.braid.operators.plan.UserFunction;
 import dev.braid.replica.Replicas;
-import dev.braid.results.ResultFeed;
+import dev.braid.simulator.client.Console;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,28 +54,32 @@ public class MendTest extends TableScenario {
         assertThat(mend().firstWindow()).isEqualTo(failed);
     }
 
-    @Test
-    void windowsThatAStopLeftOutTakeNoEarlierOnesAlong() {
-        long failed = Windows.of(world.millis()) + 20;
+    @ParameterizedTest
+    @CsvSource({
+        "s1-3, 8, false",
+        "s0-3 s1-3, 6, false",
+        "s0-3 s1-3, 6, true",
+        "s0-1 s1-3 s2-3, 1, false",
+        "s0-3 s1-3, 0, true"
+    })
+    void aMendSkipsNoWindowThoughConsoleNodesAreAway(String nodes, int windowsBefore, boolean theyReturn) {
+        long failed = Windows.of(world.millis()) + 30;
         startFailingAt(failed);
-        long first = newest().firstWindow();
-        List<Machine> away = List.of(cluster.machine(new NodeId("s0-3")), cluster.machine(new NodeId("s1-3")));
-        await(() -> console.nextWindow() >= failed - 6, 30);
+        List<Machine> away = Stream.of(nodes.split(" "))
+                .map(name -> cluster.machine(new NodeId(name)))
+                .toList();
+        await(() -> console.nextWindow() >= failed - windowsBefore, 30);
         away.forEach(Machine::kill);
+        assertThat(cluster.catalog().members())
+                .as("a stop needs most of the catalog's members")
+                .filteredOn(member -> !cluster.machine(member).isUp())
+                .hasSizeLessThan(3);
         await(() -> newest().stoppedBecause() != null, 30);
-        away.forEach(Machine::start);
+        if (theyReturn) away.forEach(Machine::start);
         run(20);
-        long resumed = mend().firstWindow();
-        run(20);
-        assertThat(resumed).isGreaterThan(failed);
-        ResultFeed feed = cluster.running(ASKED).member().results().feed("q");
-        var read = new ArrayList<Long>();
-        feed.read(failed - 1, windows -> read.add(windows.getFirst().window()), () -> {});
-        run(1);
-        assertThat(read).containsExactly(failed - 1);
-        assertThat(feed.oldestKept()).isEqualTo(first);
-        assertThat(feed.oldestKeptFor(failed - 1)).isEqualTo(first);
-        assertThat(feed.oldestKeptFor(failed)).isEqualTo(resumed);
+        assertThat(mend().firstWindow()).isEqualTo(failed);
+        console = new Console(cluster, site("s0"), 0, "q", failed - 1, deliveries);
+        keysAfter(10);
     }
 
     @Test

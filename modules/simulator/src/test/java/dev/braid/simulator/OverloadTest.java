@@ -201,7 +201,6 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
                         .hasSize(10_001));
     }
 
-    /** With nodes in doubt, a query ends at the present, which is some windows after the last that it gave. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aStoppedQueryTellsItsConsolesWhyAndKeepsItsWindows(boolean nodesInDoubt) {
@@ -216,7 +215,7 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
             }
         awaitStop("a join pairs over");
         long last = deliveries.of("costly").lastKey();
-        assertThat(costly().endWindow() > last + 1).isEqualTo(nodesInDoubt);
+        assertThat(costly().endWindow()).isEqualTo(last + 1);
 
         world.runFor(Duration.ofSeconds(30));
         consoles.clear();

@@ -59,6 +59,41 @@ class TableCustodyTest extends TableScenario {
         assertThat(keysAfter(40)).isEqualTo(keys);
     }
 
+    /** Simulator seeds 71000893 and 71002895. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20, 40})
+    void aRepairedReplicaCanGiveWhatLooksBackOnTheTableOnceItsTwinsDiskIsLost(int seconds) {
+        startScript(RECENT + query("n", LOOKING_BACK), PLANNER);
+        long keys = fillAndExpire();
+        world.runFor(Duration.ofSeconds(seconds));
+        NodeId dead = tableReplicas().getFirst().node();
+        Machine twin = cluster.machine(tableReplicas().getLast().node());
+        cluster.machine(dead).kill();
+        await(() -> tableReplicas().stream().noneMatch(replica -> replica.node().equals(dead)), 15);
+        cluster.machine(dead).start();
+        world.runFor(Duration.ofSeconds(2));
+        world.machines().forEach(Machine::kill);
+        twin.disk().wipe();
+        world.machines().forEach(Machine::start);
+        assertThat(keysAfter(60)).isEqualTo(keys);
+    }
+
+    /** Simulator seed 71002695. A version that is begun anew before each first window never gives one. */
+    @Test
+    void aSuspendedSiteThatATableMustGoOnCountingRenewsNoVersion() {
+        startScript(query("n", DERIVED_TABLE) + "; CREATE QUERY other AS SELECT COUNT(*) AS n FROM seen", PLANNER);
+        long keys = fillAndExpire();
+        assertThat(send("POST sites/s2/suspend force=true", "")).isEqualTo(200);
+        keysAfter(10);
+        assertThat(send("POST sites/s0/suspend", "")).isEqualTo(200);
+        keysAfter(10);
+        assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
+        await(() -> newest().leftOutSites().isEmpty(), 30);
+        long resumed = newest().id();
+        assertThat(keysAfter(20)).isEqualTo(keys);
+        assertThat(newest().id()).isEqualTo(resumed);
+    }
+
     @Test
     void drainingBothReplicasKeepsWhatLooksBackOnTheTable() {
         startScript(RECENT + query("n", LOOKING_BACK), PLANNER);

@@ -10,9 +10,11 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Move;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
+import dev.braid.operators.plan.Stage;
 import dev.braid.results.Results;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
@@ -103,6 +105,9 @@ public final class CheckpointHolders {
     private Query secured(Query query) {
         long next = firstNotGiven(query);
         boolean heldUp = next < Math.min(query.endWindow(), Windows.of(view.millis()) - Lag.ON_TIME_WINDOWS);
+        if (!heldUp && forJoiners(query) instanceof TableOrigin past)
+            return query.withTables(
+                    query.tableOrigin(), areSame(past, query.savedTables()) ? query.savedTables() : past);
         if (!heldUp && query.tableOrigin() == null && query.savedTables() == null) return query;
         TableOrigin own = new TableSuccession(view, state, query).checkpointsFor(next);
         TableOrigin saved = query.savedTables();
@@ -115,6 +120,23 @@ public final class CheckpointHolders {
         return query.withTables(
                 needsItsOrigin(query, own, saved) ? withSpares(query.tableOrigin()) : query.tableOrigin(),
                 withSpares(saved));
+    }
+
+    /**
+     * A twin's snapshot gives a repaired replica only the present. These checkpoints give it what later stages look back on, and what
+     * the consoles have not stored yet. Null unless a table is being repaired and some of its input has expired.
+     */
+    private @Nullable TableOrigin forJoiners(Query query) {
+        boolean isRepaired = state.moves().stream()
+                .filter(move ->
+                        move.cause() == Move.Cause.REPAIR && move.partition().query() == query.id())
+                .anyMatch(move ->
+                        query.plan().stages().get(move.partition().stage()).historyWindows() == Stage.UNBOUNDED);
+        if (!isRepaired || query.stoppedBecause() != null) return null;
+        var succession = new TableSuccession(view, state, query);
+        long unsafe = Lag.resultsSafeBefore(
+                view, state.topology(), query, state.catalog().keepWindows());
+        return succession.canRunAgain() ? null : succession.checkpointsFor(Math.min(unsafe, query.endWindow()));
     }
 
     private boolean needsItsOrigin(Query query) {

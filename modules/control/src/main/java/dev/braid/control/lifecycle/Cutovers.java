@@ -110,11 +110,11 @@ final class Cutovers {
     }
 
     /** The first window, from {@code earliest} on, that no version has reached. This needs no trust in any one's progress. */
-    long firstNotReached(ClusterState state, List<Query> chain, long earliest, boolean broken) {
+    long firstNotReached(ClusterState state, List<Query> chain, long earliest) {
         Map<Partition, Long> given = givenBefore(state);
         long end = earliest;
         for (Query query : chain) {
-            long reached = reached(state, query, broken, given);
+            long reached = reached(state, query, false, given);
             if (reached > query.firstWindow()) end = Math.max(end, reached);
         }
         return end;
@@ -167,8 +167,8 @@ final class Cutovers {
     /** The first window of a version that no console node can have, or its end. */
     private long reached(ClusterState state, Query query, boolean broken, Map<Partition, Long> given) {
         long reached = finishedBefore(given, query, query.finalStage(), "");
-        // A replica counts the window that it is still making, and that may be the one that fails.
-        if (broken && consolesRemember(state, reached - 1)) reached--;
+        // A failed replica gives no more, not even what it had finished, and it counts the window that failed.
+        if (broken) reached = someConsoleRemembers(state, reached - 1) ? 0 : reached - 1;
         for (Node node : state.topology().nodes()) {
             NodeReport report = view.health(node.id()) == Health.UNREACHABLE ? null : view.lastReport(node.id());
             Results.Standing standing = report == null ? null : report.standing(query.id());
@@ -178,12 +178,12 @@ final class Cutovers {
         return Math.min(Math.max(reached, query.firstWindow()), query.endWindow());
     }
 
-    /** Whether every console node can say for itself if it has had this window. */
-    private boolean consolesRemember(ClusterState state, long window) {
+    /** Whether some console node can say for itself if it has had this window. */
+    private boolean someConsoleRemembers(ClusterState state, long window) {
         return state.topology().sites().stream()
                 .filter(Site::consoles)
                 .flatMap(site -> site.nodes().stream())
-                .allMatch(node -> view.report(node.id()) != null && !isInDoubt(node.id(), Windows.startMillis(window)));
+                .anyMatch(node -> view.report(node.id()) != null && !isInDoubt(node.id(), Windows.startMillis(window)));
     }
 
     /** How far each partition's foremost replica has come, among the nodes that are up. */

@@ -212,8 +212,12 @@ public final class Handovers {
     boolean renewAtOnce(ClusterState state, Draft draft, Query version) {
         Handover handover = renewal(state, draft, version);
         // A version that has all its input needs its replicas, and not other sites.
-        if (cut(state, version.name()) >= version.endWindow()
-                || obstacle(state, draft, handover, isForced(state, handover)) != null) return false;
+        long cut = cut(state, version.name());
+        if (cut >= version.endWindow() || obstacle(state, draft, handover, isForced(state, handover)) != null)
+            return false;
+        // One that counts the same trios would only lose its catch-up, and be renewed again.
+        if (!successors(state, draft, handover, Math.max(cut, handover.earliestEnd()))
+                .leavesATrioOut()) return false;
         hold(state, draft, handover);
         return true;
     }
@@ -499,17 +503,19 @@ public final class Handovers {
         List<Query> chain = state.chain(handover.name());
         if (!cutovers.isConfirmed(state, chain, handover, awaitedSites(state, chain, handover.silentSites())))
             return OptionalLong.empty();
+        boolean broken = handover.stoppedBecause() != null;
+        // A broken version would never reach an end that lies ahead, so every console would lack the windows up to it.
         boolean doubted = handover.urgent()
+                && !broken
                 && !isForced(state, handover)
                 && doubt(state, handover.name(), handover.successor() != null) != null;
         if (doubted && handover.successor() != null) return OptionalLong.empty();
         // An end that is still ahead needs nobody's memory. A planned hold may have been published after its window.
         boolean ahead = doubted || !handover.urgent();
         long earliest = Math.max(handover.earliestEnd(), ahead ? Windows.of(view.millis()) + 1 : 0);
-        boolean broken = handover.stoppedBecause() != null;
         return OptionalLong.of(
                 ahead
-                        ? cutovers.firstNotReached(state, chain, earliest, broken)
+                        ? cutovers.firstNotReached(state, chain, earliest)
                         : cutovers.firstNotGiven(state, chain, earliest, broken));
     }
 

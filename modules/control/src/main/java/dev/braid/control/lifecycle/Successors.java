@@ -99,6 +99,19 @@ final class Successors {
         return versions.isEmpty();
     }
 
+    /** Whether some version would no longer count a trio that it does. */
+    boolean leavesATrioOut() {
+        return chain.stream()
+                .anyMatch(old -> versions.stream()
+                        .filter(next -> next.firstWindow() < old.endWindow() && old.firstWindow() < next.endWindow())
+                        .anyMatch(next -> !triosOf(next).containsAll(old.trios())));
+    }
+
+    private List<String> triosOf(Next next) {
+        return countedTrios.getOrDefault(
+                next.model().id(), draft.triosFor(next.model().plan(), next.silentSites()));
+    }
+
     /** Why some table would lose rows, or null if none would. */
     @Nullable
     String obstacle() {

@@ -32,7 +32,7 @@ final class TableCustody {
         return query != null && query.plan().stages().get(partition.stage()).historyWindows() == Stage.UNBOUNDED;
     }
 
-    /** Each replica that stays must be able to do without the leavers. If those are lost anyway, one is enough. */
+    /** Each replica that stays must be able to do without the leavers. If those are lost, it is enough that their replacements are. */
     boolean mayLeave(ClusterState state, Draft draft, List<ReplicaId> leavers, List<ReplicaId> joiners) {
         if (leavers.isEmpty()) return true;
         Partition left = leavers.getFirst().partition();
@@ -54,6 +54,7 @@ final class TableCustody {
         if (staying.isEmpty()) return false;
         return leavers.stream().allMatch(leaver -> fitness.isLost(leaver.node()))
                 ? staying.stream().anyMatch(suffices)
+                        && joiners.stream().map(joiner -> joiner.serving(true)).allMatch(suffices)
                 : staying.stream().allMatch(suffices);
     }
 
