@@ -8,9 +8,8 @@ import java.util.List;
  * A receipt, and what else came with it.
  *
  * @param rejectedRows the position in the request of each row that the receipt rejects
- * @param takesRelays the site takes {@linkplain Batch#relaying a relay's batch}, and always will
  */
-record Answer(Receipt receipt, List<Integer> rejectedRows, boolean takesRelays) {
+record Answer(Receipt receipt, List<Integer> rejectedRows) {
     /** A receipt for each of the batches whose rows the request had, in their order. */
     List<Receipt> receiptsOf(List<Batch> parts) {
         if (parts.size() == 1) return List.of(receipt);

@@ -18,9 +18,12 @@ public final class BatchSender {
     static final int MOST_RELAYED_IN_FLIGHT = 32;
     private static final int MOST_REMEMBERED_SOURCES = 100_000;
 
+    /** Each lane has a schedule of its own, so that a site which turns a backlog away doesn't slow the live batches. */
+    private record QueueKey(String source, Backlog.Lane lane) {}
+
     final SiteName siteName;
     private final IngestEndpoint endpoint;
-    private final Map<String, SourceQueue> bySource = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<QueueKey, SourceQueue> bySource = new LinkedHashMap<>(16, 0.75f, true);
     private final SourceQueue relayed;
 
     /** With no site, the nodes work it out from their addresses, and refuse if several sites fit. */
@@ -49,14 +52,15 @@ public final class BatchSender {
      * @param trouble hears of each failed attempt
      */
     public Receipt send(Batch batch, Consumer<IOException> trouble) throws RefusedException, InterruptedException {
-        return Objects.requireNonNull(sendWhile(() -> true, batch, trouble)).receipt();
+        return Objects.requireNonNull(sendWhile(() -> true, Backlog.Lane.LIVE, batch, trouble))
+                .receipt();
     }
 
     /** The same, but it gives up with null once the batch may no longer leave. */
     @Nullable
-    Answer sendWhile(BooleanSupplier mayLeave, Batch batch, Consumer<IOException> trouble)
+    Answer sendWhile(BooleanSupplier mayLeave, Backlog.Lane lane, Batch batch, Consumer<IOException> trouble)
             throws RefusedException, InterruptedException {
-        return queueOf(batch.source()).send(batch, mayLeave, trouble);
+        return queueOf(batch.source(), lane).send(batch, mayLeave, trouble);
     }
 
     /**
@@ -69,7 +73,7 @@ public final class BatchSender {
         Schema impossible = Schema.parse("? TIMESTAMP NOT NULL");
         try {
             new BatchSender(nodes, site, stream, impossible)
-                    .queueOf(source)
+                    .queueOf(source, Backlog.Lane.LIVE)
                     .ask(Batch.of(source, 0, 1, true, new Rows(impossible)), trouble);
         } catch (RefusedException refusal) {
             if (refusal.knownColumns().isEmpty()) throw refusal;
@@ -83,9 +87,9 @@ public final class BatchSender {
         return Objects.requireNonNull(relayed.send(batch, () -> true, trouble)).receipt();
     }
 
-    private synchronized SourceQueue queueOf(String source) {
-        SourceQueue queue =
-                bySource.computeIfAbsent(source, _ -> new SourceQueue(endpoint, SendSchedule.MOST_IN_FLIGHT));
+    private synchronized SourceQueue queueOf(String source, Backlog.Lane lane) {
+        SourceQueue queue = bySource.computeIfAbsent(
+                new QueueKey(source, lane), _ -> new SourceQueue(endpoint, SendSchedule.MOST_IN_FLIGHT));
         if (bySource.size() > MOST_REMEMBERED_SOURCES)
             bySource.remove(bySource.keySet().iterator().next());
         return queue;

@@ -97,11 +97,11 @@ final class IngestEndpoint {
             retryAfterMillis = RetryAfter.millis(connection.getHeaderField("Retry-After"));
             try (InputStream body = Replies.bodyOf(connection)) {
                 site.learnFrom(connection);
-                return saved(Replies.JSON.readTree(body), isUpgraded(connection));
+                return saved(Replies.JSON.readTree(body));
             }
         } catch (RefusedException refusal) {
             site.respellFrom(connection);
-            if (isUpgraded(connection) && (status == 409 || status == 422)) return new Outcome.Condemned(refusal);
+            if (isTriosVerdict(connection) && (status == 409 || status == 422)) return new Outcome.Condemned(refusal);
             return new Outcome.Failed(refusal.givenColumns(columns), false, retryAfterMillis);
         } catch (IOException failure) {
             if (deadline.hasPassed())
@@ -112,8 +112,8 @@ final class IngestEndpoint {
         }
     }
 
-    /** Nodes of 0.3 take no relay's batch, and each goes by its own clock. */
-    private static boolean isUpgraded(HttpURLConnection connection) {
+    /** A node marks the replies in which its trio has had a say. */
+    private static boolean isTriosVerdict(HttpURLConnection connection) {
         return connection.getHeaderFieldInt("Braid-Batch-Format", 1) >= 3;
     }
 
@@ -160,7 +160,7 @@ final class IngestEndpoint {
                 .putRawValue("rows", new RawValue(new String(JsonRows.array(rows), StandardCharsets.UTF_8))));
     }
 
-    private static Outcome saved(JsonNode reply, boolean takesRelays) throws IOException {
+    private static Outcome saved(JsonNode reply) throws IOException {
         if (!reply.path("saved").isNumber()) throw new IOException("the reply is not a receipt");
         var receipt = new Receipt(
                 reply.path("saved").asInt(),
@@ -175,7 +175,7 @@ final class IngestEndpoint {
                 .map(row -> row.path("row").asInt())
                 .toList();
         return new Outcome.Saved(
-                new Answer(receipt, rejectedRows, takesRelays),
+                new Answer(receipt, rejectedRows),
                 reply.path("ingest").valueStream().map(JsonNode::asText).toList());
     }
 }

@@ -31,13 +31,10 @@ class Spool implements AutoCloseable {
     /** Relayed batches and then the writer's own, each after its length. They go in one request. */
     private static final String JOINED = ".relay";
 
-    /** The same, but they go in a request each, as release 0.3 sends and takes them. Some may be saved already. */
+    /** The same from an earlier release, which sent a request for each. Some may be saved already, so they go on so. */
     private static final String APART = ".batches";
 
     private static final Pattern SPAN = Pattern.compile("[0-9]{16}-([0-9]{16})\\.");
-
-    /** Exists from before the first joined request on. */
-    private static final String SITE_TAKES_RELAYS = "site-takes-relays";
 
     /** What even the smallest file takes up. */
     private static final long BLOCK_BYTES = 4096;
@@ -53,7 +50,6 @@ class Spool implements AutoCloseable {
 
     private final Set<Path> unsynced = ConcurrentHashMap.newKeySet();
     private final AtomicLong bytes = new AtomicLong();
-    private volatile boolean siteTakesRelays;
 
     Spool(Path directory, Schema schema) throws IOException {
         this.directory = Files.createDirectories(directory).toRealPath();
@@ -68,7 +64,6 @@ class Spool implements AutoCloseable {
             if (lock.getChannel().tryLock() == null) throw inUse();
             enqueueLeftovers();
             recordColumns(schema);
-            if (Files.exists(directory.resolve(SITE_TAKES_RELAYS))) noteSiteTakesRelays();
         } catch (IOException | RuntimeException e) {
             close();
             throw e;
@@ -89,11 +84,11 @@ class Spool implements AutoCloseable {
                     Files.delete(file);
                     continue;
                 }
-                enqueue(file);
-                // The lock is never synced, so after a power loss it may be older than the files.
                 Matcher span = SPAN.matcher(file.getFileName().toString());
-                if (span.lookingAt() && Long.parseLong(span.group(1)) > coveredUntil())
-                    noteCovered(Long.parseLong(span.group(1)), false);
+                long until = span.lookingAt() ? Long.parseLong(span.group(1)) : 0;
+                enqueue(file, until);
+                // The lock is never synced, so after a power loss it may be older than the files.
+                if (until > coveredUntil()) noteCovered(until, false);
             }
         }
     }
@@ -141,7 +136,7 @@ class Spool implements AutoCloseable {
                 directory.resolve("%016d-%016d%s".formatted(own.from(), own.until(), single ? SINGLE : JOINED)),
                 StandardCopyOption.ATOMIC_MOVE);
         unsynced.add(file);
-        enqueue(file);
+        enqueue(file, own.until());
     }
 
     private void noteCovered(long until, boolean last) throws IOException {
@@ -187,34 +182,8 @@ class Spool implements AutoCloseable {
         return lock.length() < Long.BYTES ? 0 : lock.readLong();
     }
 
-    void noteSiteTakesRelays() throws IOException {
-        if (siteTakesRelays) return;
-        try (var channel = FileChannel.open(
-                directory.resolve(SITE_TAKES_RELAYS), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-            channel.force(true);
-        }
-        syncNames();
-        siteTakesRelays = true;
-    }
-
     static boolean goesApart(Path file) {
         return file.toString().endsWith(APART);
-    }
-
-    /**
-     * Decides for good how a file's relayed batches go, since rows that went both ways would count twice. Returns where
-     * the file is now.
-     */
-    Path fixForm(Backlog.Cut cut) throws IOException, InterruptedException {
-        if (!cut.file.toString().endsWith(JOINED)) return cut.file;
-        if (!siteTakesRelays) backlog.awaitFirstAnswer(cut);
-        if (siteTakesRelays) return cut.file;
-        String name = cut.file.toString();
-        Path apart = Path.of(name.substring(0, name.length() - JOINED.length()) + APART);
-        cut.file = Files.move(cut.file, apart, StandardCopyOption.ATOMIC_MOVE);
-        unsynced.add(apart);
-        sync();
-        return apart;
     }
 
     /** Syncs what is still waiting. Batches that are saved at once never pay for it. */
@@ -265,9 +234,9 @@ class Spool implements AutoCloseable {
         }
     }
 
-    private void enqueue(Path file) throws IOException {
+    private void enqueue(Path file, long until) throws IOException {
         bytes.addAndGet(BLOCK_BYTES + Files.size(file));
-        backlog.add(file);
+        backlog.add(file, until);
     }
 
     private void forget(Path file) throws IOException {

@@ -10,7 +10,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a spool's files, in the {@link Backlog}'s order and a few at a time, and takes each out once it is saved or can never be. */
@@ -33,7 +32,8 @@ final class SpoolSender implements AutoCloseable {
     }
 
     void start() {
-        for (int i = 0; i < SendSchedule.MOST_IN_FLIGHT_ON_A_LONG_PATH; i++) threads.execute(this::deliverAll);
+        for (int i = 0; i < SendSchedule.MOST_IN_FLIGHT_ON_A_LONG_PATH + Backlog.MOST_LATE_IN_FLIGHT; i++)
+            threads.execute(this::deliverAll);
     }
 
     /** Why a batch was set aside, the listener failed, or sending has stopped. */
@@ -73,14 +73,14 @@ final class SpoolSender implements AutoCloseable {
     }
 
     /** A batch that can never be saved is reported, and doesn't hold up the others. */
-    private void deliver(Backlog.Cut cut) throws IOException, InterruptedException {
-        Path file = spool.fixForm(cut);
+    private void deliver(Backlog.Turn turn) throws IOException, InterruptedException {
+        Path file = turn.cut().file;
         try {
             List<Batch> batches = Spool.read(file);
-            BooleanSupplier mayLeave = () -> !batches.getLast().last() || spool.backlog.mayEndRun(cut);
-            if (!mayLeave.getAsBoolean()
-                    || !(Spool.goesApart(file) ? sendApart(batches, mayLeave) : send(batches, mayLeave))) {
-                spool.backlog.putBack(cut);
+            boolean last = batches.getLast().last();
+            if (!spool.backlog.mayLeave(turn, last)
+                    || !(Spool.goesApart(file) ? sendApart(batches, turn) : send(batches, turn))) {
+                spool.backlog.putBack(turn, last);
                 return;
             }
             spool.remove(file);
@@ -90,27 +90,30 @@ final class SpoolSender implements AutoCloseable {
             if (!refusal.blamesContent()) throw refusal;
             failure = new IOException(refusal.getMessage() + "; the batch is now " + spool.setAside(file), refusal);
         }
-        spool.backlog.settle(cut);
+        spool.backlog.settle(turn);
     }
 
     /** The writer's own batch goes after those that it relays, so that its trio's windows stay open for them. */
-    private boolean sendApart(List<Batch> batches, BooleanSupplier mayLeave) throws IOException, InterruptedException {
+    private boolean sendApart(List<Batch> batches, Backlog.Turn turn) throws IOException, InterruptedException {
         RefusedException refusal = relayAll(batches.subList(0, batches.size() - 1));
         if (refusal != null && !refusal.blamesContent()) throw refusal;
-        if (!send(List.of(batches.getLast()), mayLeave)) return false;
+        if (!send(List.of(batches.getLast()), turn)) return false;
         if (refusal != null) throw refusal;
         return true;
     }
 
     /** Sends batches as one, which is on time or late as a whole. False if it may no longer leave. */
-    private boolean send(List<Batch> parts, BooleanSupplier mayLeave) throws IOException, InterruptedException {
+    private boolean send(List<Batch> parts, Backlog.Turn turn) throws IOException, InterruptedException {
         Batch batch = parts.size() == 1 ? parts.getFirst() : Batch.relaying(parts);
         try {
-            Answer answer = sender.sendWhile(mayLeave, batch, this::delayed);
+            Answer answer = sender.sendWhile(
+                    () -> spool.backlog.mayLeave(turn, batch.last()), turn.lane(), batch, this::delayed);
             if (answer == null) return false;
-            if (answer.takesRelays()) spool.noteSiteTakesRelays();
+            long openFrom = answer.receipt().openFrom();
+            // Only a batch that came too late shows that the site has stopped waiting.
+            if (openFrom >= batch.until()) spool.backlog.closedUntil(openFrom);
             synchronized (this) {
-                if (answer.receipt().openFrom() <= batch.until()) awaitedUntil = Math.max(awaitedUntil, batch.until());
+                if (openFrom <= batch.until()) awaitedUntil = Math.max(awaitedUntil, batch.until());
             }
             Iterator<Receipt> receipts = answer.receiptsOf(parts).iterator();
             for (Batch part : parts) tell(() -> listener.saved(part, receipts.next()));

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The end of one run must not tell a site to stop waiting for the next. */
+/** A backlog must not hold up live batches, nor the end of one run tell a site to stop waiting for the next. */
 @Timeout(60)
 class BacklogTest {
     @TempDir
@@ -96,6 +96,56 @@ class BacklogTest {
         }
         assertThat(site.refused).noneMatch(Batch::last);
         assertThat(site.saved).anyMatch(Batch::last);
+    }
+
+    @Test
+    void liveBatchesPassABacklogThatTheSiteHasGivenUpOnAndTurnsAway() throws Exception {
+        spoolBacklog(100);
+        site.openFrom = 100_000;
+        site.refusalStatus = 429;
+        site.saves = batch -> batch.from() == 0 || batch.from() >= site.openFrom;
+        try (var writer = site.writer(spool)) {
+            writer.add("192.0.2.7", -1);
+            site.await(() -> site.rows().contains("probe -1"));
+            writer.pause();
+            site.await(() -> site.saved.stream().anyMatch(batch -> batch.last() && batch.from() > site.openFrom));
+            assertThat(site.refused)
+                    .allMatch(batch -> batch.from() < 250 * 20, "is one of the few that were on their way");
+            site.saves = _ -> true;
+        }
+        assertThat(site.rows()).hasSize(101).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void butNotOneThatTheSiteStillWaitsFor() throws Exception {
+        spoolBacklog(100);
+        site.writer(spool).close();
+        assertThat(site.saved.stream().takeWhile(batch -> batch.from() < 100_000))
+                .hasSizeGreaterThan(100 - 20);
+    }
+
+    @Test
+    void aBacklogYieldsToLiveBatchesThatQueueButIsNeverStarved() throws Exception {
+        var backlog = new Backlog();
+        for (int until = 1; until <= 100; until++) backlog.add(Path.of("cut"), until);
+        backlog.closedUntil(50);
+        var lanes = new StringBuilder();
+        for (int i = 0; i < 18; i++) {
+            Backlog.Turn turn = backlog.take();
+            lanes.append(turn.lane() == Backlog.Lane.LIVE ? '-' : 'L');
+            backlog.settle(turn);
+        }
+        assertThat(lanes).hasToString("--------L--------L");
+    }
+
+    private void spoolBacklog(int batches) throws IOException {
+        try (var earlier = new Spool(spool, SCHEMA)) {
+            for (long i = 0; i < batches; i++) {
+                var rows = new Rows(SCHEMA);
+                RowValues.append(rows, List.of(250 * i, "192.0.2.7", i));
+                earlier.add(List.of(Batch.of("probe", 250 * i, 250 * (i + 1), false, rows)));
+            }
+        }
     }
 
     private long refusalsFrom(long from) {

@@ -276,10 +276,16 @@ class ClientTest {
     }
 
     @Test
-    void relayedRowsKeepTheirSourcesAndAreSavedBeforeTheirTimeIsCovered() throws Exception {
-        try (var writer = writer(node(this::save))) {
-            for (int i = 0; i < 100; i++) writer.addRow(List.of("192.0.2.7", i), "p" + i, null);
+    void rowsThatAnEarlierReleaseBeganToRelayApartAreSavedBeforeTheirTimeIsCovered() throws Exception {
+        try (var earlier = new Spool(spool, SCHEMA)) {
+            var open = new OpenBatches("probe", SCHEMA);
+            open.startAt(1000);
+            for (int i = 0; i < 100; i++) open.add(1000, List.of("192.0.2.7", i), "p" + i, null);
+            earlier.add(open.cut(1250, false));
+            Path joined = earlier.backlog.take().cut().file;
+            Files.move(joined, Path.of(joined.toString().replace(".relay", ".batches")));
         }
+        writer(node(this::save)).close();
         List<Batch> relayed = arrivals.stream()
                 .filter(batch -> !batch.source().equals("probe"))
                 .toList();
@@ -582,7 +588,9 @@ class ClientTest {
     void spooledBatchesSurviveAnAddedColumn() throws Exception {
         spoolEmptyBatches(1);
         try (var grown = new Spool(spool, Schema.parse(SCHEMA.describe() + ", peer VARCHAR"))) {
-            assertThat(Spool.read(grown.backlog.take().file)).singleElement().matches(batch -> batch.from() == 0);
+            assertThat(Spool.read(grown.backlog.take().cut().file))
+                    .singleElement()
+                    .matches(batch -> batch.from() == 0);
         }
     }
 

@@ -28,7 +28,8 @@ final class MockSite implements AutoCloseable {
     final List<Batch> refused = new CopyOnWriteArrayList<>();
     final List<String> requests = new CopyOnWriteArrayList<>();
     volatile Predicate<Batch> saves = _ -> true;
-    volatile boolean upgraded = true;
+    volatile long openFrom;
+    volatile int refusalStatus = 503;
 
     private final HttpServer server;
 
@@ -87,9 +88,11 @@ final class MockSite implements AutoCloseable {
             notifyAll();
         }
         if (nodes != null) exchange.getResponseHeaders().add("Braid-Site", "rtm");
-        if (upgraded) exchange.getResponseHeaders().add("Braid-Batch-Format", "3");
-        exchange.sendResponseHeaders(saving ? 200 : 503, 0);
-        exchange.getResponseBody().write(("{\"saved\": " + batch.rowCount() + "}").getBytes(StandardCharsets.UTF_8));
+        exchange.getResponseHeaders().add("Braid-Batch-Format", "3");
+        exchange.sendResponseHeaders(saving ? 200 : refusalStatus, 0);
+        exchange.getResponseBody()
+                .write(("{\"saved\": " + batch.rowCount() + ", \"open_from\": " + openFrom + "}")
+                        .getBytes(StandardCharsets.UTF_8));
         exchange.close();
     }
 

@@ -54,24 +54,10 @@ class RelayTest {
 
     @Test
     void aRejectedRowIsReportedForItsOwnSource() {
-        var answer = new Answer(new Receipt(2, List.of(7L), List.of("bad"), 0), List.of(1), true);
+        var answer = new Answer(new Receipt(2, List.of(7L), List.of("bad"), 0), List.of(1));
         assertThat(answer.receiptsOf(List.of(batch("a", 1), batch("b", 2), batch("probe", 3))))
                 .extracting(Receipt::saved)
                 .containsExactly(1, 0, 1);
-    }
-
-    @Test
-    void rowsThatBeganToGoApartGoOnSoAfterAnUpgrade() throws Exception {
-        site.upgraded = false;
-        site.saves = batch -> !batch.source().equals("probe");
-        spoolOneCut();
-        sendUntil(() -> !site.refused.isEmpty());
-        assertThat(site.rows()).containsExactly("a 1");
-
-        site.upgraded = true;
-        site.saves = _ -> true;
-        site.writer(spool).close();
-        assertThat(site.rows()).containsExactly("a 1", "probe 2");
     }
 
     @Test
