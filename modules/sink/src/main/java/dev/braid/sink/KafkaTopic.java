@@ -11,7 +11,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -30,14 +32,21 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A topic's first partition, with a record for each window, whose key is {@code QUERY/WINDOW}. Each is a transaction,
  * so that a new sink first settles what an earlier one left open, and shuts that one out.
  */
 final class KafkaTopic implements Destination {
+    private static final Logger LOG = LoggerFactory.getLogger(KafkaTopic.class);
     private static final Duration READ_TIME = Duration.ofSeconds(60);
     private static final int FIRST_LOOK_BACK = 16;
+
+    private static final int QUIET_SECONDS = 5;
+    private static final String NO_TRANSACTIONS = "The brokers don't start transactions. That takes as many of them as"
+            + " their transaction.state.log.replication.factor (3 by default) and transaction.state.log.min.isr";
 
     private static final String OWNER_HEADER = "braid-sink-started";
 
@@ -63,7 +72,8 @@ final class KafkaTopic implements Destination {
         partition = new TopicPartition(topic, 0);
         this.query = query;
         this.mayHaveExpired = mayHaveExpired;
-        Properties own = with(Map.of("transactional.id", "braid-sink." + topic));
+        Properties own = with(Map.of());
+        own.putIfAbsent("transactional.id", "braid-sink." + topic);
         own.putIfAbsent("compression.type", "zstd");
         own.putIfAbsent("max.request.size", Integer.toString(32 << 20));
         try {
@@ -78,7 +88,7 @@ final class KafkaTopic implements Destination {
         try {
             createTopicIfAbsent();
             if (tenure.begun) yieldToSuccessor();
-            producer.initTransactions();
+            startTransactions();
             tenure.begun = true;
             return lastWindow();
         } catch (KafkaException | ExecutionException e) {
@@ -102,6 +112,11 @@ final class KafkaTopic implements Destination {
             long offset = producer.send(record).get().offset();
             // The producer rides out a broker's restart by itself, even if that has lost records.
             if (offset < leastOffset) throw new IOException("Kafka: the topic has lost its newest records");
+            // Kafka doesn't shut out a sink that has another transactional.id.
+            if (offset > leastOffset) {
+                producer.abortTransaction();
+                throw new IOException("Kafka: something else has written to the topic");
+            }
             producer.commitTransaction();
             // The commit's marker takes an offset too.
             leastOffset = offset + 2;
@@ -116,6 +131,21 @@ final class KafkaTopic implements Destination {
     @Override
     public void close() {
         producer.close(Duration.ZERO);
+    }
+
+    /** The producer waits for a minute without a word, and a broker doesn't tell it why. */
+    private void startTransactions() {
+        var done = new CompletableFuture<Boolean>();
+        var _ = done.completeOnTimeout(false, QUIET_SECONDS, TimeUnit.SECONDS).thenAccept(inTime -> {
+            if (!inTime) LOG.warn(NO_TRANSACTIONS);
+        });
+        try {
+            producer.initTransactions();
+        } catch (TimeoutException e) {
+            throw new TimeoutException(NO_TRANSACTIONS, e);
+        } finally {
+            done.complete(true);
+        }
     }
 
     private void createTopicIfAbsent() throws ExecutionException, InterruptedException {
@@ -138,7 +168,7 @@ final class KafkaTopic implements Destination {
     }
 
     private static MalformedException takenOver() {
-        return new MalformedException("another sink has taken the topic over");
+        return new MalformedException("another sink has taken the topic over, or has the same transactional.id");
     }
 
     private OptionalLong lastWindow() {

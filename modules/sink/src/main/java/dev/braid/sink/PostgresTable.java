@@ -75,6 +75,8 @@ final class PostgresTable implements Destination {
         this.query = query;
         var properties = new Properties();
         properties.setProperty("socketTimeout", "60");
+        // Behind a pooler, each statement may get another session, so none may keep a named statement.
+        properties.setProperty("prepareThreshold", "0");
         if (password != null) properties.setProperty("password", password);
         try {
             connection = DriverManager.getConnection(url, properties);

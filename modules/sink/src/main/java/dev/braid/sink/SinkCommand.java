@@ -4,7 +4,7 @@ import dev.braid.client.Nodes;
 import dev.braid.client.WindowReader;
 import dev.braid.platform.Tool;
 import java.io.IOException;
-import java.io.Reader;
+import java.io.StringReader;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -96,10 +96,9 @@ public final class SinkCommand implements Tool {
             return () -> new PostgresTable(postgres.url, System.getenv("PGPASSWORD"), postgres.table, query);
         Kafka kafka = Objects.requireNonNull(target.kafka);
         var settings = new Properties();
+        // A byte-order mark would become a part of the first setting's name.
         if (kafka.settings != null)
-            try (Reader text = Files.newBufferedReader(kafka.settings)) {
-                settings.load(text);
-            }
+            settings.load(new StringReader(Files.readString(kafka.settings).replace("\uFEFF", "")));
         settings.setProperty("bootstrap.servers", kafka.brokers);
         var tenure = new KafkaTopic.Tenure();
         return () -> new KafkaTopic(settings, kafka.topic, query, from != null, tenure);

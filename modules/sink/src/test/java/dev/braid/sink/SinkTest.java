@@ -31,6 +31,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -127,6 +128,7 @@ class SinkTest {
                 }
                 assertARestoreInSeveralStepsIsAwaited(url, statement);
                 assertTheManualsViewReadsAnyText(url, statement);
+                assertNoStatementIsLeftInAPoolersSession(url, statement);
                 assertADatabaseInLatin1TakesAnyText(url, statement);
                 assertAWriteIntoABlackHoleEnds(url, port);
                 admin.setAutoCommit(false);
@@ -155,6 +157,18 @@ class SinkTest {
             admin.execute("INSERT INTO restored TABLE dump");
             assertThatThrownBy(() -> table.write(window(5))).as("a gap").isInstanceOf(IOException.class);
         }
+    }
+
+    private static void assertNoStatementIsLeftInAPoolersSession(String url, Statement admin) throws Exception {
+        try (var table = new PostgresTable(url, null, "pooled", "q")) {
+            table.resume();
+            admin.execute(
+                    "CREATE FUNCTION named() RETURNS bigint AS 'SELECT count(*) FROM pg_prepared_statements' LANGUAGE sql;"
+                            + " ALTER TABLE pooled ADD COLUMN named bigint DEFAULT named()");
+            for (long window = 1; window <= 10; window++) table.write(window(window));
+        }
+        var found = admin.executeQuery("SELECT count(*) FROM pooled WHERE named = 0");
+        assertThat(found.next() ? found.getInt(1) : 0).isEqualTo(10);
     }
 
     private static void assertTheManualsViewReadsAnyText(String url, Statement admin) throws Exception {
@@ -266,6 +280,7 @@ class SinkTest {
                     "results");
             assertANewSinkShutsTheOldOneOut(broker);
             assertAnAddressThatIsLostLaterIsAReasonToWait(broker);
+            assertTheUsersTransactionalIdIsKeptAndRepeatsNoWindow(broker);
             assertALostTailLeavesNoGap(broker);
         }
         assertThat(values)
@@ -273,6 +288,24 @@ class SinkTest {
                         .mapToObj(window -> "{\"query\":\"q\",\"window\":%d,\"missing_sources\":0,\"rows\":%s}"
                                 .formatted(window, ScriptedNode.rows(window)))
                         .toList());
+    }
+
+    private static void assertTheUsersTransactionalIdIsKeptAndRepeatsNoWindow(String broker) throws Exception {
+        var usual = new Properties();
+        usual.setProperty("bootstrap.servers", broker);
+        var named = (Properties) usual.clone();
+        named.setProperty("transactional.id", "team.sink");
+        try (var old = new KafkaTopic(usual, "renamed", "q", false, new KafkaTopic.Tenure());
+                var successor = new KafkaTopic(named, "renamed", "q", false, new KafkaTopic.Tenure());
+                var admin = Admin.create(usual)) {
+            old.resume();
+            old.write(window(1));
+            assertThat(successor.resume()).hasValue(1);
+            assertThat(admin.listTransactions().all().get())
+                    .anyMatch(listed -> listed.transactionalId().equals("team.sink"));
+            old.write(window(2));
+            assertThatThrownBy(() -> successor.write(window(2))).hasMessageContaining("something else has written");
+        }
     }
 
     /** Kafka syncs nothing, so a broker that loses power is back with older logs. The coordinator may be elsewhere, and lose nothing. */
