@@ -1,6 +1,7 @@
 package dev.braid.admin;
 
 import dev.braid.catalog.Catalog;
+import dev.braid.cluster.AlertmanagerSettings;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.SecretPermissions;
@@ -51,7 +52,7 @@ public final class CheckConfigCommand implements Tool {
                 .catalog();
         checkMachineSettings(file);
         checkSites(catalog);
-        ClusterFile.Alertmanager alerts = file.alertmanager();
+        AlertmanagerSettings alerts = file.alertmanager();
         for (String name : alerts == null ? List.<String>of() : alerts.queries())
             if (catalog.queries().stream().noneMatch(query -> query.name().equals(name)))
                 doubts.add("alertmanager names the query " + name + ", which no script declares");

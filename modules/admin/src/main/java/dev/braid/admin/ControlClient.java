@@ -4,11 +4,13 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.client.Trust;
+import dev.braid.cluster.HttpAddress;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
@@ -115,7 +117,7 @@ final class ControlClient {
                 trouble = Screen.clean(answer.path("error").asText("status " + response.statusCode()));
                 boolean busy = response.statusCode() == 503 || response.statusCode() == 429;
                 if (!busy || !method.equals("GET")) throw new MalformedException(trouble);
-            } catch (ConnectException | HttpConnectTimeoutException _) {
+            } catch (ConnectException | UnknownHostException | HttpConnectTimeoutException _) {
                 if (trouble.isEmpty())
                     trouble = "nothing answers at " + String.join(", ", addresses) + "; is the cluster running?";
             } catch (SSLHandshakeException e) {
@@ -135,8 +137,8 @@ final class ControlClient {
         throw new IOException(trouble);
     }
 
-    private HttpRequest request(String address, String method, String path, Object body) {
-        return HttpRequest.newBuilder(URI.create(address + "/v1/" + path))
+    private HttpRequest request(String address, String method, String path, Object body) throws UnknownHostException {
+        return HttpRequest.newBuilder(HttpAddress.of(address + "/v1/" + path))
                 .header("Authorization", "Bearer " + token)
                 .timeout(method.equals("GET") ? READ_TIME : CHANGE_TIME)
                 .method(method, HttpRequest.BodyPublishers.ofString(body.toString()))

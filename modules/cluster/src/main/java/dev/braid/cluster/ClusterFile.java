@@ -27,7 +27,7 @@ public record ClusterFile(
         boolean plaintextHttp,
         @Nullable Tls tls,
         Map<NodeId, Bind> binds,
-        @Nullable Alertmanager alertmanager,
+        @Nullable AlertmanagerSettings alertmanager,
         @Nullable Path secretFile) {
     public static final long DEFAULT_KEEP_WINDOWS = 24 * 3600;
     public static final long LEAST_KEEP_WINDOWS = 60;
@@ -40,9 +40,6 @@ public record ClusterFile(
 
     /** The {@code host:port} addresses that a node listens on. */
     public record Bind(String peer, String http) {}
-
-    /** Where to send the rows of these queries as alerts. */
-    public record Alertmanager(List<String> urls, List<String> queries) {}
 
     /** A cluster with default settings and no files. */
     public static ClusterFile of(Topology topology, byte[] secret, String sql) {

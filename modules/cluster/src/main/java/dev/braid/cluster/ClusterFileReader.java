@@ -169,14 +169,9 @@ final class ClusterFileReader {
         return new ClusterFile.Tls(path(tls.get("certificate")), path(tls.get("key")));
     }
 
-    private static ClusterFile.@Nullable Alertmanager alertmanager(@Nullable Setting section) {
+    private @Nullable AlertmanagerSettings alertmanager(@Nullable Setting section) throws IOException {
         if (section == null) return null;
-        section.allowing("urls", "queries");
-        for (Setting url : section.get("urls").items())
-            if (!url.text().matches("https?://\\S+")) throw url.mistake("write a URL, such as http://alerts:9093");
-        if (section.get("queries").items().isEmpty())
-            throw section.get("queries").mistake("name at least one query");
-        return new ClusterFile.Alertmanager(section.texts("urls"), section.texts("queries"));
+        return AlertmanagerSettings.read(section, each -> existing(each, "paths are relative to the cluster file"));
     }
 
     private String address(String kind, Setting setting) {

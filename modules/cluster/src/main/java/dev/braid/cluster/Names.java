@@ -1,5 +1,6 @@
 package dev.braid.cluster;
 
+import java.net.InetAddress;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +22,18 @@ public final class Names {
     public static @Nullable String problemWithBind(String address) {
         var parts = ADDRESS.matcher(address);
         int port = parts.matches() ? Integer.parseInt(parts.group(2)) : 0;
-        return port >= 1 && port <= 65535
+        return port >= 1 && port <= 65535 && isHost(parts.group(1))
                 ? null
                 : "'" + address
                         + "' is not an address; write host:port, such as \"10.0.0.1:7001\" or \"[fd00::1]:7001\"";
+    }
+
+    private static boolean isHost(String host) {
+        try {
+            return !host.startsWith("[") || InetAddress.ofLiteral(host) != null;
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
     }
 
     /** Why others couldn't reach a node here, or null if they could. */

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterFileTest {
     private static final String GOOD = """
@@ -83,5 +84,53 @@ class ClusterFileTest {
         assertThatThrownBy(() -> read(GOOD.replace(good, bad)))
                 .isInstanceOf(MalformedException.class)
                 .hasMessageContaining(complaint);
+    }
+
+    private AlertmanagerSettings alertmanager(String url, String more) throws IOException {
+        return read(GOOD + "alertmanager: {queries: [q], urls: ['" + url + "']" + more + "}\n")
+                .alertmanager();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "u:a^hidden@localhost",
+                "u:a/hidden@localhost",
+                "u:12/hidden@localhost",
+                "u:12#hidden@localhost",
+                "u:a@hidden@localhost",
+                "u:hidden%@localhost",
+                "u:hidden@[:::]",
+                "u:hidden@a:99999",
+                "u:hidden@",
+                "a!b"
+            })
+    void aMalformedAlertmanagerUrlIsRefusedWithoutQuotingItsPassword(String url) {
+        assertThatThrownBy(() -> alertmanager("http://" + url, ""))
+                .isInstanceOf(MalformedException.class)
+                .hasMessageContaining("urls: ")
+                .hasMessageNotContaining("hidden");
+    }
+
+    @Test
+    void anAlertmanagerGetsAPasswordOrAToken() throws IOException {
+        assertThat(alertmanager("http://u:a%2F+@mon_alerts:9093/api/v2/alerts/", "")
+                        .receivers())
+                .containsExactly(new AlertmanagerSettings.Receiver("http://mon_alerts:9093", "Basic dTphLys="));
+        Files.writeString(directory.resolve("token"), "\uFEFFsecret\r\n");
+        assertThat(alertmanager("https://[::1]/am", ", token_file: token").receivers())
+                .containsExactly(new AlertmanagerSettings.Receiver("https://[::1]/am", "Bearer secret"));
+        assertThatThrownBy(() -> alertmanager("https://u:p@a", ", token_file: token"))
+                .hasMessageContaining("keep one");
+        assertThatThrownBy(() -> alertmanager("https://a", ", ca: token"))
+                .hasMessageContaining("no usable certificate");
+    }
+
+    /** Such a name is looked up only if it is a number, so this asks no name server. */
+    @Test
+    void aHostThatTheJdksUrlsDoNotTakeIsReachedByItsAddress() throws IOException {
+        assertThat(HttpAddress.of("http://127.1:8001/v1/status")).hasToString("http://127.0.0.1:8001/v1/status");
+        assertThat(HttpAddress.of("https://alerts.example/a")).hasToString("https://alerts.example/a");
+        assertThat(Names.problemWithAddress("[:::]:8001")).isNotNull();
     }
 }

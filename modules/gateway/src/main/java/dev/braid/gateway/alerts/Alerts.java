@@ -1,6 +1,6 @@
 package dev.braid.gateway.alerts;
 
-import dev.braid.cluster.ClusterFile;
+import dev.braid.cluster.AlertmanagerSettings;
 import dev.braid.gateway.live.WindowSubscriptions;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
@@ -21,15 +21,14 @@ public final class Alerts {
     private final WindowSubscriptions subscriptions;
     private final List<AlertmanagerClient> clients;
 
-    public Alerts(Loop loop, Executor onLoop, Results results, ClusterFile.Alertmanager settings, Metrics metrics) {
+    public Alerts(Loop loop, Executor onLoop, Results results, AlertmanagerSettings settings, Metrics metrics) {
         this.loop = loop;
         this.results = results;
         this.metrics = metrics;
         subscriptions = new WindowSubscriptions(loop);
-        HttpClient http =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-        clients = settings.urls().stream()
-                .map(url -> new AlertmanagerClient(loop, onLoop, http, url))
+        HttpClient http = AlertmanagerClient.trusting(settings.authorities());
+        clients = settings.receivers().stream()
+                .map(receiver -> new AlertmanagerClient(loop, onLoop, http, receiver))
                 .toList();
         clients.forEach(AlertmanagerClient::watchClock);
         for (AlertmanagerClient client : clients) for (String query : settings.queries()) follow(query, client);
