@@ -10,6 +10,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | File | Subject |
 | --- | --- |
 | [client-sending](client-sending.md) | When a client sends a batch, and to which node |
+| [agent-vouching](agent-vouching.md) | Gaps and routes after a lost feed, fping's reports, a client's backlog, and odd host names |
 | [feeds](feeds.md) | What the agent makes of other tools' output |
 | [ingest-agreement](ingest-agreement.md) | How a trio agrees on a window's batches |
 | [overlapping-batches](overlapping-batches.md) | Letting only one of two overlapping batches count |

@@ -14,3 +14,5 @@ The same holds for a target that is listed twice in the first interval, and no f
 **Test.** `FeedsTest.norThoseOfAHostThatAnswersHoweverFarApartItsPingsAre` and `aRunThatPrintsEveryTimeEndsItsIntervals` failed before. The agent's `OpenBugsTest` has the rest, expected to fail.
 
 **Cost.** None.
+
+**Since replaced.** That fix held a steady host back for ever. See [agent-vouching](../agent-vouching.md); the tests are in `FpingTest`.

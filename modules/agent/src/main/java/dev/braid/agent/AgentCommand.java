@@ -15,6 +15,7 @@ import dev.braid.frame.Schema;
 import dev.braid.platform.Tool;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -99,6 +100,7 @@ public final class AgentCommand implements Tool {
 
     private final SendProgress progress = new SendProgress(this::log);
     private volatile @Nullable RouteLog routes;
+    private volatile @Nullable Coverage followedFeed;
 
     /** Exits with 1 if some rows were skipped, rejected or late, and so count in no result. */
     @Override
@@ -115,16 +117,20 @@ public final class AgentCommand implements Tool {
         Schema schema = input.schema();
         var printer = new RowPrinter(
                 new RowLayout(schema, schema, input.key), spec.commandLine().getOut());
-        var changes = new RouteChanges(schema.equals(RouteChanges.SCHEMA) ? new RouteTable() : null);
+        var changes = new RouteChanges(new RouteTable(), schema.equals(RouteChanges.SCHEMA));
         for (String name : inputs) {
             Format format = input.newFormat(schema, changes, true);
-            if (isLive(name) || !input.isRouting()) {
-                read(name, format, printer, _ -> {});
+            if (isLive(name)) {
+                follow(name, format, new Coverage(printer, Coverage.Claims.NONE, changes, this::log));
+                continue;
+            }
+            if (!input.isRouting()) {
+                read(name, format, printer);
                 continue;
             }
             // What a session's end withdraws depends on the order, which must be the one that sending has.
             var sorted = new Replay(printer, _ -> {}, Double.POSITIVE_INFINITY);
-            read(name, format, sorted, _ -> {});
+            read(name, format, sorted);
             sorted.finish();
         }
     }
@@ -143,13 +149,14 @@ public final class AgentCommand implements Tool {
         try (var writer = new StreamWriter(
                 sender(reached, sent), name, sent, directory, progress.listener(sent, this::flushRoutes))) {
             // Opened only now, when the writer has locked the directory.
-            boolean bySession = input.isRouting() && schema.equals(RouteChanges.SCHEMA);
-            try (var opened = bySession ? new RouteLog(directory.resolve("routes"), System::nanoTime) : null) {
+            try (var opened = input.isRouting() ? new RouteLog(directory.resolve("routes"), System::nanoTime) : null) {
                 routes = opened;
                 Runtime.getRuntime().addShutdownHook(new Thread(() -> closeOnSignal(writer)));
-                var changes = new RouteChanges(opened);
+                var changes = new RouteChanges(
+                        opened != null ? opened : new RouteTable(), schema.equals(RouteChanges.SCHEMA));
                 try {
-                    for (String each : inputs) send(each, input.newFormat(schema, changes, false), layout, writer);
+                    for (String each : inputs)
+                        send(each, input.newFormat(schema, changes, false), changes, layout, writer);
                     finish(writer);
                 } finally {
                     routes = null;
@@ -181,17 +188,20 @@ public final class AgentCommand implements Tool {
         return new BatchSender(reached, site, input.stream(), schema, failoverMillis);
     }
 
-    private void send(String name, Format format, RowLayout layout, StreamWriter writer)
+    private void send(String name, Format format, RouteChanges changes, RowLayout layout, StreamWriter writer)
             throws IOException, InterruptedException {
         Format.Sink now = values -> {
             writer.addRow(layout.sent(values), layout.source(values), layout.key(values));
             progress.rowSent();
         };
+        // The input before this one may have ended in a gap.
+        writer.resume();
         if (isLive(name)) {
-            read(name, format, now, connected -> {
-                if (connected) writer.resume();
+            Coverage.Claims claims = covering -> {
+                if (covering) writer.resume();
                 else writer.pause();
-            });
+            };
+            follow(name, format, new Coverage(now, claims, changes, this::log));
             return;
         }
         var checked = new Rows(layout.schema());
@@ -200,20 +210,30 @@ public final class AgentCommand implements Tool {
             checked.truncate(0);
         };
         var replay = new Replay(now, check, speed);
-        read(name, format, replay, _ -> {});
+        read(name, format, replay);
         replay.finish();
     }
 
-    private void read(String name, Format format, Format.Sink rows, LiveSocket.Coverage coverage)
-            throws IOException, InterruptedException {
-        String shown = name.equals(STANDARD_INPUT) ? "standard input" : isSocket(name) ? "a message" : name;
-        Format.Sink sink = progress.reporting(shown, isLive(name), rows);
-        if (isSocket(name))
-            new LiveSocket(URI.create(name), input.dialect(), LiveSocket.PING_INTERVAL, this::log)
-                    .follow(format, sink, coverage);
-        else
-            TextInput.read(
-                    shown, name.equals(STANDARD_INPUT) ? System.in : progress.watch(Path.of(name)), format, sink);
+    private void follow(String name, Format format, Coverage coverage) throws IOException, InterruptedException {
+        if (!isSocket(name)) {
+            read(name, format, coverage);
+            return;
+        }
+        URI address = URI.create(name);
+        var socket = new LiveSocket(
+                address,
+                FeedProxy.clientFor(address, System.getenv()),
+                input.dialect(),
+                LiveSocket.Patience.USUAL,
+                this::log);
+        followedFeed = coverage;
+        socket.follow(format, progress.reporting("a message", true, coverage), coverage);
+    }
+
+    private void read(String name, Format format, Format.Sink rows) throws IOException {
+        String shown = name.equals(STANDARD_INPUT) ? "standard input" : name;
+        InputStream bytes = name.equals(STANDARD_INPUT) ? System.in : progress.watch(Path.of(name));
+        TextInput.read(shown, bytes, format, progress.reporting(shown, isLive(name), rows));
     }
 
     private Nodes nodes() throws IOException {
@@ -235,7 +255,8 @@ public final class AgentCommand implements Tool {
     }
 
     private void closeOnSignal(StreamWriter writer) {
-        try {
+        try (writer) {
+            if (followedFeed instanceof Coverage feed) feed.end();
             finish(writer);
         } catch (IOException e) {
             log(String.valueOf(e.getMessage()));

@@ -36,6 +36,7 @@ final class SendProgress {
     private long noticedAt;
     private long rejected;
     private long reportedAt = System.nanoTime();
+    private volatile boolean gapped;
     private volatile Supplier<String> place = () -> "";
 
     SendProgress(Consumer<String> log) {
@@ -89,6 +90,13 @@ final class SendProgress {
             public void remark(String message) {
                 notice(message);
             }
+
+            @Override
+            public void feedFails(String message) throws IOException {
+                notice(message);
+                if (live) gapped = true;
+                rows.feedFails(message);
+            }
         };
     }
 
@@ -108,7 +116,7 @@ final class SendProgress {
     }
 
     synchronized boolean everyRowCounts() {
-        return skipped == 0 && rejected == 0 && late == 0;
+        return skipped == 0 && rejected == 0 && late == 0 && !gapped;
     }
 
     private synchronized void skip(String cause) {
@@ -152,7 +160,7 @@ final class SendProgress {
     synchronized String summary() {
         return read + " rows sent, " + saved + " saved" + (rejected == 0 ? "" : ", " + rejected + " rejected")
                 + (late == 0 ? "" : ", " + late + " late") + (skipped == 0 ? "" : ", " + skipped + " records skipped")
-                + place.get();
+                + (gapped ? ", and a gap where the feed failed" : "") + place.get();
     }
 
     private void reportIfDue(Supplier<String> report) {

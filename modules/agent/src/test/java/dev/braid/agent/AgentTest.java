@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.ByteArrayOutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -132,6 +136,26 @@ class AgentTest {
                 .isEqualTo(CLEAN);
         assertThatThrownBy(() -> printText("jsonl", CLEAN.replace("rtt_us", "rtt")))
                 .hasMessageContaining("no column rtt");
+    }
+
+    @Test
+    void aGzipFileThatIsCutAnywhereOrDamagedIsRefusedByName() throws Exception {
+        for (String format : List.of("jsonl", "csv")) {
+            var packed = new ByteArrayOutputStream();
+            try (var out = new GZIPOutputStream(packed)) {
+                String text = format.equals("csv") ? "ts,target,rtt_us\n" + ",::1,1\n".repeat(5000) : CLEAN.repeat(500);
+                out.write(text.getBytes(StandardCharsets.UTF_8));
+            }
+            byte[] whole = packed.toByteArray();
+            Path file = directory.resolve("pings.gz");
+            for (int length = 0; length < whole.length; length += 7) {
+                Files.write(file, Arrays.copyOf(whole, length));
+                assertThatThrownBy(() -> print(format, file)).hasMessageContaining("pings.gz is cut short");
+            }
+            whole[whole.length - 6] ^= 1;
+            Files.write(file, whole);
+            assertThatThrownBy(() -> print(format, file)).hasMessageContaining("pings.gz is damaged");
+        }
     }
 
     @Test

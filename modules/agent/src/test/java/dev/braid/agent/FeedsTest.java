@@ -46,6 +46,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** The agent on a live pipe. In the texts, a tilde ends a line. */
@@ -157,6 +158,22 @@ class FeedsTest {
                 + ris.formatted("rrc01.ripe.net", "\"type\":\"STATE\",\"state\":\"down\"");
         assertThat(print("ris-live", text).each("kind", "peer"))
                 .containsExactly("announce rrc00/::1", "announce rrc01/::1", "withdraw rrc01/::1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anErrorOnAPipeWithdrawsTheRoutesAndFailsTheRun(boolean withPeer) throws Exception {
+        String update = """
+                {"type":"ris_message","data":{"timestamp":1799145600,"peer":"::1","type":"UPDATE","path":[1],\
+                "announcements":[{"prefixes":["%s"]}]}}~""";
+        String text = update.formatted("10.0.0.0/8") + "{\"type\":\"ris_error\",\"data\":{\"message\":\"too slow\"}}~"
+                + update.formatted("11.0.0.0/8");
+        Schema schema = withPeer ? RouteChanges.SCHEMA : RouteChanges.WITHOUT_PEER;
+        Run run = pipe(text, "--print", "--format=ris-live", "--columns=" + schema.describe());
+        assertThat(run.each("kind", "prefix"))
+                .containsExactly("announce 10.0.0.0/8", "withdraw 10.0.0.0/8", "announce 11.0.0.0/8");
+        assertThat(run.log()).contains("too slow", "withdrew 1 routes");
+        assertThat(run.status()).isOne();
     }
 
     @Test
@@ -360,68 +377,11 @@ class FeedsTest {
         var sessions = new RouteTable();
         sessions.add("::1", new BgpRoute(NetText.prefix("10.0.0.0/8"), ""));
         var replay = new Replay(_ -> {}, _ -> {}, 1);
-        new BgpDump(new TextValues(null, ZoneOffset.UTC, false), new RouteChanges(sessions), false)
+        new BgpDump(new TextValues(null, ZoneOffset.UTC, false), new RouteChanges(sessions, true), false)
                 .read(new BufferedReader(new StringReader("BGP4MP|1171158060|W|::1|1|10.0.0.0/8")), replay);
         assertThat(sessions.of("::1")).hasSize(1);
         replay.finish();
         assertThat(sessions.of("::1")).isEmpty();
-    }
-
-    @Test
-    void cumulativeIntervalsNeverCountAPingTwice() throws Exception {
-        String text = "";
-        for (int sent = 2; sent <= 12; sent += 2)
-            text += "[10:53:57]~::1 : xmt/rcv/%%loss = %d/%1$d/0%%, min/avg/max = 1.0/1.5/2.0~".formatted(sent);
-        Run run = print("fping", text);
-        assertThat(run.rows()).hasSize(2);
-        assertThat(run.log()).contains("cumulative");
-        assertThat(run.status()).isOne();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"2", "10"})
-    void norDoCumulativeIntervalsThatAreShorterThanTheTimeBetweenPings(int intervalsAPing) throws Exception {
-        String text = "";
-        for (int interval = 0; interval < 5 * intervalsAPing; interval++)
-            text += "[10:53:57]~::1 : xmt/rcv/%%loss = %d/0/100%%~".formatted(1 + interval / intervalsAPing);
-        Run run = print("fping", text);
-        assertThat(run.rows()).hasSize(1);
-        assertThat(run.log()).contains("cumulative");
-    }
-
-    @Test
-    void norThoseOfAHostThatAnswersHoweverFarApartItsPingsAre() throws Exception {
-        String text = "";
-        for (int sent = 1; sent <= 5; sent++)
-            text +=
-                    ("[10:53:57]~::1 : xmt/rcv/%%loss = %d/0/100%%~::2 : xmt/rcv/%%loss = %<d/%<d/0%%, min/avg/max = 1.0/1.0/1.0~")
-                            .formatted(sent)
-                            .repeat(60);
-        Run run = print("fping", text);
-        assertThat(run.rows()).hasSize(2);
-        assertThat(run.log()).contains("cumulative");
-    }
-
-    @Test
-    void aRunThatPrintsEveryTimeEndsItsIntervals() throws Exception {
-        Run run = print("fping", "[10:53:57]~::1 : xmt/rcv/%loss = 1/0/100%~".repeat(3) + "::1 : - - - -~");
-        assertThat(run.rows()).hasSize(4);
-        assertThat(run.status()).as(run.log()).isZero();
-    }
-
-    @Test
-    void aDeadHostsLossesAreNotHeldBackForLong() throws Exception {
-        assertThat(print("fping", "[10:53:57]~::1 : xmt/rcv/%loss = 1/0/100%~".repeat(12))
-                        .rows())
-                .hasSize(12);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"6", "9"})
-    void theFinalSummaryTellsWhetherAShortRunWasCumulative(int total) throws Exception {
-        String line = "::1 : xmt/rcv/%%loss = %d/0/100%%~";
-        String text = "[10:53:57]~" + line.formatted(2) + "[10:53:58]~" + line.formatted(5) + line.formatted(total);
-        assertThat(print("fping", text).rows()).hasSize(total);
     }
 
     @Test

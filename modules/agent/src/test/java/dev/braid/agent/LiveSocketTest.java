@@ -2,6 +2,7 @@ package dev.braid.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchException;
 
 import dev.braid.agent.formats.AtlasPings;
 import dev.braid.agent.formats.Format;
@@ -15,6 +16,7 @@ import dev.braid.wire.WireWriter;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.StringReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -26,16 +28,25 @@ import java.time.ZoneOffset;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class LiveSocketTest {
     private static final String WITHDRAWAL =
             "{\"type\":\"ris_message\",\"data\":{\"timestamp\":1799145600.5,\"type\":\"UPDATE\",\"withdrawals\":[\"10.%d.0.0/16\"]}}";
+
+    private static final String ANNOUNCEMENT = """
+            {"type":"ris_message","data":{"timestamp":1799145600.5,"host":"rrc01","peer":"::1","type":"UPDATE",\
+            "path":[1],"announcements":[{"prefixes":["10.%d.0.0/16"]}]}}""";
+    private static final String RIS_ERROR = "{\"type\":\"ris_error\",\"data\":{\"message\":\"no\"}}";
+    private static final String PONG = "{\"type\":\"pong\"}";
 
     private static final TextValues VALUES = new TextValues(null, ZoneOffset.UTC, true);
 
@@ -45,17 +56,35 @@ class LiveSocketTest {
     private ServerSocket server;
     private Thread follower;
 
-    private void follow(LiveSocket.Dialect dialect, Duration pingInterval, Format format) throws IOException {
+    private final RouteChanges routes = new RouteChanges(new RouteTable(), true);
+    private final Coverage coverage = new Coverage(rows::add, connected::add, routes, log::add);
+    private final LinkedBlockingQueue<Exception> ended = new LinkedBlockingQueue<>();
+
+    @BeforeEach
+    void listen() throws IOException {
         server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
-        var socket =
-                new LiveSocket(URI.create("ws://127.0.0.1:" + server.getLocalPort()), dialect, pingInterval, log::add);
-        Format.Sink sink = new SendProgress(log::add).reporting("a message", true, rows::add);
-        follower = Thread.startVirtualThread(() -> assertThatThrownBy(() -> socket.follow(format, sink, connected::add))
-                .isInstanceOf(InterruptedException.class));
     }
 
-    private void followRis(String filter, Duration pingInterval) throws IOException {
-        follow(LiveSocket.Dialect.ris(filter), pingInterval, new RisLive(VALUES, new RouteChanges(new RouteTable())));
+    private void follow(LiveSocket.Dialect dialect, Duration pingInterval, Format format) {
+        follow(URI.create("ws://127.0.0.1:" + server.getLocalPort()), Map.of(), dialect, pingInterval, format);
+    }
+
+    private void follow(
+            URI feed, Map<String, String> variables, LiveSocket.Dialect dialect, Duration pingInterval, Format format) {
+        var patience = new LiveSocket.Patience(pingInterval, 2, 4, Duration.ofMillis(10));
+        var socket = new LiveSocket(feed, FeedProxy.clientFor(feed, variables), dialect, patience, log::add);
+        Format.Sink sink = new SendProgress(log::add).reporting("a message", true, coverage);
+        follower =
+                Thread.startVirtualThread(() -> ended.add(catchException(() -> socket.follow(format, sink, coverage))));
+    }
+
+    private void followRis(String filter, Duration pingInterval) {
+        follow(LiveSocket.Dialect.ris(filter), pingInterval, new RisLive(VALUES, routes));
+    }
+
+    private String nextChange() throws InterruptedException {
+        List<?> row = rows.take();
+        return row.get(2) + " " + NetText.formatPrefix((Net) row.get(1));
     }
 
     @AfterEach
@@ -72,32 +101,26 @@ class LiveSocketTest {
                 assertThat(connected.take()).isFalse();
                 assertThat(greet(client)).isEqualTo("{\"type\": \"ris_subscribe\", \"data\": {\"host\": \"rrc01\"}}");
                 assertThat(receive(client)).contains("RIS_PEER_STATE");
-                assertThat(connected.take()).isTrue();
                 String update = WITHDRAWAL.formatted(connection);
                 send(client, 0x81, "nonsense");
                 send(client, 0x01, update.substring(0, 50));
                 send(client, 0x80, update.substring(50));
                 assertThat(NetText.formatPrefix((Net) rows.take().get(1))).isEqualTo("10." + connection + ".0.0/16");
+                assertThat(connected.take()).isTrue();
                 send(client, 0x88, "");
             }
         assertThat(log).anyMatch(line -> line.contains("skipped")).anyMatch(line -> line.contains("may be missed"));
     }
 
     @Test
-    @ExpectedToFail("A feed doesn't repeat what it sent while the agent was away, and the agent has no other source")
     void aRouteThatIsWithdrawnBetweenTwoConnectionsDoesNotStay() throws Exception {
-        String announcement = """
-                {"type":"ris_message","data":{"timestamp":1799145600.5,"host":"rrc01","peer":"::1","type":"UPDATE",\
-                "path":[1],"announcements":[{"prefixes":["10.%d.0.0/16"]}]}}""";
         followRis(null, Duration.ofMinutes(1));
         var table = new HashSet<String>();
         for (int connection = 1; connection <= 2; connection++)
             // The peer withdraws the first route between the two, when nobody listens.
             try (Socket client = server.accept()) {
                 greet(client);
-                String update = announcement.formatted(connection);
-                send(client, 0x01, update.substring(0, 100));
-                send(client, 0x80, update.substring(100));
+                announce(client, connection);
                 while (!table.contains("10." + connection + ".0.0/16")) {
                     List<?> row = rows.take();
                     String prefix = NetText.formatPrefix((Net) row.get(1));
@@ -121,6 +144,104 @@ class LiveSocketTest {
             assertThat(List.of(connected.take(), connected.take(), connected.take()))
                     .containsExactly(false, true, false);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ris", "atlas"})
+    void aRefusedSubscriptionCoversNoTimeAndEndsTheAgent(String feed) throws Exception {
+        if (feed.equals("ris")) followRis(null, Duration.ofMinutes(1));
+        else follow(LiveSocket.Dialect.atlas(null), Duration.ofMinutes(1), new AtlasPings(VALUES));
+        try (Socket client = server.accept()) {
+            greet(client);
+            send(client, 0x8a, "");
+            send(client, 0x81, feed.equals("ris") ? RIS_ERROR : "[\"atlas_error\",\"no\"]");
+            assertThat(ended.take()).hasMessageContaining("refuses the subscription");
+        }
+        assertThat(connected).containsExactly(false);
+    }
+
+    @Test
+    void aLaterErrorOrRefusalIsAGapUntilTheFeedAnswersAgain() throws Exception {
+        followRis(null, Duration.ofMinutes(1));
+        try (Socket first = server.accept()) {
+            greet(first);
+            announce(first, 1);
+            send(first, 0x81, RIS_ERROR);
+            assertThat(List.of(nextChange(), nextChange()))
+                    .containsExactly("announce 10.1.0.0/16", "withdraw 10.1.0.0/16");
+            try (Socket second = server.accept()) {
+                greet(second);
+                send(second, 0x81, RIS_ERROR);
+                try (Socket third = server.accept()) {
+                    greet(third);
+                    assertThat(List.of(connected.take(), connected.take(), connected.take()))
+                            .containsExactly(false, true, false);
+                    assertThat(connected).isEmpty();
+                    send(third, 0x81, PONG);
+                    assertThat(connected.take()).isTrue();
+                }
+            }
+        }
+    }
+
+    @Test
+    void aStalledConnectionIsAGapThatKeepsItsRoutes() throws Exception {
+        followRis(null, Duration.ofMillis(500));
+        try (Socket client = server.accept()) {
+            greet(client);
+            announce(client, 1);
+            assertThat(List.of(connected.take(), connected.take(), connected.take()))
+                    .containsExactly(false, true, false);
+            announce(client, 2);
+            assertThat(List.of(nextChange(), nextChange()))
+                    .containsExactly("announce 10.1.0.0/16", "announce 10.2.0.0/16");
+            assertThat(connected.take()).isTrue();
+        }
+    }
+
+    @Test
+    void theRoutesOfAnEarlierRunAreWithdrawnAtTheStartAndThoseOfThisOneAtItsEnd() throws Exception {
+        new RisLive(VALUES, routes).read(new BufferedReader(new StringReader(ANNOUNCEMENT.formatted(1))), _ -> {});
+        followRis(null, Duration.ofMinutes(1));
+        assertThat(nextChange()).isEqualTo("withdraw 10.1.0.0/16");
+        try (Socket client = server.accept()) {
+            greet(client);
+            announce(client, 2);
+            assertThat(nextChange()).isEqualTo("announce 10.2.0.0/16");
+            coverage.end();
+            assertThat(nextChange()).isEqualTo("withdraw 10.2.0.0/16");
+        }
+    }
+
+    @Test
+    void theFeedIsReachedThroughTheProxyThatAVariableNames() throws Exception {
+        URI feed = URI.create("ws://feed.test/v1/ws/");
+        String proxy = "me:p%40ss@127.0.0.1:" + server.getLocalPort();
+        follow(
+                feed,
+                Map.of("HTTP_PROXY", proxy, "no_proxy", "eed.test"),
+                LiveSocket.Dialect.ris(null),
+                Duration.ofMinutes(1),
+                new RisLive(VALUES, routes));
+        try (Socket client = server.accept()) {
+            assertThat(head(client).getFirst()).startsWith("CONNECT feed.test:80 ");
+            write(
+                    client,
+                    "HTTP/1.1 407 Who\r\nProxy-Authenticate: Basic realm=\"p\"\r\nConnection: close\r\nContent-Length: 0");
+        }
+        try (Socket client = server.accept()) {
+            assertThat(head(client)).contains("Proxy-Authorization: Basic bWU6cEBzcw==");
+            write(client, "HTTP/1.1 200 OK");
+            assertThat(greet(client)).contains("ris_subscribe");
+        }
+        for (String exempt : List.of("*", "a.example, .test", "FEED.test"))
+            try (var direct = FeedProxy.clientFor(feed, Map.of("http_proxy", proxy, "NO_PROXY", exempt))
+                    .build()) {
+                assertThat(direct.proxy()).isEmpty();
+            }
+        assertThatThrownBy(() -> FeedProxy.clientFor(feed, Map.of("all_proxy", "socks5://me:hidden@proxy.test")))
+                .hasMessageContaining("HTTP proxy")
+                .hasMessageNotContaining("hidden");
     }
 
     @Test
@@ -148,19 +269,33 @@ class LiveSocketTest {
 
     /** Answers the handshake of RFC 6455, and returns the client's first message. */
     private static String greet(Socket client) throws Exception {
-        var head = new BufferedReader(new InputStreamReader(client.getInputStream(), StandardCharsets.ISO_8859_1));
-        String key = head.lines().takeWhile(line -> !line.isEmpty()).toList().stream()
+        String key = head(client).stream()
                 .filter(line -> line.startsWith("Sec-WebSocket-Key: "))
                 .findFirst()
                 .orElseThrow()
                 .split(" ")[1];
         byte[] proof = MessageDigest.getInstance("SHA-1")
                 .digest((key + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11").getBytes(StandardCharsets.US_ASCII));
-        client.getOutputStream()
-                .write(("HTTP/1.1 101 Switching\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Accept: "
-                                + Base64.getEncoder().encodeToString(proof) + "\r\n\r\n")
-                        .getBytes(StandardCharsets.US_ASCII));
+        write(
+                client,
+                "HTTP/1.1 101 Switching\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Accept: "
+                        + Base64.getEncoder().encodeToString(proof));
         return receive(client);
+    }
+
+    private static List<String> head(Socket client) throws IOException {
+        var text = new BufferedReader(new InputStreamReader(client.getInputStream(), StandardCharsets.ISO_8859_1));
+        return text.lines().takeWhile(line -> !line.isEmpty()).toList();
+    }
+
+    private static void write(Socket client, String head) throws IOException {
+        client.getOutputStream().write((head + "\r\n\r\n").getBytes(StandardCharsets.US_ASCII));
+    }
+
+    private static void announce(Socket client, int number) throws IOException {
+        String update = ANNOUNCEMENT.formatted(number);
+        send(client, 0x01, update.substring(0, 100));
+        send(client, 0x80, update.substring(100));
     }
 
     private static String receive(Socket client) throws IOException {

@@ -25,8 +25,12 @@ public final class AtlasPings implements Format {
     public void read(BufferedReader text, Sink sink) throws IOException {
         Records.labelledObjects(text, sink, message -> {
             String label = message.label();
-            if (label == null || label.equals("atlas_result")) read(message.value(), withProbe(message.value(), sink));
-            else if (label.equals("atlas_error")) sink.remark("RIPE Atlas says " + message.value());
+            if (label == null || label.equals("atlas_result")) {
+                sink.feedAnswers();
+                read(message.value(), withProbe(message.value(), sink));
+            } else if (label.equals("atlas_subscribed")) sink.feedAnswers();
+            else if (label.matches("atlas_(error|unsubscribed)"))
+                sink.feedFails("RIPE Atlas says " + label + " " + message.value());
             else if (!label.startsWith("atlas_")) throw new MalformedException("this is not a RIPE Atlas message");
         });
     }

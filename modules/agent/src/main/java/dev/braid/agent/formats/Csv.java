@@ -61,8 +61,12 @@ public final class Csv implements Format {
                 Records.handle(line, List.of(rows.nextValue()), sink, handler);
             }
         } catch (JsonProcessingException e) {
-            throw new MalformedException(
-                    "line " + (header.line() + e.getLocation().getLineNr()) + ": " + e.getOriginalMessage());
+            // The mapper wraps a failure of the input itself, as of a gzip file that is cut short.
+            if (e.getCause() instanceof IOException cause && !(cause instanceof JsonProcessingException)) throw cause;
+            String place = e.getLocation() == null
+                    ? ""
+                    : "line " + (header.line() + e.getLocation().getLineNr()) + ": ";
+            throw new MalformedException(place + e.getOriginalMessage());
         }
     }
 

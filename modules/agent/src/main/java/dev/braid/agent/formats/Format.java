@@ -32,6 +32,14 @@ public interface Format {
 
         /** Takes a message from the tool that wrote the input. */
         default void remark(String message) {}
+
+        /** The feed has taken what it was asked for so far. */
+        default void feedAnswers() throws IOException {}
+
+        /** The feed has refused a subscription or dropped messages, so its silence says nothing. */
+        default void feedFails(String message) throws IOException {
+            remark(message);
+        }
     }
 
     interface Change {

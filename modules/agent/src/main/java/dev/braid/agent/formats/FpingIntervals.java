@@ -1,87 +1,139 @@
 package dev.braid.agent.formats;
 
+import dev.braid.agent.formats.FpingReports.Entry;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
 
 /**
- * Tells ordinary intervals of {@code fping -Q} from cumulative ones, which look the same but repeat all earlier pings. A
- * summary that could be either is held back until a later one shows which.
+ * Finds the new pings in each of a run's reports. A report that can't include the one before it is all new. One that can
+ * may repeat it in two ways: with {@code -Q N,cumulative}, which is refused, and after an extra report on SIGQUIT, when
+ * only the pings beyond that one count. See journal/agent-vouching.md.
  */
 final class FpingIntervals {
-    /** An ordinary count grows while the first timeouts run out, and then may wobble up once. */
+    /** An ordinary count grows while the first timeouts run out, may wobble up once, and must then fall. */
     private static final int MOST_GROWTHS = 2;
 
-    /**
-     * A total stands still while the intervals are shorter than the time between pings. So does the ordinary count of a dead
-     * host, whose losses can't wait for ever.
-     */
+    /** One steady ping in each interval reads just like a total between two pings, and can't wait for ever. */
     private static final int MOST_STANDSTILLS = 10;
 
-    private final List<Fping.Summary> held = new ArrayList<>();
-    private boolean ordinary;
-    private int growths;
+    /** A ping at an interval's edge may count on either side of it. */
+    private static final int MOST_WOBBLE = 2;
+
+    private static final int SECONDS_A_DAY = 86_400;
+
+    /** Ends the input, whose further lines would be of no use either. */
+    static final class Cumulative extends IOException {
+        private static final long serialVersionUID = 1;
+
+        Cumulative(long overcounted) {
+            super("the intervals are cumulative, so they don't tell each one's times; give -Q only the seconds"
+                    + (overcounted == 0 ? "" : ". " + overcounted + " rows have repeated earlier pings"));
+        }
+    }
+
+    private enum Reading {
+        /** Every report so far could be a running total. */
+        OPEN,
+        /** So they could, but they stood still for so long that they are taken as ordinary until a count rises and stays. */
+        ASSUMED_ORDINARY,
+        ORDINARY
+    }
+
+    private final List<FpingSummary> held = new ArrayList<>();
+    private final Map<Entry, Integer> growths = new HashMap<>();
+    private Map<Entry, FpingSummary> last = Map.of();
+    private Reading reading = Reading.OPEN;
+    private int mostGrowths;
     private int standstills;
+    private long assumedPings;
+    private long doubtfulPings;
 
-    /** Then the times of an ordinary interval will soon differ, so there is no need to guess. */
-    private boolean answered;
-
-    /** Whether some count has grown by more than one, which it can't in an interval shorter than the time between pings. */
+    /** Some entry has had two pings in one interval, so a running total would hardly stand still. */
     private boolean leaps;
 
-    /**
-     * Takes a summary and the same target's from the interval before. Returns the summaries that are now known to be
-     * ordinary, oldest first.
-     */
-    List<Fping.Summary> next(Fping.Summary before, Fping.Summary now, boolean firstTarget) {
-        ordinary |= !isCumulative() && !couldContinue(before, now);
-        if (firstTarget && !ordinary && before.sent() > 0 && now.sent() > before.sent()) growths++;
-        if (isCumulative()) {
-            held.clear();
-            return List.of();
+    /** The last report had too few pings for a whole interval. That tells of an extra one until the period is known. */
+    private boolean lastWasShort;
+
+    private int lastSecond = -1;
+    private int lastGap = -1;
+    private int equalGaps;
+
+    /** The seconds between regular reports, or zero until they show. */
+    private int period;
+
+    /** Takes a report, and returns the lines whose pings are now known to be new. It leaves out entries' first lines. */
+    List<FpingSummary> next(int secondOfDay, Map<Entry, FpingSummary> report) throws Cumulative {
+        var steps = new ArrayList<Step>();
+        report.forEach((entry, line) -> {
+            if (last.get(entry) instanceof FpingSummary before) steps.add(new Step(entry, before, line));
+            leaps |= line.sent() > 1 + (last.get(entry) instanceof FpingSummary before ? before.sent() : 0);
+        });
+        boolean grew = any(steps, (before, now) -> now.sent() > before.sent());
+        boolean followsExtraReport = period > 0 ? lastGap + gapTo(secondOfDay) <= period : lastWasShort && grew;
+        learnPeriod(secondOfDay);
+        lastWasShort = any(steps, (before, now) -> now.sent() < before.sent() - MOST_WOBBLE);
+        last = report;
+
+        boolean allNew = any(steps, (before, now) -> !now.couldInclude(before));
+        if (allNew) reading = Reading.ORDINARY;
+        for (Step step : steps) {
+            boolean inDoubt = followsExtraReport && !allNew;
+            held.add(inDoubt ? step.now().beyond(step.before()) : step.now());
+            if (inDoubt) doubtfulPings += step.before().sent();
         }
-        if (!ordinary && before.sent() == 0) return List.of(now);
-        held.add(now);
-        leaps |= now.sent() > before.sent() + 1 || (growths == 0 && before.sent() > 1);
-        answered |= now.received() > 0;
-        if (firstTarget) standstills = now.sent() == before.sent() ? standstills + 1 : 0;
-        boolean repeats = now.sent() == before.sent() && (leaps || (!answered && standstills > MOST_STANDSTILLS));
-        return ordinary || repeats ? release() : List.of();
+        if (reading == Reading.ORDINARY || !any(steps, (before, _) -> before.sent() > 0)) return release();
+        return whileTotalsArePossible(steps, grew);
     }
 
-    boolean isCumulative() {
-        return growths > MOST_GROWTHS;
+    /** The pings that were left out because they may have been counted already. */
+    long doubtfulPings() {
+        return doubtfulPings;
     }
 
-    /** Takes a run's first final summary, and how many of its pings are rows. It makes up for whatever stays held. */
-    List<Fping.Summary> end(Fping.Summary total, int counted) {
-        int pings = held.stream()
-                .filter(summary -> summary.target().equals(total.target()))
-                .mapToInt(Fping.Summary::sent)
-                .sum();
-        List<Fping.Summary> released = release();
-        return counted + pings <= total.sent() ? released : List.of();
-    }
-
-    boolean holdsAny() {
-        return !held.isEmpty();
-    }
-
-    private List<Fping.Summary> release() {
-        List<Fping.Summary> released = List.copyOf(held);
+    /** Gives up the lines that wait for a later report. */
+    List<FpingSummary> release() {
+        List<FpingSummary> released = List.copyOf(held);
         held.clear();
         return released;
     }
 
-    /** Whether the later summary could be of the earlier one's pings and some more. */
-    private static boolean couldContinue(Fping.Summary before, Fping.Summary now) {
-        if (now.received() < before.received() || now.sent() - now.received() < before.sent() - before.received())
-            return false;
-        if (before.received() == 0) return true;
-        if (now.received() == before.received()) return now.times().equals(before.times());
-        return time(now, 0) <= time(before, 0) && time(now, 2) >= time(before, 2);
+    private record Step(Entry entry, FpingSummary before, FpingSummary now) {}
+
+    private static boolean any(List<Step> steps, BiPredicate<FpingSummary, FpingSummary> test) {
+        return steps.stream().anyMatch(step -> test.test(step.before(), step.now()));
     }
 
-    private static double time(Fping.Summary summary, int index) {
-        return TextValues.plainNumber(summary.times().get(index)).doubleValue();
+    private List<FpingSummary> whileTotalsArePossible(List<Step> steps, boolean grew) throws Cumulative {
+        if (reading == Reading.ASSUMED_ORDINARY && mostGrowths > 0) throw new Cumulative(assumedPings);
+        int growthsBefore = mostGrowths;
+        for (Step step : steps)
+            if (step.before().sent() > 0 && step.now().sent() > step.before().sent())
+                mostGrowths = Math.max(mostGrowths, growths.merge(step.entry(), 1, Integer::sum));
+        if (mostGrowths > MOST_GROWTHS) throw new Cumulative(assumedPings);
+        standstills = mostGrowths > growthsBefore ? 0 : standstills + 1;
+        if (standstills > MOST_STANDSTILLS) {
+            reading = Reading.ASSUMED_ORDINARY;
+            growths.clear();
+            mostGrowths = 0;
+        } else if (grew || !leaps) return List.of();
+        assumedPings += held.stream().mapToLong(FpingSummary::sent).sum();
+        return release();
+    }
+
+    private int gapTo(int secondOfDay) {
+        return lastSecond < 0 ? -1 : Math.floorMod(secondOfDay - lastSecond, SECONDS_A_DAY);
+    }
+
+    private void learnPeriod(int secondOfDay) {
+        int gap = gapTo(secondOfDay);
+        equalGaps = gap == lastGap ? equalGaps + 1 : 1;
+        // An extra report in the middle of an interval makes two equal gaps.
+        if (equalGaps > 2 || (period == 0 && equalGaps == 2 && gap > 0)) period = gap;
+        lastSecond = secondOfDay;
+        lastGap = gap;
     }
 }

@@ -31,7 +31,8 @@ public final class RisLive implements Format {
             JsonNode data = message.path("data");
             String type = message.path("type").asText();
             if (!TYPES.contains(type)) throw new MalformedException("this is not a RIS Live message");
-            if (type.equals("ris_error")) sink.remark("RIS Live says " + data);
+            if (type.equals("ris_error")) sink.feedFails("RIS Live says " + data);
+            else sink.feedAnswers();
             if (!type.equals("ris_message")) return;
             switch (data.path("type").asText()) {
                 case "UPDATE" -> readUpdate(data, sink);

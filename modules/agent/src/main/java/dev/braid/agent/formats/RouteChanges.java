@@ -17,8 +17,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the rows of the routing formats. For a stream with a {@code peer} column it remembers what each session announces,
- * since a session that goes down withdraws all of that without a word.
+ * Makes the rows of the routing formats. It remembers what each session announces, since a session that goes down
+ * withdraws all of that without a word, and since a feed doesn't repeat the withdrawals that the agent missed.
  */
 public final class RouteChanges {
     public static final String STREAM = "route_changes";
@@ -28,13 +28,30 @@ public final class RouteChanges {
 
     private static final Pattern PEER = Pattern.compile(", (peer) ", Pattern.CASE_INSENSITIVE);
 
-    private final @Nullable SessionRoutes sessions;
+    /** Without a {@code peer} column, all sessions are as one, which never ends. */
+    private static final String ANY_PEER = "";
+
+    private final SessionRoutes sessions;
+    private final boolean withPeer;
     private final Rows checked;
 
-    /** @param sessions null for a stream without a {@code peer} column */
-    public RouteChanges(@Nullable SessionRoutes sessions) {
+    /** @param withPeer whether the stream has a {@code peer} column */
+    public RouteChanges(SessionRoutes sessions, boolean withPeer) {
         this.sessions = sessions;
-        checked = new Rows(sessions == null ? WITHOUT_PEER : SCHEMA);
+        this.withPeer = withPeer;
+        checked = new Rows(withPeer ? SCHEMA : WITHOUT_PEER);
+    }
+
+    /** Withdraws every route that is announced, and returns how many there were. */
+    public long withdrawAll(long millis, Format.Sink sink) throws IOException {
+        long withdrawn = 0;
+        for (String peer : sessions.peers())
+            for (BgpRoute route : sessions.of(peer)) {
+                sink.row(row(millis, peer, route, "withdraw", null, null));
+                sessions.remove(peer, route);
+                withdrawn++;
+            }
+        return withdrawn;
     }
 
     /** The columns to send to a stream with these. It may have no {@code peer}, or have gained other columns before it. */
@@ -59,7 +76,7 @@ public final class RouteChanges {
         RowValues.append(checked, row);
         checked.truncate(0);
         sink.change(millis, rows -> {
-            if (sessions != null) sessions.add(peer, route);
+            sessions.add(withPeer ? peer : ANY_PEER, remembered(route));
             rows.row(row);
         });
     }
@@ -67,16 +84,20 @@ public final class RouteChanges {
     void withdraw(long millis, String peer, BgpRoute route, Format.Sink sink) throws IOException {
         sink.change(millis, rows -> {
             rows.row(row(millis, peer, route, "withdraw", null, null));
-            if (sessions != null) sessions.remove(peer, route);
+            sessions.remove(withPeer ? peer : ANY_PEER, remembered(route));
         });
     }
 
     /** For a session that goes down, or that comes up, since its end may have been missed. */
     void resetSession(long millis, String peer, Format.Sink sink) throws IOException {
-        if (sessions == null) return;
+        if (!withPeer) return;
         sink.change(millis, rows -> {
             for (BgpRoute route : sessions.of(peer)) withdraw(millis, peer, route, rows);
         });
+    }
+
+    private BgpRoute remembered(BgpRoute route) {
+        return withPeer ? route : new BgpRoute(route.prefix(), "");
     }
 
     private List<@Nullable Object> row(
@@ -84,8 +105,7 @@ public final class RouteChanges {
         var row = new ArrayList<@Nullable Object>(List.of(millis, route.prefix(), kind));
         row.add(origin);
         row.add(path);
-        if (sessions != null)
-            row.add(peer.isEmpty() ? null : route.pathId().isEmpty() ? peer : peer + "#" + route.pathId());
+        if (withPeer) row.add(peer.isEmpty() ? null : route.pathId().isEmpty() ? peer : peer + "#" + route.pathId());
         return row;
     }
 

@@ -2,6 +2,7 @@ package dev.braid.agent.formats;
 
 import dev.braid.wire.MalformedException;
 import java.io.BufferedReader;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -10,6 +11,7 @@ import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
 
 /** Feeds a format from bytes that should be UTF-8. */
 public final class TextInput {
@@ -32,6 +34,10 @@ public final class TextInput {
         } catch (CharacterCodingException e) {
             throw new MalformedException(
                     name + " is not UTF-8 text; save it as UTF-8, or turn binary MRT into text with bgpdump -m");
+        } catch (EOFException e) {
+            throw new MalformedException(name + " is cut short; it may be a broken download, or still being written");
+        } catch (ZipException e) {
+            throw new MalformedException(name + " is damaged, or is not a gzip file: " + e.getMessage());
         } catch (MalformedException e) {
             throw new MalformedException(name + ": " + e.getMessage());
         }

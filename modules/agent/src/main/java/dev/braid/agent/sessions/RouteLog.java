@@ -85,6 +85,11 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
                 .toList();
     }
 
+    @Override
+    public synchronized List<String> peers() {
+        return table.peers();
+    }
+
     /** Logs the withdrawals that are spooled by now, and syncs. Call it while the spool is known to work. */
     public synchronized void flush() throws IOException {
         flushOlderThan(SPOOLING_NANOS);

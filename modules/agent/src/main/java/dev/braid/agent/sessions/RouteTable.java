@@ -50,6 +50,11 @@ public final class RouteTable implements SessionRoutes {
                 .toList();
     }
 
+    @Override
+    public List<String> peers() {
+        return List.copyOf(peers);
+    }
+
     boolean has(String peer, BgpRoute route) {
         return sessions.get(peer) instanceof Session session
                 && announcers.get(route) instanceof BitSet bits

@@ -10,4 +10,7 @@ public interface SessionRoutes {
     void remove(String peer, BgpRoute route);
 
     List<BgpRoute> of(String peer);
+
+    /** All that have ever announced a route. */
+    List<String> peers();
 }

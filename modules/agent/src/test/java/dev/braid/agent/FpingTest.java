@@ -1,0 +1,210 @@
+package dev.braid.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.agent.formats.Format;
+import dev.braid.agent.formats.Fping;
+import dev.braid.agent.formats.TextValues;
+import dev.braid.wire.MalformedException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.StringReader;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each ping counts once, or the agent says that it can't tell. */
+class FpingTest {
+    private static final String STEADY = "::2 : xmt/rcv/%loss = 1/1/0%, min/avg/max = 151/151/151\n";
+
+    private final List<List<Object>> rows = new ArrayList<>();
+    private final List<String> complaints = new ArrayList<>();
+    private final List<String> remarks = new ArrayList<>();
+
+    private void read(String text) throws IOException {
+        var sink = new Format.Sink() {
+            @Override
+            public void row(List<Object> values) {
+                rows.add(values);
+            }
+
+            @Override
+            public void bad(MalformedException cause) {
+                complaints.add(cause.getMessage());
+            }
+
+            @Override
+            public void remark(String message) {
+                remarks.add(message);
+            }
+        };
+        new Fping(new TextValues(null, ZoneOffset.UTC, false)).read(new BufferedReader(new StringReader(text)), sink);
+    }
+
+    private static String header(int second) {
+        return "[10:%02d:%02d]\n".formatted(second / 60, second % 60);
+    }
+
+    private static String lost(int pings) {
+        return "::1 : xmt/rcv/%%loss = %d/0/100%%\n".formatted(pings);
+    }
+
+    private static String eachSecond(int reports, IntFunction<String> lines) {
+        return String.join(
+                "",
+                IntStream.range(0, reports)
+                        .mapToObj(i -> header(i) + lines.apply(i))
+                        .toList());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12,1,false", "12,1,true", "30,1,true", "2,5,false"})
+    void steadyReportsAreNotHeldBackForLong(int reports, int pings, boolean withAnswers) throws IOException {
+        read(eachSecond(reports, _ -> lost(pings) + (withAnswers ? STEADY : "")));
+        assertThat(rows).hasSize(reports * (pings + (withAnswers ? 1 : 0)));
+        assertThat(complaints).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2,1", "1,1", "1,2", "1,10"})
+    void cumulativeIntervalsAreRefusedBeforeAPingCountsTwice(int pingsAStep, int intervalsAStep) {
+        assertThatThrownBy(() -> read(eachSecond(5 * intervalsAStep, i -> lost(pingsAStep * (1 + i / intervalsAStep)))))
+                .hasMessageEndingWith("give -Q only the seconds");
+        assertThat(rows).hasSize(pingsAStep);
+    }
+
+    /** Until the second ping, these are the very bytes of a steady host's ordinary reports. */
+    @ParameterizedTest
+    @ValueSource(ints = {12, 60})
+    void thoseWhosePingsAreFurtherApartAreRefusedAtTheSecondPingWithTheHarmDone(int intervalsAPing) {
+        assertThatThrownBy(() -> read(eachSecond(5 * intervalsAPing, i -> lost(1 + i / intervalsAPing))))
+                .hasMessageContainingAll("cumulative", (intervalsAPing - 1) + " rows have repeated");
+        assertThat(rows).hasSize(intervalsAPing);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6, 9})
+    void theFinalSummaryTellsWhetherAShortRunWasCumulative(int total) throws IOException {
+        read(header(0) + lost(2) + header(1) + lost(5) + lost(total));
+        assertThat(rows).hasSize(total);
+        assertThat(complaints).isEmpty();
+    }
+
+    @Test
+    void aTotalBelowTheRowsIsReported() throws IOException {
+        read(eachSecond(20, _ -> lost(1)) + lost(1));
+        assertThat(complaints).singleElement().asString().contains("19 rows have repeated");
+    }
+
+    @Test
+    void aRunThatPrintsEveryTimeEndsItsIntervals() throws IOException {
+        read(eachSecond(3, _ -> lost(1)) + "::1 : - - - -\n");
+        assertThat(rows).hasSize(4);
+        assertThat(complaints).isEmpty();
+    }
+
+    @Test
+    void aTargetThatIsListedTwiceCountsEveryPing() throws IOException {
+        read(eachSecond(2, i -> STEADY.replace("151", "15" + i).repeat(2)));
+        assertThat(rows).hasSize(4);
+        assertThat(complaints).isEmpty();
+    }
+
+    @Test
+    void aGarbledLineOfAReportCostsOnlyItself() throws IOException {
+        read(eachSecond(6, i -> (i % 3 == 0 ? "::1 : xmt/r\n" : lost(2)) + STEADY.replace("151", "15" + i)));
+        assertThat(rows).hasSize(6 + 4 * 2);
+        assertThat(complaints).hasSize(2);
+    }
+
+    /** Up to 5.5, fping starts a new interval at SIGQUIT. From 5.6 on, its next report repeats the pings. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anExtraReportNeverMakesAPingCountTwice(boolean startsNewInterval) throws IOException {
+        var random = new Random(35);
+        for (int run = 0; run < 2000; run++) {
+            int pingMillis = List.of(100, 200, 500, 1000).get(random.nextInt(4));
+            int intervalMillis = 1000 * (1 + random.nextInt(5));
+            int signalMillis = 3 * intervalMillis + 1 + random.nextInt(20 * intervalMillis);
+            int startMillis = random.nextInt(1000);
+            int spread = random.nextInt(3) * 5;
+            var text = new StringBuilder();
+            var interval = new IntSummaryStatistics();
+            var total = new IntSummaryStatistics();
+            for (int now = 1; now < 25 * intervalMillis; now++) {
+                if (now % pingMillis == 50) {
+                    int time = 150 + random.nextInt(1 + spread);
+                    interval.accept(time);
+                    total.accept(time);
+                }
+                boolean regular = now % intervalMillis == 0;
+                if (regular || now == signalMillis) text.append(header((startMillis + now) / 1000) + line(interval));
+                if (regular || (now == signalMillis && startsNewInterval)) interval = new IntSummaryStatistics();
+            }
+            rows.clear();
+            read(text + line(total));
+            assertThat(rows).as("%s", text).hasSize((int) total.getCount());
+            assertThat(complaints).as("%s", text).isEmpty();
+        }
+    }
+
+    private static String line(IntSummaryStatistics times) {
+        String counts = "::1 : xmt/rcv/%%loss = %d/%<d/0%%".formatted(times.getCount());
+        return times.getCount() == 0
+                ? counts + "\n"
+                : counts
+                        + ", min/avg/max = %d/%d/%d\n"
+                                .formatted(times.getMin(), Math.round(times.getAverage()), times.getMax());
+    }
+
+    @Test
+    void pingsThatAnExtraReportLeavesInDoubtAreReportedUnlessATotalSettlesThem() throws IOException {
+        String text = header(0) + lost(10) + header(1) + lost(6) + header(2) + lost(10) + header(4) + lost(10);
+        read(text + lost(33));
+        assertThat(rows).hasSize(33);
+        assertThat(remarks).singleElement().asString().contains("SIGQUIT");
+        assertThat(complaints).isEmpty();
+        read(text);
+        assertThat(rows).hasSize(33 + 30);
+        assertThat(complaints).singleElement().asString().contains("up to 6 pings");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ICMPv6 Destination Unreachable (Address unreachable) from ::9 for ICMPv6 Echo Request sent to ::1",
+                "ICMP Time Exceeded from ::9 for ICMP Timestamp Request sent to ::1",
+                "::1: error while sending ping: No route to host",
+                "::1 : error while sending ping",
+                "fping: warning: timeout (-t) value larger than period (-p) produces unexpected results",
+                "Some words of a later version"
+            })
+    void noRemarkCostsAnything(String remark) throws IOException {
+        read(remark + "\n::1 : [0], timed out\n" + remark + "\n::1 : [1], 64 bytes, 1.0 ms\n");
+        assertThat(rows).hasSize(2);
+        assertThat(complaints).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "::1 is alive",
+                "{\"resp\": {\"host\": \"some host\"}}",
+                "SET xmt = 1",
+                "64 bytes from ::1: icmp_seq=1 ttl=64 time=0.05 ms",
+                "imed out (NaN avg, 100% loss)"
+            })
+    void butOtherOutputIsRefused(String text) throws IOException {
+        read(text);
+        assertThat(complaints).singleElement().asString().contains("not the output of fping");
+    }
+}
