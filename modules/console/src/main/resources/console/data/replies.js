@@ -7,7 +7,7 @@
  * @typedef {{name: string, columns: Column[]}} Stream
  * @typedef {{name: string, id: number, state: string, stopped_because: string | null, columns: Column[],
  *   sql: string}} Query
- * @typedef {{region: string, query: string, running: boolean, lacks?: {stream: string, sites: string[]}[]}} RegionalFeed
+ * @typedef {{region: string, query: string, running: boolean, lacks: {stream: string, sites: string[]}[]}} RegionalFeed
  * @typedef {{window: number, late: boolean, missing_sources: number, left_out_sites?: string[], more_rows?: number,
  *   partial?: boolean, rows: Row[]}} Result
  * @typedef {{name: string, role: string, read_token: string, node: string, other_gateways: string[],

@@ -60,9 +60,9 @@ export function regionalRanking(app, query, { window, regions, history }) {
   const shown = regions.filter(({ result }) => result);
   const missing = regions.filter(({ result }) => !result);
   const gaps = shown.flatMap(({ region, result }) => gapsOf(result).map((gap) => `${region} ${gap}`));
-  const exact = shown.filter(({ result, lacks }) => lacks?.length === 0 && !gapsOf(result).length);
-  const lacking = shown.filter(({ lacks }) => lacks?.length !== 0);
-  const streams = [...new Set(lacking.flatMap(({ lacks = [] }) => lacks.map(({ stream }) => stream)))];
+  const exact = shown.filter(({ result, lacks }) => !lacks.length && !gapsOf(result).length);
+  const lacking = shown.filter(({ lacks }) => lacks.length);
+  const streams = [...new Set(lacking.flatMap(({ lacks }) => lacks.map(({ stream }) => stream)))];
   const passes = rowFilter(app.place, query.columns);
   const all = rank(history, window);
   const anomalies = all.filter((anomaly) => passes(anomaly.worst));
@@ -83,7 +83,7 @@ export function regionalRanking(app, query, { window, regions, history }) {
       </header>
       ${
         lacking.length
-          ? html`<p class="remark">Not final for ${names(lacking)}: each lacks the ${streams.join(' and ') || 'rows'} of other regions.
+          ? html`<p class="remark">Not final for ${names(lacking)}: each lacks the ${streams.join(' and ')} of other regions.
               A score may double in the final ranking, and other paths may be listed there.</p>`
           : nothing
       }
