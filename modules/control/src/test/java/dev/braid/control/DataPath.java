@@ -214,7 +214,8 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
     }
 
     @Override
-    public void export(String site, String stream, long first, long last, Consumer<ExportOutcome> reply) {
+    public void export(
+            String site, String stream, long first, long last, boolean withArrivals, Consumer<ExportOutcome> reply) {
         throw new UnsupportedOperationException();
     }
 }

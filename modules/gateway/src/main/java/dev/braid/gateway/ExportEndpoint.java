@@ -62,14 +62,20 @@ final class ExportEndpoint {
         long first = WindowNumbers.parse("from", parameters.get("from"));
         long last = WindowNumbers.parse("to", parameters.get("to"));
         if (last < first) throw new Refusal(400, "to must not be before from");
-        String sealed = parameters.getOrDefault("sealed", "false");
-        if (!sealed.equals("true") && !sealed.equals("false")) throw new Refusal(400, "sealed must be true or false");
+        boolean sealed = flag(parameters, "sealed"), withArrivals = flag(parameters, "arrivals");
         if (running == MOST_AT_ONCE) throw new Refusal(429, "this node is running " + running + " exports already");
         ExportBudget fetches = fetchesBySite.computeIfAbsent(target.site(), _ -> new ExportBudget(2));
         var export = new Export(exchange, pass, target.stream().schema(), fetches);
-        Consumer<ExportOutcome> begin =
-                outcome -> export.begin(sealed.equals("true") ? ifSealed(outcome, last) : outcome);
-        loop.defer(() -> backend.ingest().export(target.site(), streamName, first, last, begin));
+        Consumer<ExportOutcome> begin = outcome -> export.begin(sealed ? ifSealed(outcome, last) : outcome);
+        loop.defer(() -> backend.ingest().export(target.site(), streamName, first, last, withArrivals, begin));
+    }
+
+    private static boolean flag(Map<String, String> parameters, String name) {
+        return switch (parameters.getOrDefault(name, "false")) {
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw new Refusal(400, name + " must be true or false");
+        };
     }
 
     private static ExportOutcome ifSealed(ExportOutcome outcome, long last) {
@@ -190,7 +196,7 @@ final class ExportEndpoint {
             for (ExportOutcome.SavedBatch saved : batches)
                 if (!saved.batch().isStamped() || saved.lateWindows().isEmpty())
                     for (Batch part : saved.batch().parts())
-                        page.add(new ExportOutcome.SavedBatch(part, saved.lateWindows()));
+                        page.add(new ExportOutcome.SavedBatch(part, saved.lateWindows(), saved.arrived()));
             if (batches.isEmpty()) reply.end();
             carryOn();
         }

@@ -2,12 +2,21 @@ package dev.braid.ingest;
 
 import dev.braid.frame.Batch;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** The answer to a request for saved batches. */
 public sealed interface ExportOutcome {
-    /** A batch, and the windows in which its rows don't count. */
-    record SavedBatch(Batch batch, List<Long> lateWindows) {}
+    /**
+     * A batch, and the windows that it missed.
+     *
+     * @param arrived the sealed window in which its late rows arrived, if they have
+     */
+    record SavedBatch(Batch batch, List<Long> lateWindows, OptionalLong arrived) {
+        public SavedBatch(Batch batch, List<Long> lateWindows) {
+            this(batch, lateWindows, OptionalLong.empty());
+        }
+    }
 
     /** The batches, each once, a bounded page at a time. It holds no resource, so a reader may just stop. */
     non-sealed interface Pages extends ExportOutcome {

@@ -88,12 +88,12 @@ final class Forwarding {
                 outcome -> reply.accept(Outcomes.write(outcome).varint(loop.nanos() - arrivedNanos)));
     }
 
-    void export(Trio trio, String stream, long first, long last, Consumer<ExportOutcome> reply) {
-        export(trio, 0, new WireWriter().text(stream).i64(first).i64(last), reply);
+    void export(Trio trio, String stream, long first, long last, boolean withArrivals, Consumer<ExportOutcome> reply) {
+        export(trio, 0, new WireWriter().text(stream).i64(first).i64(last).bool(withArrivals), reply);
     }
 
     void serveExport(TrioMember member, WireReader in, Consumer<WireWriter> reply) {
-        member.export(in.text(), in.i64(), in.i64(), outcome -> {
+        member.export(in.text(), in.i64(), in.i64(), in.bool(), outcome -> {
             long id = loop.random().nextLong();
             if (outcome instanceof ExportOutcome.Pages pages) exports.put(id, pages);
             if (exports.size() > MAX_OPEN_EXPORTS) exports.pollFirstEntry();

@@ -55,8 +55,12 @@ public interface Ingest {
         return 0;
     }
 
-    /** Finds the site's saved batches that overlap the windows from {@code first} to {@code last} inclusive. */
-    void export(String site, String stream, long first, long last, Consumer<ExportOutcome> reply);
+    /**
+     * Finds the site's saved batches that overlap the windows from {@code first} to {@code last} inclusive.
+     *
+     * @param withArrivals whether to add the earlier batches whose late rows arrived in those windows
+     */
+    void export(String site, String stream, long first, long last, boolean withArrivals, Consumer<ExportOutcome> reply);
 
     /** Null unless this node is a member of the trio. */
     @Nullable

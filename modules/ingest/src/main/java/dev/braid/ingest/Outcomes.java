@@ -4,6 +4,7 @@ import dev.braid.frame.Batch;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
@@ -61,9 +62,14 @@ final class Outcomes {
 
     static void write(WireWriter out, ExportOutcome.SavedBatch saved) {
         out.bytes(saved.batch().bytes()).list(saved.lateWindows(), WireWriter::varint);
+        out.bool(saved.arrived().isPresent());
+        saved.arrived().ifPresent(out::varint);
     }
 
     static ExportOutcome.SavedBatch readSavedBatch(WireReader in) {
-        return new ExportOutcome.SavedBatch(Batch.decode(in.bytes()), in.list(WireReader::varint));
+        return new ExportOutcome.SavedBatch(
+                Batch.decode(in.bytes()),
+                in.list(WireReader::varint),
+                in.bool() ? OptionalLong.of(in.varint()) : OptionalLong.empty());
     }
 }

@@ -164,13 +164,14 @@ public final class TrioIngest implements Ingest {
     }
 
     @Override
-    public void export(String site, String stream, long first, long last, Consumer<ExportOutcome> reply) {
+    public void export(
+            String site, String stream, long first, long last, boolean withArrivals, Consumer<ExportOutcome> reply) {
         var parts = new ArrayList<Consumer<Consumer<ExportOutcome>>>();
         for (Trio trio : trios(site)) {
             TrioMember member = members.get(trio.name());
-            if (member != null) parts.add(opened -> member.export(stream, first, last, opened));
+            if (member != null) parts.add(opened -> member.export(stream, first, last, withArrivals, opened));
             else if (!isOpened(trio)) parts.add(opened -> opened.accept(new ExportOutcome.NotYet(NOT_OPENED)));
-            else parts.add(opened -> forwarding.export(trio, stream, first, last, opened));
+            else parts.add(opened -> forwarding.export(trio, stream, first, last, withArrivals, opened));
         }
         if (parts.isEmpty()) reply.accept(new ExportOutcome.NotYet("this node doesn't know the site's trio yet"));
         else JoinedExport.open(parts, reply);

@@ -5,6 +5,9 @@ import dev.braid.catalog.Feed;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.Batch;
+import dev.braid.ingest.arrival.Announcer;
+import dev.braid.ingest.arrival.ArrivalIndex;
+import dev.braid.ingest.arrival.Arrivals;
 import dev.braid.ingest.closing.Availability;
 import dev.braid.ingest.closing.Closer;
 import dev.braid.ingest.closing.Forwarded;
@@ -103,6 +106,8 @@ final class TrioMember implements Peer.Handler {
     private final Disputes disputes;
     private final Endorsements endorsements;
     private final Copies[] copies = new Copies[2];
+    private final ArrivalIndex arrivalIndex;
+    private final Announcer announcer;
     private final Receipts receipts;
     private final Intake intake;
     private final Stamper stamper;
@@ -161,12 +166,26 @@ final class TrioMember implements Peer.Handler {
         closer = new Closer(loop, pulse, peers, ledger, roster, agreement, peerWatch, polls, grace);
 
         var lateness = new Lateness(ledger, fetcher);
+        arrivalIndex = new ArrivalIndex(
+                loop, store, ledger, fetcher, (window, done) -> history.vouch(window, window, done), pulse::wake);
+        announcer = new Announcer(loop, pulse, peers, store, ledger, arrivalIndex, this::saveNotice);
+        var arrivals = new Arrivals(store, fetcher, arrivalIndex, this::mayBeOnNoDisk);
         receipts = new Receipts(
-                platform, name, pulse, peers, store.log(), lateness, disputes, endorsements, roster, agreement);
+                platform,
+                name,
+                pulse,
+                peers,
+                store.log(),
+                lateness,
+                disputes,
+                endorsements,
+                roster,
+                agreement,
+                announcer);
         intake = new Intake(loop, pulse, disputes, peers, store, ledger, roster, admission, history, receipts);
         stamper = new Stamper(loop, peers, ledger, fetcher);
-        sealed = new SealedWindows(platform.loop(), store, ledger, fetcher);
-        exports = new Exports(loop, pulse, store, ledger, history, receipts, lateness, disputes, sealed);
+        sealed = new SealedWindows(platform.loop(), store, ledger, fetcher, arrivals);
+        exports = new Exports(loop, pulse, store, ledger, history, receipts, lateness, disputes, sealed, arrivals);
         pages = new PageServer(store);
         retention = new Retention(admission, store, ledger, sealed);
         scrubber = new Scrubber(loop, store);
@@ -256,16 +275,27 @@ final class TrioMember implements Peer.Handler {
         if (!passIsComing || grace.isRunning()) pulse.wake();
     }
 
+    private void saveNotice(Label notice, byte[] bytes, Consumer<SaveOutcome> reply) {
+        intake.saveNotice(notice, bytes, reply);
+    }
+
+    /** Whether a comparison with the peers could miss records of a window that were once on two disks. */
+    private boolean mayBeOnNoDisk(long window) {
+        return window < reconciler.peersKeepFrom() - Ledger.LOOKBACK_WINDOWS
+                || recovery.mayHaveTheOnlyDisk()
+                || refill.isInDoubtFrom(window);
+    }
+
     void noteParsed(Digest fingerprint, Label batch) {
         parsedBodies.note(fingerprint, batch);
     }
 
-    void export(String stream, long first, long last, Consumer<ExportOutcome> reply) {
+    void export(String stream, long first, long last, boolean withArrivals, Consumer<ExportOutcome> reply) {
         if (!recovery.isReady()) {
             reply.accept(new ExportOutcome.NotYet(merging()));
             return;
         }
-        exports.open(stream, first, last, outcome -> {
+        exports.open(stream, first, last, withArrivals, outcome -> {
             long oldest = Math.max(ledger.oldestKept(), reconciler.peersKeepFrom());
             if (first < oldest) reply.accept(new ExportOutcome.Gone(oldest));
             else if (recovery.mayHaveTheOnlyDisk())
@@ -404,6 +434,8 @@ final class TrioMember implements Peer.Handler {
             disputes.step();
             closer.step();
             agreement.step();
+            arrivalIndex.step();
+            announcer.step();
         }
         flush();
         sealed.step();
@@ -435,6 +467,7 @@ final class TrioMember implements Peer.Handler {
         fencing.tick(recovery.isReady() && isWhole());
         fencing.askForLaterFence();
         receipts.tick();
+        announcer.tick();
         recovery.tick();
         if (recovery.isReady()) history.tick();
         grace.tick();
@@ -450,6 +483,7 @@ final class TrioMember implements Peer.Handler {
         if (retention.isStuck() && isHaltedByFullDisks()) sealToMakeRoom();
         store.liveFrom(ledger.sealedBefore() - CACHED_SEALED_WINDOWS);
         roster.tidy();
+        arrivalIndex.tidy();
         if (recovery.isReady()) stamper.noteFrontier();
         disputes.tidy(ledger.sealedBefore(), ledger.storedFrom());
         scrubber.step(ledger.sealedBefore() - sealed.oldestKept());

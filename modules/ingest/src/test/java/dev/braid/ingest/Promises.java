@@ -6,6 +6,7 @@ import dev.braid.frame.Batch;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,11 +26,17 @@ final class Promises {
         long last = Math.max(site.window() + 3, site.races.lastWindow());
         boolean sealed = site.world.runUntil(
                 () -> site.trios.stream()
-                        .allMatch(trio ->
-                                site.sealed.get(trio.name()).headMap(last, true).size() > last - site.firstWindow),
+                        .allMatch(trio -> site.delayed.get(trio.name()).containsKey(last)
+                                && site.sealed
+                                                .get(trio.name())
+                                                .headMap(last, true)
+                                                .size()
+                                        > last - site.firstWindow),
                 Duration.ofSeconds(40));
         assertThat(sealed).as("every window is sealed").isTrue();
         checkWindows(site, last);
+        checkArrivals(site);
+        checkDelayedWindows(site, last);
         checkWaiting(site, last);
         for (int node = 0; node < site.ids.size(); node++)
             if (site.machine(node).isUp()) checkExport(site, node, last);
@@ -59,6 +66,66 @@ final class Promises {
         }
     }
 
+    /** The window in which each late batch arrived. */
+    static Map<Digest, Long> arrivals(TestSite site) {
+        var arrivals = new HashMap<Digest, Long>();
+        for (var windows : site.sealed.values())
+            windows.forEach((window, seal) -> {
+                for (Digest batch : seal.arrivals().keySet())
+                    if (arrivals.put(batch, window) != null) throw new AssertionError("a batch arrives twice");
+            });
+        return arrivals;
+    }
+
+    private static void checkArrivals(TestSite site) {
+        var expected = new HashMap<Digest, List<Long>>();
+        receipts(site).forEach((batch, receipt) -> {
+            if (batch.rowCount() > 0 && !receipt.lateWindows().isEmpty())
+                expected.put(batch.digest(), receipt.lateWindows());
+        });
+        var arrived = new HashMap<Digest, List<Long>>();
+        for (var windows : site.sealed.values())
+            for (TestSite.Sealed seal : windows.values()) arrived.putAll(seal.arrivals());
+        assertThat(arrived).as("the late rows that arrived").isEqualTo(expected);
+        arrivals(site)
+                .forEach((batch, window) ->
+                        assertThat(window).isGreaterThan(expected.get(batch).getLast()));
+    }
+
+    private static void checkDelayedWindows(TestSite site, long last) {
+        Map<Digest, Long> arrivals = arrivals(site);
+        var counted = new HashMap<Long, Set<Digest>>();
+        var tooLate = new HashMap<Long, Map<Digest, List<Long>>>();
+        receipts(site).forEach((batch, receipt) -> {
+            long inTimeFrom = arrivals.getOrDefault(batch.digest(), Long.MAX_VALUE) - TestSite.LATENESS;
+            for (long window = Windows.of(batch.from()); window <= Windows.of(batch.until() - 1); window++)
+                if (window >= inTimeFrom || !receipt.lateWindows().contains(window))
+                    counted.computeIfAbsent(window, _ -> new HashSet<>()).add(batch.digest());
+                else
+                    tooLate.computeIfAbsent(inTimeFrom, _ -> new HashMap<>())
+                            .computeIfAbsent(batch.digest(), _ -> new ArrayList<>())
+                            .add(window);
+        });
+        for (long window = site.firstWindow; window <= last; window++) {
+            // Windows that are sealed in a rush may expire before they are due.
+            if (site.keepWindows <= last - window && !isDelayedEverywhere(site, window)) continue;
+            var held = new HashSet<Digest>();
+            var arrived = new HashMap<Digest, List<Long>>();
+            for (var windows : site.delayed.values()) {
+                held.addAll(windows.get(window).batches());
+                arrived.putAll(windows.get(window).arrivals());
+            }
+            assertThat(held.equals(counted.getOrDefault(window, Set.of()))
+                            && arrived.equals(tooLate.getOrDefault(window, Map.of())))
+                    .as("delayed window %d holds what had arrived", window - site.firstWindow)
+                    .isTrue();
+        }
+    }
+
+    private static boolean isDelayedEverywhere(TestSite site, long window) {
+        return site.delayed.values().stream().allMatch(windows -> windows.containsKey(window));
+    }
+
     private static void checkWaiting(TestSite site, long last) {
         for (Probe probe : site.probes)
             if (!probe.atFault)
@@ -81,9 +148,14 @@ final class Promises {
             if (Windows.of(batch.until() - 1) >= first) expected.put(batch.digest(), receipt.lateWindows());
         });
         var exported = new HashMap<Digest, List<Long>>();
-        for (ExportOutcome.SavedBatch saved : site.export(node, first, last))
+        Map<Digest, Long> arrivals = arrivals(site);
+        for (ExportOutcome.SavedBatch saved : site.export(node, first, last)) {
             if (exported.put(saved.batch().digest(), saved.lateWindows()) != null)
                 throw new AssertionError("a batch is exported twice");
+            if (saved.arrived().orElse(-1)
+                    != arrivals.getOrDefault(saved.batch().digest(), -1L))
+                throw new AssertionError("an export is wrong about when a batch arrived");
+        }
         assertThat(exported.size()).as("batches exported by node " + node).isEqualTo(expected.size());
         assertThat(exported.equals(expected))
                 .as("node %d exports what the receipts say", node)

@@ -227,7 +227,7 @@ class RoomTest {
 
     private static int save(TestSite site, String source) {
         long now = site.run(1000).world.millis();
-        Batch batch = TestSite.batch(source, now - 1000, now, true, 40_000);
+        Batch batch = TestSite.batch(source, now, now + 1000, true, 40_000);
         assertThat(site.save(0, batch)).isInstanceOf(SaveOutcome.Saved.class);
         return batch.bytes().length;
     }

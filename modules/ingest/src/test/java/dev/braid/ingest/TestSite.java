@@ -11,6 +11,7 @@ import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Field;
+import dev.braid.frame.LateRows;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
@@ -44,15 +45,22 @@ final class TestSite {
     static final Schema SCHEMA = Schema.of(new Field("ts", Type.BIGINT, false));
     static final long FIRST_WINDOW = Windows.of(World.START_MILLIS);
 
-    /** A window's content, and when it was first read. */
-    record Sealed(SortedSet<Digest> batches, int missing, long atMillis) {}
+    /** The allowed lateness with which members also read every window. */
+    static final int LATENESS = 6;
+
+    /**
+     * A window's content, and when it was first read.
+     *
+     * @param arrivals the windows that each late batch has rows of
+     */
+    record Sealed(SortedSet<Digest> batches, Map<Digest, List<Long>> arrivals, int missing, long atMillis) {}
 
     final World world;
     final Wires wires;
     final Races races;
     final List<NodeId> ids = new ArrayList<>();
     final List<Probe> probes = new ArrayList<>();
-    final Map<String, TreeMap<Long, Sealed>> sealed = new TreeMap<>();
+    final Map<String, TreeMap<Long, Sealed>> sealed = new TreeMap<>(), delayed = new TreeMap<>();
 
     List<Trio> trios = new ArrayList<>();
     List<StreamDefinition> streams = List.of(StreamDefinition.withDefaultGraces(STREAM, SCHEMA));
@@ -67,6 +75,8 @@ final class TestSite {
     long oneOffsSortedFrom;
     /** Whether every member reads every window, and compares its batches with the others'. */
     boolean follows = true;
+
+    boolean exportsArrivals;
 
     OptionalLong retentionBytes = OptionalLong.empty();
     /** Which node has been sent which batch. */
@@ -171,7 +181,10 @@ final class TestSite {
                         oneOffsSortedFrom));
         for (Trio trio : trios) {
             SealedLog log = ingest(node).sealedLog(trio.name());
-            if (follows && log != null && reading.get(node).add(trio.name())) follow(trio.name(), log);
+            if (follows && log != null && reading.get(node).add(trio.name())) {
+                follow(sealed.computeIfAbsent(trio.name(), _ -> new TreeMap<>()), log);
+                follow(delayed.computeIfAbsent(trio.name(), _ -> new TreeMap<>()), log.delayedBy(LATENESS));
+            }
         }
     }
 
@@ -265,7 +278,8 @@ final class TestSite {
     }
 
     ExportOutcome open(int node, long first, long last) {
-        return await(reply -> machine(node).run(() -> ingest(node).export(SITE, STREAM, first, last, reply)));
+        return await(reply ->
+                machine(node).run(() -> ingest(node).export(SITE, STREAM, first, last, exportsArrivals, reply)));
     }
 
     /** Asks until the node vouches for the range, and reads it all. One that meets a random fault's damage fails, and mends it. */
@@ -359,12 +373,11 @@ final class TestSite {
                     () -> world.after(Duration.ofMillis(cutFromClients.contains(node) ? 400 : 0), lastTry));
     }
 
-    private void follow(String trio, SealedLog log) {
-        TreeMap<Long, Sealed> windows = sealed.computeIfAbsent(trio, _ -> new TreeMap<>());
+    private void follow(TreeMap<Long, Sealed> windows, SealedLog log) {
         long[] next = {log.oldestKept()};
         log.watch(() -> {
             for (; next[0] < log.sealedBefore(); next[0]++)
-                log.read(next[0], STREAM, read -> note(windows, read), () -> {});
+                log.readWithArrivals(next[0], STREAM, read -> note(windows, read), () -> {});
         });
     }
 
@@ -372,9 +385,13 @@ final class TestSite {
         var digests = new TreeSet<Digest>();
         for (Batch batch : read.batches())
             if (!digests.add(batch.digest())) throw new AssertionError("a batch is in a window twice");
-        Sealed first =
-                windows.computeIfAbsent(read.window(), _ -> new Sealed(digests, read.missingSources(), world.millis()));
-        if (!first.equals(new Sealed(digests, read.missingSources(), first.atMillis)))
+        var arrivals = new HashMap<Digest, List<Long>>();
+        for (LateRows late : read.arrivals())
+            if (arrivals.put(late.batch().digest(), late.windows()) != null)
+                throw new AssertionError("a batch arrives in a window twice");
+        Sealed first = windows.computeIfAbsent(
+                read.window(), _ -> new Sealed(digests, arrivals, read.missingSources(), world.millis()));
+        if (!first.equals(new Sealed(digests, arrivals, read.missingSources(), first.atMillis)))
             throw new AssertionError("two members read window " + (read.window() - FIRST_WINDOW) + " differently");
     }
 }

@@ -138,7 +138,8 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
     }
 
     @Override
-    public void export(String site, String stream, long first, long last, Consumer<ExportOutcome> reply) {
+    public void export(
+            String site, String stream, long first, long last, boolean withArrivals, Consumer<ExportOutcome> reply) {
         exportsOpened.incrementAndGet();
         reply.accept(exportOutcome);
     }

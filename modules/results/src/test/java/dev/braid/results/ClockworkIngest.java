@@ -104,7 +104,8 @@ final class ClockworkIngest implements Ingest, SealedLog {
     }
 
     @Override
-    public void export(String site, String stream, long first, long last, Consumer<ExportOutcome> reply) {
+    public void export(
+            String site, String stream, long first, long last, boolean withArrivals, Consumer<ExportOutcome> reply) {
         throw new UnsupportedOperationException();
     }
 }

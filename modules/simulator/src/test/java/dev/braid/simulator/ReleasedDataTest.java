@@ -314,7 +314,8 @@ class ReleasedDataTest {
     }
 
     private List<String> export(NodeId node, String stream, long first, long last) {
-        ExportOutcome outcome = ask(node, (member, reply) -> member.ingest().export("ams", stream, first, last, reply));
+        ExportOutcome outcome =
+                ask(node, (member, reply) -> member.ingest().export("ams", stream, first, last, false, reply));
         var lines = new ArrayList<String>();
         while (true) {
             List<ExportOutcome.SavedBatch> page =

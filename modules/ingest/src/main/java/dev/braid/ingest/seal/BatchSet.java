@@ -85,12 +85,26 @@ public final class BatchSet {
 
     public boolean contains(Digest key) {
         byte[] keys = Objects.requireNonNull(encoded);
-        int first = 0;
-        for (int left = size; left > 1; left -= left / 2)
-            first += Words.at(keys, (first + left / 2) * KEY_BYTES) < key.high() ? left / 2 : 0;
-        for (int at = first * KEY_BYTES; at < keys.length && Words.at(keys, at) <= key.high(); at += KEY_BYTES)
+        for (int at = search(keys, key.high()); at < keys.length && Words.at(keys, at) <= key.high(); at += KEY_BYTES)
             if (Words.at(keys, at) == key.high() && Words.at(keys, at + Long.BYTES) == key.low()) return true;
         return false;
+    }
+
+    /** The low halves of the keys that have this high half. */
+    public List<Long> lowsOf(long high) {
+        byte[] keys = Objects.requireNonNull(encoded);
+        var lows = new ArrayList<Long>();
+        for (int at = search(keys, high); at < keys.length && Words.at(keys, at) <= high; at += KEY_BYTES)
+            if (Words.at(keys, at) == high) lows.add(Words.at(keys, at + Long.BYTES));
+        return lows;
+    }
+
+    /** Where the last key with a lower high half lies, or else the first key. */
+    private int search(byte[] keys, long high) {
+        int first = 0;
+        for (int left = size; left > 1; left -= left / 2)
+            first += Words.at(keys, (first + left / 2) * KEY_BYTES) < high ? left / 2 : 0;
+        return first * KEY_BYTES;
     }
 
     BatchSet union(BatchSet other) {

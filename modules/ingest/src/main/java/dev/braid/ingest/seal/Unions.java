@@ -6,13 +6,11 @@ import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
 import dev.braid.wire.Digest;
-import dev.braid.wire.Windows;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Works out sets of batches from a member's store. */
 final class Unions {
@@ -74,27 +72,10 @@ final class Unions {
             List<SourceId> second,
             Predicate<SourceId> beganEarlier) {
         if (first.isEmpty() && second.isEmpty()) return List.of();
-        var labels = new TreeMap<SourceId, List<Label>>();
-        for (SourceId source : first) labels.put(source, new ArrayList<>());
-        for (SourceId source : second) labels.put(source, new ArrayList<>());
-        for (Digest key : batches.keys()) {
-            Label label = Objects.requireNonNull(store.find(window, key)).label();
-            List<Label> ofSource = labels.get(label.source());
-            if (ofSource != null) ofSource.add(label);
-        }
-        labels.entrySet().removeIf(each -> covers(each.getValue(), window, beganEarlier.test(each.getKey())));
-        return List.copyOf(labels.keySet());
-    }
-
-    private static boolean covers(List<Label> labels, long window, boolean fromStart) {
-        labels.sort(Comparator.comparingLong(Label::from));
-        long until = fromStart || labels.isEmpty()
-                ? Windows.startMillis(window)
-                : labels.getFirst().from();
-        for (Label label : labels) {
-            if (label.from() > until) return false;
-            until = label.last() ? Long.MAX_VALUE : Math.max(until, label.until());
-        }
-        return until >= Windows.endMillis(window);
+        var labels = new ArrayList<Label>();
+        for (Digest key : batches.keys())
+            labels.add(Objects.requireNonNull(store.find(window, key)).label());
+        return MissingSources.among(
+                Stream.concat(first.stream(), second.stream()).toList(), labels, window, beganEarlier);
     }
 }

@@ -3,6 +3,8 @@ package dev.braid.ingest.serve;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.SaveOutcome;
+import dev.braid.ingest.arrival.ArrivalIndex;
+import dev.braid.ingest.arrival.Arrivals;
 import dev.braid.ingest.copy.CopyReconciler;
 import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.overlap.Disputes;
@@ -20,13 +22,14 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** Reads a stream's saved batches back, once this member can vouch for the range. */
 public final class Exports {
-    private static final int PAGE_BYTES = 256 << 10, PAGE_BATCHES = 512;
+    static final int PAGE_BYTES = 256 << 10, PAGE_BATCHES = 512;
     private static final int MAX_UNSEALED_BATCHES = 4096;
-    private static final long RETRY_NANOS = 20_000_000, GIVE_UP_NANOS = 10_000_000_000L;
+    static final long RETRY_NANOS = 20_000_000, GIVE_UP_NANOS = 10_000_000_000L;
 
     private final Loop loop;
     private final Store store;
@@ -37,6 +40,7 @@ public final class Exports {
     private final Pulse pulse;
     private final Disputes disputes;
     private final SealedWindows sealed;
+    private final Arrivals arrivals;
 
     public Exports(
             Loop loop,
@@ -47,7 +51,9 @@ public final class Exports {
             Receipts receipts,
             Lateness lateness,
             Disputes disputes,
-            SealedWindows sealed) {
+            SealedWindows sealed,
+            Arrivals arrivals) {
+        this.arrivals = arrivals;
         this.sealed = sealed;
         this.disputes = disputes;
         this.loop = loop;
@@ -59,7 +65,8 @@ public final class Exports {
         this.lateness = lateness;
     }
 
-    public void open(String stream, long first, long last, Consumer<ExportOutcome> reply) {
+    /** @param withArrivals whether earlier batches follow, if they arrived in the range */
+    public void open(String stream, long first, long last, boolean withArrivals, Consumer<ExportOutcome> reply) {
         if (first < ledger.oldestKept()) {
             reply.accept(new ExportOutcome.Gone(ledger.oldestKept()));
             return;
@@ -69,7 +76,7 @@ public final class Exports {
         // A window that is sealed after the comparison may have a batch that this member still lacks.
         long wholeBefore = ledger.sealedBefore();
         history.vouch(Math.min(first, end), end, vouched -> {
-            if (vouched) new Export(stream, first, end, shrunkPages, wholeBefore).confirmUnsealed(reply);
+            if (vouched) new Export(stream, first, end, withArrivals, shrunkPages, wholeBefore).confirmUnsealed(reply);
             else reply.accept(new ExportOutcome.NotYet("this node has not yet compared the range with its peers"));
         });
     }
@@ -83,11 +90,15 @@ public final class Exports {
         private final long sealedBefore = ledger.sealedBefore();
         private final Map<Digest, List<Long>> unsealedLateness = new HashMap<>();
         private final ArrayDeque<Label> queued = new ArrayDeque<>();
+        private final EarlierBatches earlier;
         private long nextPage;
         private long checkedBefore;
         private int unconfirmed;
+        private boolean hasEndedOwnBatches;
 
-        Export(String stream, long first, long last, long shrunkPages, long wholeBefore) {
+        Export(String stream, long first, long last, boolean withArrivals, long shrunkPages, long wholeBefore) {
+            earlier = new EarlierBatches(
+                    loop, ledger, arrivals, stream, first, withArrivals ? Math.min(last + 1, wholeBefore) : first);
             this.wholeBefore = wholeBefore;
             this.shrunkPages = shrunkPages;
             this.stream = stream;
@@ -139,6 +150,10 @@ public final class Exports {
 
         @Override
         public void next(Consumer<List<ExportOutcome.SavedBatch>> page, Consumer<String> failed) {
+            if (hasEndedOwnBatches) {
+                earlier.next(page, failed);
+                return;
+            }
             long sinceNanos = loop.nanos();
             if (queued.isEmpty()) queueNextPage();
             var entries = new ArrayList<Entry>();
@@ -175,7 +190,8 @@ public final class Exports {
                 return;
             }
             if (ended) {
-                page.accept(List.of());
+                hasEndedOwnBatches = true;
+                earlier.next(page, failed);
                 return;
             }
 
@@ -214,11 +230,15 @@ public final class Exports {
                 Entry entry = store.find(Math.max(first, label.firstWindow()), label.key());
                 byte[] bytes = late == null || entry == null ? null : store.read(entry);
                 Disputes.Standing standing = disputes.standing(label);
-                if (late == null || bytes == null || standing == Disputes.Standing.DISPUTED) break;
+                Long arrived = arrivals.arrivalOf(label, Math.max(first, label.firstWindow()), wholeBefore);
+                if (late == null || bytes == null || arrived == null || standing == Disputes.Standing.DISPUTED) break;
                 // Whatever counts in a window is exported, so that a replay gives the same results.
                 if (standing == Disputes.Standing.LOST && late.size() > label.lastWindow() - label.firstWindow())
                     continue;
-                batches.add(new ExportOutcome.SavedBatch(Batch.decode(bytes), late));
+                batches.add(new ExportOutcome.SavedBatch(
+                        Batch.decode(bytes),
+                        late,
+                        arrived == ArrivalIndex.NONE ? OptionalLong.empty() : OptionalLong.of(arrived)));
                 size += bytes.length;
             }
             return batches;

@@ -112,6 +112,14 @@ public final class Intake {
         else look.accept(false);
     }
 
+    /** Saves a notice of late batches. Those have passed the limits for it. */
+    public void saveNotice(Label notice, byte[] bytes, Consumer<SaveOutcome> reply) {
+        boolean repeat = store.find(notice.firstWindow(), notice.key()) != null;
+        Label stored = admission.keep(notice, bytes, Roster.SELF);
+        if (stored == null) reply.accept(new SaveOutcome.Unavailable("the disk is full"));
+        else receipts.await(stored, bytes, repeat, reply);
+    }
+
     /** Whether some member may be refusing batches that lie far ahead. The three indexes differ a little. */
     public boolean isIndexNearlyFull() {
         return store.liveEntries() > MAX_LIVE_ENTRIES * 9 / 10;

@@ -1,6 +1,7 @@
 package dev.braid.ingest.serve;
 
 import dev.braid.ingest.SaveOutcome;
+import dev.braid.ingest.arrival.Announcer;
 import dev.braid.ingest.closing.Roster;
 import dev.braid.ingest.copy.Copies;
 import dev.braid.ingest.link.Item;
@@ -12,6 +13,7 @@ import dev.braid.ingest.overlap.Endorsements;
 import dev.braid.ingest.seal.Agreement;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Log;
+import dev.braid.ingest.store.Notice;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
@@ -35,6 +37,13 @@ public final class Receipts {
 
     private static final long UNHEARD = Long.MAX_VALUE;
 
+    /** How far a late batch is on its way into a notice. */
+    private enum Announcement {
+        NOT_BEGUN,
+        UNDER_WAY,
+        DONE
+    }
+
     private static final class Waiting {
         final Label label;
         final byte[] bytes;
@@ -43,6 +52,7 @@ public final class Receipts {
         final long sinceNanos;
         final long[] peerMarks = {UNHEARD, UNHEARD};
         final List<Consumer<SaveOutcome>> replies = new ArrayList<>(1);
+        Announcement announcement = Announcement.NOT_BEGUN;
         boolean disputed;
         boolean copied;
         boolean repeat;
@@ -85,6 +95,7 @@ public final class Receipts {
     private final Endorsements endorsements;
     private final Roster roster;
     private final Agreement agreement;
+    private final Announcer announcer;
     private final Metrics.Timing receiptTime;
     private final Metrics.Counter lateBatches;
     private final LinkedHashMap<Digest, Waiting> waiting = new LinkedHashMap<>();
@@ -113,7 +124,8 @@ public final class Receipts {
             Disputes disputes,
             Endorsements endorsements,
             Roster roster,
-            Agreement agreement) {
+            Agreement agreement,
+            Announcer announcer) {
         loop = platform.loop();
         this.pulse = pulse;
         this.peers = peers;
@@ -123,6 +135,7 @@ public final class Receipts {
         this.endorsements = endorsements;
         this.roster = roster;
         this.agreement = agreement;
+        this.announcer = announcer;
         Metrics metrics = platform.metrics();
         receiptTime = metrics.timing(
                 "braid_ingest_receipt_seconds", "Time from storing a batch to its receipt", "trio", trio);
@@ -233,8 +246,11 @@ public final class Receipts {
                 if (disputes.standing(batch.label) != Disputes.Standing.DISPUTED) reconsidered.add(batch);
                 continue;
             }
-            receiptTime.record(now - batch.sinceNanos);
-            if (!late.isEmpty()) lateBatches.add(1);
+            if (!late.isEmpty() && !isSureToArrive(batch, late)) continue;
+            if (!Notice.is(batch.label)) {
+                receiptTime.record(now - batch.sinceNanos);
+                if (!late.isEmpty()) lateBatches.add(1);
+            }
             // A batch that was first stored long ago promises nothing about the windows that closed since.
             long openFrom = roster.promise(batch.label, onTimeFrom, peers.siteMillis());
             answer(batch, new SaveOutcome.Saved(late, Windows.startMillis(openFrom)));
@@ -253,6 +269,7 @@ public final class Receipts {
             if (waited >= TIMEOUT_NANOS) expired.add(batch);
         }
         for (Waiting batch : expired) {
+            if (batch.answered) continue;
             String reason =
                     batch.copied ? "its window is closing, and is not sealed yet" : "no second copy could be made";
             answer(batch, new SaveOutcome.Unavailable(reason));
@@ -262,7 +279,8 @@ public final class Receipts {
 
     /** Fails every waiting batch. */
     public void abandon(String reason) {
-        for (Waiting batch : List.copyOf(waiting.values())) answer(batch, new SaveOutcome.Unavailable(reason));
+        for (Waiting batch : List.copyOf(waiting.values()))
+            if (!batch.answered) answer(batch, new SaveOutcome.Unavailable(reason));
     }
 
     /**
@@ -276,6 +294,21 @@ public final class Receipts {
             batch.endorsing = true;
             unendorsed.add(batch);
         }
+        return false;
+    }
+
+    /** If not, it is announced, and considered again after that. */
+    private boolean isSureToArrive(Waiting batch, List<Long> late) {
+        if (batch.announcement == Announcement.DONE || !Announcer.concerns(batch.label, batch.bytes)) return true;
+        if (batch.announcement == Announcement.UNDER_WAY) return false;
+        batch.announcement = Announcement.UNDER_WAY;
+        announcer.announce(batch.label, batch.bytes, late, refusal -> {
+            if (refusal == null) {
+                batch.announcement = Announcement.DONE;
+                confirmed.add(batch);
+                pulse.wake();
+            } else if (!batch.answered) answer(batch, refusal);
+        });
         return false;
     }
 

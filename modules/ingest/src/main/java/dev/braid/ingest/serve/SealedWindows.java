@@ -1,11 +1,14 @@
 package dev.braid.ingest.serve;
 
 import dev.braid.frame.Batch;
+import dev.braid.frame.LateRows;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.ingest.SealedLog;
+import dev.braid.ingest.arrival.Arrivals;
 import dev.braid.ingest.copy.Fetcher;
 import dev.braid.ingest.seal.BatchSet;
 import dev.braid.ingest.seal.Ledger;
+import dev.braid.ingest.seal.MissingSources;
 import dev.braid.ingest.seal.Seal;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
@@ -27,12 +30,20 @@ public final class SealedWindows implements SealedLog {
     /** A window's batches are loaded this much at a time, and if there is more, long ones keep only the window's rows. */
     private static final int PIECE_BYTES = 8 << 20;
 
-    private record Read(long window, String stream, Consumer<SealedWindow> reply, Runnable gone) {}
+    /** @param lateness how many later windows' arrivals count in it */
+    private record Read(
+            long window,
+            String stream,
+            long lateness,
+            boolean withArrivals,
+            Consumer<SealedWindow> reply,
+            Runnable gone) {}
 
     private final Loop loop;
     private final Store store;
     private final Ledger ledger;
     private final Fetcher fetcher;
+    private final Arrivals arrivals;
     private final List<Runnable> listeners = new ArrayList<>();
     private final ArrayDeque<Read> waiting = new ArrayDeque<>();
     private LongUnaryOperator neededFrom = wish -> wish;
@@ -41,11 +52,12 @@ public final class SealedWindows implements SealedLog {
     private long retriedAt;
     private boolean retired;
 
-    public SealedWindows(Loop loop, Store store, Ledger ledger, Fetcher fetcher) {
+    public SealedWindows(Loop loop, Store store, Ledger ledger, Fetcher fetcher, Arrivals arrivals) {
         this.loop = loop;
         this.store = store;
         this.ledger = ledger;
         this.fetcher = fetcher;
+        this.arrivals = arrivals;
     }
 
     public void configure(Function<String, @Nullable StreamDefinition> definitions) {
@@ -79,22 +91,22 @@ public final class SealedWindows implements SealedLog {
 
     @Override
     public void read(long window, String stream, Consumer<SealedWindow> reply, Runnable gone) {
-        if (window >= ledger.sealedBefore()) throw new IllegalArgumentException("window " + window + " is not sealed");
-        start(new Read(window, stream, reply, gone));
+        start(new Read(window, stream, 0, false, reply, gone));
     }
 
     @Override
     public void readWithArrivals(long window, String stream, Consumer<SealedWindow> reply, Runnable gone) {
-        read(window, stream, reply, gone);
+        start(new Read(window, stream, 0, true, reply, gone));
     }
 
     @Override
     public SealedLog delayedBy(long windows) {
-        if (windows > 0) throw new IllegalArgumentException("no query has an allowed lateness");
-        return this;
+        return windows == 0 ? this : new Delayed(this, windows);
     }
 
     private void start(Read read) {
+        if (read.window + read.lateness >= ledger.sealedBefore())
+            throw new IllegalArgumentException("window " + read.window + " is not sealed");
         if (!attempt(read)) waiting.add(read);
     }
 
@@ -104,8 +116,8 @@ public final class SealedWindows implements SealedLog {
     }
 
     public void step() {
-        if (!waiting.isEmpty() && retriedAt != fetcher.changes()) {
-            retriedAt = fetcher.changes();
+        if (!waiting.isEmpty() && retriedAt != arrivals.changes()) {
+            retriedAt = arrivals.changes();
             // The oldest come first, and the others get their turn once those make progress.
             var stuck = new ArrayDeque<Read>();
             while (!waiting.isEmpty() && stuck.size() < MAX_FETCHING_READS) {
@@ -128,10 +140,45 @@ public final class SealedWindows implements SealedLog {
             fetch(read.window, seal);
             return false;
         }
-        int missing = 0;
-        for (SourceId source : seal.missing()) if (source.stream().equals(read.stream)) missing++;
-        load(read, entries, new SealedWindow(read.window, new ArrayList<>(entries.size()), List.of(), missing));
+        List<Entry> late = read.lateness == 0
+                ? List.of()
+                : arrivals.arrivedBy(read.window + read.lateness, read.window, read.stream);
+        if (late == null) return false;
+        for (Entry entry : late) if (!seal.batches().contains(entry.label().key())) entries.add(entry);
+        int missing = missingSources(read, seal, entries);
+        Consumer<List<LateRows>> goOn = arrived -> load(
+                read,
+                entries,
+                new SealedWindow(read.window, new ArrayList<>(entries.size()), tooLate(read, arrived), missing));
+        if (!read.withArrivals) goOn.accept(List.of());
+        else
+            arrivals.read(
+                    read.window + read.lateness,
+                    read.stream,
+                    Loop.Priority.PROTECTED_QUERY,
+                    goOn,
+                    () -> loop.defer(() -> waiting.add(read)));
         return true;
+    }
+
+    /** A source that was given up on is not missing from a window that has waited until its batches came. */
+    private static int missingSources(Read read, Seal seal, List<Entry> entries) {
+        List<SourceId> givenUpOn = seal.missing().stream()
+                .filter(source -> source.stream().equals(read.stream))
+                .toList();
+        if (read.lateness == 0) return givenUpOn.size();
+        return MissingSources.among(
+                        givenUpOn, entries.stream().map(Entry::label).toList(), read.window, _ -> true)
+                .size();
+    }
+
+    /** Those of some late rows that their own windows have done without. */
+    private static List<LateRows> tooLate(Read read, List<LateRows> arrived) {
+        return arrived.stream()
+                .map(late -> late.before(read.window))
+                .filter(late -> !late.windows().isEmpty())
+                .flatMap(late -> late.parts().stream())
+                .toList();
     }
 
     /** Whether a sealed window's seal is here, with every batch that it names. If not, the peers are asked. */
@@ -208,5 +255,42 @@ public final class SealedWindows implements SealedLog {
                         goOn);
             else goOn.accept(piece);
         });
+    }
+
+    private record Delayed(SealedWindows log, long lateness) implements SealedLog {
+        @Override
+        public long sealedBefore() {
+            return log.sealedBefore() - lateness;
+        }
+
+        @Override
+        public long oldestKept() {
+            return log.oldestKept();
+        }
+
+        @Override
+        public void retain(LongUnaryOperator neededFrom) {
+            log.retain(neededFrom);
+        }
+
+        @Override
+        public void watch(Runnable listener) {
+            log.watch(listener);
+        }
+
+        @Override
+        public void read(long window, String stream, Consumer<SealedWindow> reply, Runnable gone) {
+            log.start(new Read(window, stream, lateness, false, reply, gone));
+        }
+
+        @Override
+        public void readWithArrivals(long window, String stream, Consumer<SealedWindow> reply, Runnable gone) {
+            log.start(new Read(window, stream, lateness, true, reply, gone));
+        }
+
+        @Override
+        public SealedLog delayedBy(long windows) {
+            return log.delayedBy(lateness + windows);
+        }
     }
 }

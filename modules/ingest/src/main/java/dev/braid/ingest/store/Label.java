@@ -27,7 +27,9 @@ public record Label(
         /** Where a member stands on two overlapping batches. */
         DISPUTE,
         /** Names batches of a window that two members have held with no rival. */
-        ENDORSEMENT
+        ENDORSEMENT,
+        /** See {@link Mention}. */
+        MENTION
     }
 
     private static final Kind[] KINDS = Kind.values();
@@ -111,7 +113,7 @@ public record Label(
     }
 
     static boolean hasSource(Kind kind) {
-        return kind == Kind.BATCH || kind == Kind.DISPUTE || kind == Kind.ENDORSEMENT;
+        return kind != Kind.SEAL && kind != Kind.VOTE;
     }
 
     private static long readMillis(WireReader in) {

@@ -4,6 +4,7 @@ import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -30,6 +31,9 @@ public final class Page {
 
     final EntryTable entries;
     final List<Digest> endorsements = new ArrayList<>();
+    /** By the late batch's key, in the order of the log. */
+    final Map<Digest, List<Label>> mentions = new LinkedHashMap<>();
+
     final long[] sliceSums = new long[SLICES];
     long lastUse;
 
@@ -67,6 +71,9 @@ public final class Page {
         if (replaced == null) sliceSums[slice(of(firstWindow), label)] += weight(label);
         if (replaced == null && Label.hasSource(label.kind()) && !label.source().isOneOff()) file(label);
         if (replaced == null && label.kind() == Label.Kind.ENDORSEMENT) endorsements.add(label.key());
+        if (replaced == null && label.kind() == Label.Kind.MENTION)
+            mentions.computeIfAbsent(Mention.of(label).batch(), _ -> new ArrayList<>(1))
+                    .add(label);
         if (label.kind() != Label.Kind.BATCH) return;
         long last = Math.min(label.lastWindow(), firstWindow + WINDOWS - 1);
         for (long window = Math.max(label.firstWindow(), firstWindow); window <= last; window++) {

@@ -121,6 +121,10 @@ public final class Store {
 
     /** Appends a record, for which the log must have room. */
     public Entry add(Label label, byte[] content) {
+        boolean isNotice = Notice.is(label);
+        if (isNotice)
+            for (Label mention : Notice.decode(content).mentions(label))
+                if (!holds(mention.firstWindow(), mention.key())) add(mention, new byte[0]);
         boolean isNew = find(label.firstWindow(), label.key()) == null;
         Entry entry = log.append(label, content, isNew);
         Segment segment = entry.segment;
@@ -128,7 +132,9 @@ public final class Store {
         index.add(entry, isNew);
         if (!isNew) damaged.remove(label.key());
         if (label.kind() == Label.Kind.SEAL) sealsAdded++;
-        if (label.kind() == Label.Kind.BATCH && label.lastWindow() >= liveFromWindow) cache.add(entry, content);
+        // A backlog's notices would push the live batches out.
+        if (label.kind() == Label.Kind.BATCH && label.lastWindow() >= liveFromWindow && !isNotice)
+            cache.add(entry, content);
         return entry;
     }
 
@@ -171,6 +177,11 @@ public final class Store {
                 .map(page.entries::get)
                 .filter(entry -> entry.label().firstWindow() == window)
                 .toList();
+    }
+
+    /** A view of the {@linkplain Mention mentions} in a window's page, by the key of their batch. */
+    public Map<Digest, List<Label>> mentionsAround(long window) {
+        return index.load(Page.of(window)).mentions;
     }
 
     /** The source's other batches, and the records of its disputes, that overlap this one. */

@@ -44,6 +44,20 @@ class ModelTest {
     }
 
     @Test
+    void aLateBatchWithAReceiptArrivesOnceAndEveryMemberKnowsWhen() {
+        var model = new ArrivalModel(EnumSet.allOf(ArrivalModel.Rule.class));
+        assertThat(model.explore()).isNull();
+        assertThat(model.outcomes()).containsExactly("found after a loss", "sealed twice");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anArrivalGoesWrongWithout(ArrivalModel.Rule rule) {
+        assertThat(new ArrivalModel(EnumSet.complementOf(EnumSet.of(rule))).explore())
+                .isNotNull();
+    }
+
+    @Test
     void aRestartBesideAFencedMemberGoesBackOnNothing() {
         var model = new FenceModel(EnumSet.allOf(FenceModel.Rule.class));
         assertThat(model.explore()).isNull();

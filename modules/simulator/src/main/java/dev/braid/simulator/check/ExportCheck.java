@@ -69,7 +69,7 @@ public final class ExportCheck {
             cluster.<ExportOutcome>call(
                     node,
                     (member, reply) ->
-                            member.ingest().export(any.site.name(), any.stream, firstWindow, lastWindow, reply),
+                            member.ingest().export(any.site.name(), any.stream, firstWindow, lastWindow, false, reply),
                     outcome -> {
                         switch (outcome) {
                             case ExportOutcome.Pages pages -> readPage(pages);
