@@ -11,6 +11,7 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.EncodedCatalog;
 import dev.braid.control.catalog.Move;
+import dev.braid.control.catalog.PendingScript;
 import dev.braid.control.consensus.InitialCatalog;
 import dev.braid.control.consensus.Members;
 import dev.braid.wire.MalformedException;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +67,34 @@ class EncodedCatalogTest {
                 .map(site -> site.withNodes(site.nodes().reversed()))
                 .toList());
         assertThat(Members.founding(reversed)).isEqualTo(members);
+    }
+
+    @Test
+    void pendingOperationsAreStoredUntilTheyEnd() throws IOException {
+        EncodedCatalog old;
+        try (InputStream stored = EncodedCatalogTest.class.getResourceAsStream("catalog-0.2.0.bin")) {
+            old = EncodedCatalog.apply(null, stored.readAllBytes());
+        }
+        var script = new PendingScript(2, List.of("worst"), "CREATE VIEW v AS SELECT 'é'");
+        EncodedCatalog begun = edit(old, draft -> {
+            draft.forcedSites.add("oceania1");
+            draft.failures.put(3L, "too large");
+            draft.scripts.add(script);
+        });
+        ClusterState read = EncodedCatalog.apply(null, begun.changesSince(0)).state();
+        assertThat(read.forcedSites()).containsExactly("oceania1");
+        assertThat(read.failures()).containsExactly(Map.entry(3L, "too large"));
+        assertThat(read.scripts()).containsExactly(script);
+
+        EncodedCatalog ended = edit(begun, draft -> {
+            draft.forcedSites.clear();
+            draft.failures.clear();
+            draft.scripts.clear();
+        });
+        read = EncodedCatalog.apply(begun, ended.changesSince(begun.version())).state();
+        assertThat(read.forcedSites()).isEmpty();
+        assertThat(read.failures()).isEmpty();
+        assertThat(read.scripts()).isEmpty();
     }
 
     @Test

@@ -540,6 +540,16 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
         assertLive();
     }
 
+    @Test
+    void aNewPlacerFinishesTheScriptThatTheLastOneBegan() {
+        create(count("first_text", "", ""));
+        world.after(Duration.ZERO, this::restartThePlacerAtAHold);
+        send("POST queries", SCRIPT);
+        run(20);
+        assertScriptTookEffect(true);
+        assertLive();
+    }
+
     private void assertScriptTookEffect(boolean expected) {
         List<Query> open =
                 cluster.catalog().queries().stream().filter(Query::isOpen).toList();

@@ -183,7 +183,7 @@ public final class Api {
         add("POST revocations", Where.PLACER, catalog::revoke);
         add("DELETE revocations/*", Where.PLACER, catalog::reinstate);
         add("PUT retention", Where.PLACER, catalog::setRetention);
-        add("POST catalog/restore", Where.PLACER, new Restore(context, scripts, queries, catalog)::restore);
+        add("POST catalog/restore", Where.PLACER, new Restore(context, scripts, catalog)::restore);
         add("POST catalog/recover", Where.HERE, new Recovery(context, forwarder)::recover);
     }
 

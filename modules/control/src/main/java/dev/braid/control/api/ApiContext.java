@@ -10,6 +10,7 @@ import dev.braid.control.consensus.CatalogAcceptor;
 import dev.braid.control.consensus.CatalogDistributor;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Reporter;
+import dev.braid.control.lifecycle.ScriptEditor;
 import dev.braid.control.messaging.ControlChannel;
 import dev.braid.control.messaging.MessageKind;
 import dev.braid.control.messaging.Seconds;
@@ -54,6 +55,10 @@ public record ApiContext(
 
     ClusterState state() {
         return store.state();
+    }
+
+    ScriptEditor scriptEditor() {
+        return new ScriptEditor(view, state());
     }
 
     long window() {

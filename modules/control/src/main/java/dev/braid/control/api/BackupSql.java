@@ -170,7 +170,7 @@ final class BackupSql {
         String name = ApiJson.text(query, "name");
         String sql = ApiJson.text(query, "sql");
         String plan = query.path("plan").asText();
-        for (var existing : CatalogPages.existing(state))
+        for (var existing : state.existingQueries())
             if (existing.name().equals(name)) {
                 if (!existing.sql().equals(sql)
                         || (!plan.isEmpty() && !plan.equals(fingerprint(Definitions.key(existing))))) kept.add(name);

@@ -23,7 +23,6 @@ import dev.braid.operators.plan.QueryPlan;
 import dev.braid.wire.Digest;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 
 /** What any node can say from its own copy of the catalog. */
 final class CatalogPages {
@@ -67,7 +66,7 @@ final class CatalogPages {
     void queries(Call call) {
         ObjectNode page = ApiJson.object();
         ArrayNode queries = page.putArray("queries");
-        for (Query query : existing(context.state()))
+        for (Query query : context.state().existingQueries())
             if (!query.isRegionalFeed()) queries.add(describe(context.state(), query));
         call.answer(page);
     }
@@ -91,7 +90,7 @@ final class CatalogPages {
         page.put("retention_s", state.catalog().keepWindows());
         ApiJson.putTexts(page, "definitions", state.definitions().texts());
         ArrayNode queries = page.putArray("queries");
-        for (Query query : existing(state)) {
+        for (Query query : state.existingQueries()) {
             if (query.isRegionalFeed()) continue;
             Digest key = Definitions.key(query);
             ObjectNode line = queries.addObject()
@@ -112,15 +111,6 @@ final class CatalogPages {
         ArrayNode sites = page.putArray("sites");
         for (Site site : state.topology().sites()) sites.add(describe(site));
         call.answer(page);
-    }
-
-    /** The newest version of each query that has not been dropped, by name. */
-    static List<Query> existing(ClusterState state) {
-        var newest = new TreeMap<String, Query>();
-        for (Query query : state.catalog().queries()) newest.put(query.name(), query);
-        return newest.values().stream()
-                .filter(query -> query.isOpen() || query.stoppedBecause() != null)
-                .toList();
     }
 
     static String stateOf(Query query) {

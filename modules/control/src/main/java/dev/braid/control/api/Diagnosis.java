@@ -72,7 +72,7 @@ final class Diagnosis {
     }
 
     List<Problem> problems() {
-        for (Query query : CatalogPages.existing(state))
+        for (Query query : state.existingQueries())
             if (!query.isOpen())
                 add(
                         "query-stopped",
@@ -113,7 +113,7 @@ final class Diagnosis {
 
     private void unfinishedSuspension(String site) {
         boolean seals = state.topology().site(site).trios().stream().allMatch(trio -> Lag.sealsOnTime(view, trio));
-        boolean forced = context.placer().handovers().isForced(site);
+        boolean forced = state.forcedSites().contains(site);
         var reasons = new LinkedHashMap<String, String>();
         for (Query query : running)
             if (query.isOpen()
@@ -129,7 +129,7 @@ final class Diagnosis {
                         + reasons.firstEntry().getValue(),
                 0,
                 some(queries) + (seals ? " will go on with its rows" : " must wait for its rows"),
-                "A query follows by itself once it can. If you forced the suspension and the placer has changed since, force it again",
+                "A query follows by itself once it can",
                 seals ? List.of() : queries);
     }
 

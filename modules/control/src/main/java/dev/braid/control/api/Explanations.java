@@ -9,9 +9,9 @@ import dev.braid.catalog.Zones;
 import dev.braid.cluster.Topology;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
-import dev.braid.control.catalog.Outliner;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.catalog.ReplicaId;
+import dev.braid.control.lifecycle.ScriptEditor;
 import dev.braid.control.placement.Families;
 import dev.braid.control.placement.PlacementInput;
 import dev.braid.control.placement.WorkingPlacement;
@@ -56,11 +56,7 @@ final class Explanations {
 
     /** Plans a script and changes nothing. */
     void ofScript(Call call) {
-        scripts.plan(
-                call,
-                OptionalLong.empty(),
-                new Outliner(context.planner()),
-                declarations -> explain(call, declarations));
+        scripts.plan(call, OptionalLong.empty(), script -> explain(call, script.declarations()));
     }
 
     void explain(Call call, List<Planner.Declaration> declarations) {
@@ -68,7 +64,7 @@ final class Explanations {
         var added = new ArrayList<Query>();
         for (Planner.Declaration declaration : declarations) {
             if (!(declaration instanceof Planner.DeclaredQuery query)) continue;
-            QueryChanges.checkSources(draft, query);
+            ScriptEditor.checkSources(draft, query);
             added.add(draft.newVersion(query.name(), query.sql(), query.plan(), context.window(), context.window()));
         }
         PlacementInput facts = context.placer().facts();

@@ -14,6 +14,7 @@ import dev.braid.control.catalog.Refusal;
 import dev.braid.control.consensus.Members;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.CheckpointHolders;
+import dev.braid.control.lifecycle.HandoverJudge;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -153,7 +154,7 @@ final class NodeChanges {
                     Site site = draft.topology.siteOf(node);
                     if (site.consoles() && !call.isForced()) {
                         List<Node> leaving = List.of(draft.topology.node(node));
-                        context.placer().handovers().checkMayForget(state, leaving);
+                        new HandoverJudge(context.view()).checkMayForget(state, leaving);
                         KeptResults.checkMayGo(context, node.name(), leaving);
                     }
                     List<Node> rest = site.nodes().stream()

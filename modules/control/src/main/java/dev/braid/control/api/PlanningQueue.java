@@ -1,19 +1,14 @@
 package dev.braid.control.api;
 
 import dev.braid.control.catalog.ClusterState;
-import dev.braid.control.catalog.Definitions;
-import dev.braid.control.catalog.Outliner;
 import dev.braid.control.catalog.Refusal;
-import dev.braid.operators.plan.Outline;
-import dev.braid.operators.plan.Planner;
+import dev.braid.control.lifecycle.PlannedScript;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Windows;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -35,33 +30,14 @@ final class PlanningQueue {
     }
 
     /** Plans the call's body on top of the present definitions, for queries that start at that window or else now. */
-    void plan(Call call, OptionalLong from, Outliner outliner, Consumer<List<Planner.Declaration>> then) {
+    void plan(Call call, OptionalLong from, Consumer<PlannedScript> then) {
         if (call.request().body().length > MOST_SCRIPT_BYTES) throw new Refusal(413, "a script may have 1 MiB at most");
         String script = new String(call.request().body(), StandardCharsets.UTF_8);
         if (script.isBlank()) throw new Refusal(400, "the body must be SQL");
         ClusterState state = context.state();
         long startMillis =
                 Windows.startMillis(from.orElse(Windows.of(context.loop().wallMillis())));
-        run(
-                call,
-                () -> {
-                    outliner.read(state);
-                    List<Planner.Declaration> declarations = context.planner()
-                            .planStartingAt(usedBy(script, state.definitions(), outliner), script, startMillis);
-                    declarations.forEach(declaration -> outliner.of(declaration.sql()));
-                    return declarations;
-                },
-                then);
-    }
-
-    /** Only these are bound again, since a large table takes seconds. */
-    private List<String> usedBy(String script, Definitions definitions, Outliner outliner) {
-        var names = new ArrayList<String>();
-        for (Outline statement : context.planner().outline(script)) {
-            names.add(statement.name());
-            names.addAll(statement.mentions());
-        }
-        return definitions.texts(definitions.reached(names, definitions.all().size(), outliner));
+        run(call, () -> PlannedScript.of(context.planner(), state, script, startMillis), then);
     }
 
     <T> void run(Call call, Supplier<T> work, Consumer<T> then) {

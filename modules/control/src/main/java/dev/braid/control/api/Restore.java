@@ -20,13 +20,11 @@ import java.util.OptionalLong;
 final class Restore {
     private final ApiContext context;
     private final PlanningQueue scripts;
-    private final QueryChanges queries;
     private final CatalogChanges settings;
 
-    Restore(ApiContext context, PlanningQueue scripts, QueryChanges queries, CatalogChanges settings) {
+    Restore(ApiContext context, PlanningQueue scripts, CatalogChanges settings) {
         this.context = context;
         this.scripts = scripts;
-        this.queries = queries;
         this.settings = settings;
     }
 
@@ -52,7 +50,7 @@ final class Restore {
                             draft -> {
                                 var restored = new ArrayList<>(sql.newNames);
                                 var problems = new ArrayList<>(sql.problems);
-                                queries.edit(draft, state.definitions(), outliner, () -> {
+                                context.scriptEditor().edit(draft, state.definitions(), outliner, () -> {
                                     define(draft, sql);
                                     start(draft, sql, restored, problems);
                                 });
@@ -82,10 +80,12 @@ final class Restore {
         for (BackupSql.Planned planned : sql.queries) {
             String name = planned.query().name();
             // It was created while the backup was being planned.
-            if (CatalogPages.existing(context.state()).stream()
+            if (context.state().existingQueries().stream()
                     .anyMatch(query -> query.name().equals(name))) continue;
             try {
-                queries.declareQuery(draft, planned.query(), sql.placeInCluster(planned.place()), OptionalLong.empty());
+                context.scriptEditor()
+                        .declareQuery(
+                                draft, planned.query(), sql.placeInCluster(planned.place()), OptionalLong.empty());
                 restored.add(name);
             } catch (Refusal refusal) {
                 problems.add(name + " was not restored: " + refusal.getMessage());
@@ -115,9 +115,7 @@ final class Restore {
     /** A view and a query may share a name. */
     private boolean isNew(String query, List<String> restored) {
         return restored.contains(query)
-                && CatalogPages.existing(context.state()).stream()
-                        .map(Query::name)
-                        .noneMatch(query::equals);
+                && context.state().existingQueries().stream().map(Query::name).noneMatch(query::equals);
     }
 
     private static String summary(List<String> restored, List<String> kept, int revoked) {

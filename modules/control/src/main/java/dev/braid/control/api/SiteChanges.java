@@ -18,6 +18,7 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.health.Lag;
 import dev.braid.control.lifecycle.CheckpointHolders;
+import dev.braid.control.lifecycle.HandoverJudge;
 import dev.braid.control.lifecycle.QuerySites;
 import dev.braid.control.lifecycle.TableSuccession;
 import java.util.ArrayList;
@@ -65,7 +66,7 @@ final class SiteChanges {
                     Site changed = old == null ? site : amend(draft, old, site);
                     if (changed.equals(old)) return;
                     if (old != null && old.consoles() && !changed.consoles() && !call.isForced()) {
-                        context.placer().handovers().checkMayForget(context.state(), old.nodes());
+                        new HandoverJudge(context.view()).checkMayForget(context.state(), old.nodes());
                         KeptResults.checkMayGo(context, old.name(), old.nodes());
                     }
                     NodeChanges.setSite(draft, changed);
@@ -92,6 +93,7 @@ final class SiteChanges {
                 call,
                 draft -> {
                     draft.suspendedSites.addAll(sites);
+                    if (call.isForced()) draft.forcedSites.addAll(sites);
                     if (draft.topology.trios().stream().allMatch(trio -> draft.suspendedSites.contains(trio.site())))
                         throw new Refusal(409, "that would suspend every site that ingests");
                     List<Query> hopeful = stillCounting(sites).stream()
@@ -100,17 +102,12 @@ final class SiteChanges {
                     if (!hopeful.isEmpty() && hopeful.stream().allMatch(query -> obstacle(call, query) != null))
                         throw new Refusal(409, Objects.requireNonNull(obstacle(call, hopeful.getFirst())));
                 },
-                () -> {
-                    if (call.isForced() && context.placer().isPlacer())
-                        context.placer().handovers().force(sites);
-                    context.await(
-                            call,
-                            () -> stillCounting(sites).stream()
-                                    .allMatch(query ->
-                                            obstacle(call, query) != null && !isAnotherConsoleFaltering(sites)),
-                            SUSPEND_SECONDS,
-                            () -> reportSuspension(call, readers));
-                });
+                () -> context.await(
+                        call,
+                        () -> stillCounting(sites).stream()
+                                .allMatch(query -> obstacle(call, query) != null && !isAnotherConsoleFaltering(sites)),
+                        SUSPEND_SECONDS,
+                        () -> reportSuspension(call, readers)));
     }
 
     /** One late report is no reason to tell an operator that a query waits. */
@@ -191,7 +188,7 @@ final class SiteChanges {
                 call,
                 draft -> {
                     draft.suspendedSites.removeAll(sites);
-                    context.placer().handovers().endForce(sites);
+                    draft.forcedSites.removeAll(sites);
                 },
                 () -> call.confirm("Resumed " + String.join(", ", sites)
                         + "; each query counts it again once it seals on time and the query has gathered its history"

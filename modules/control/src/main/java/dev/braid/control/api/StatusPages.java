@@ -53,7 +53,7 @@ final class StatusPages {
                             .filter(node -> seen.health(node.id()) == health)
                             .count());
         ArrayNode queries = page.putArray("queries");
-        for (Query query : CatalogPages.existing(state)) queries.add(progress(query));
+        for (Query query : state.existingQueries()) queries.add(progress(query));
         ArrayNode moves = page.putArray("moves");
         for (Move move : state.moves()) {
             ObjectNode line = moves.addObject()
@@ -90,7 +90,7 @@ final class StatusPages {
     private void explainStaleness(Call call) {
         String name = call.parameter("query");
         List<Query> asked =
-                name == null ? CatalogPages.existing(context.state()) : List.of(Call.query(context.state(), name));
+                name == null ? context.state().existingQueries() : List.of(Call.query(context.state(), name));
         ObjectNode page = header(context);
         ArrayNode queries = page.putArray("queries");
         for (Query query : asked) queries.add(progress(query));

@@ -15,6 +15,8 @@ import dev.braid.replica.flow.Dataflow;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param placer the member that places replicas and serves operators
  * @param failureScores the nodes that failed lately, kept here so that a new placer remembers them
+ * @param forcedSites the suspended sites for which an operator accepts that consoles may disagree at the cut, and tables keep their rows
+ * @param failures by id, why versions and shared jobs have failed that are yet to be stopped
  * @param expiredBeforeWindow earlier input may have gone under a shorter retention than today's
  */
 public record ClusterState(
@@ -39,7 +43,10 @@ public record ClusterState(
         long expiredBeforeWindow,
         List<SliceOrder> sliceOrders,
         List<ServedRequest> servedRequests,
-        List<SiteSilence> silences) {
+        List<SiteSilence> silences,
+        List<String> forcedSites,
+        SortedMap<Long, String> failures,
+        List<PendingScript> scripts) {
 
     public Topology topology() {
         return catalog.topology();
@@ -55,6 +62,15 @@ public record ClusterState(
     public @Nullable Query newest(String name) {
         for (Query query : catalog.queries().reversed()) if (query.name().equals(name)) return query;
         return null;
+    }
+
+    /** The newest version of each query that has not been dropped, by name. */
+    public List<Query> existingQueries() {
+        var newest = new TreeMap<String, Query>();
+        for (Query query : catalog.queries()) newest.put(query.name(), query);
+        return newest.values().stream()
+                .filter(query -> query.isOpen() || query.stoppedBecause() != null)
+                .toList();
     }
 
     /** The versions that still have replicas, or should have. */
@@ -96,6 +112,11 @@ public record ClusterState(
                 catalog.feeds().stream().mapToLong(Feed::firstWindow).min().orElse(0);
         long kept = presentWindow - catalog.keepWindows() + Math.min(600, catalog.keepWindows() / 2);
         return Math.max(Math.max(formed, expiredBeforeWindow), kept);
+    }
+
+    /** Whether some operation waits only for the nodes' next reports. */
+    public boolean hasUnfinishedWork() {
+        return !moves.isEmpty() || !handovers.isEmpty() || !failures.isEmpty();
     }
 
     public @Nullable Handover findHandover(String name) {

@@ -3,6 +3,7 @@ package dev.braid.control.catalog;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
 import dev.braid.catalog.Partition;
+import dev.braid.catalog.Placement;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.SharedJob;
@@ -17,9 +18,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** The next version while it is being edited. */
@@ -40,6 +44,9 @@ public final class Draft {
     public final List<SliceOrder> sliceOrders;
     public final List<ServedRequest> servedRequests;
     public final List<SiteSilence> silences;
+    public final SortedSet<String> forcedSites;
+    public final SortedMap<Long, String> failures;
+    public final List<PendingScript> scripts;
     public Definitions definitions;
     public Topology topology;
     public NodeId placer;
@@ -48,6 +55,8 @@ public final class Draft {
     public long safeBeforeWindow;
     public long expiredBeforeWindow;
     private long nextQueryId;
+    /** The replicas as they were last indexed, which takes longer than to see that they have not changed. */
+    private Placement indexed;
 
     public Draft(ClusterState base) {
         this(base, base.catalog().version() + 1);
@@ -79,6 +88,10 @@ public final class Draft {
         sliceOrders = new ArrayList<>(base.sliceOrders());
         servedRequests = new ArrayList<>(base.servedRequests());
         silences = new ArrayList<>(base.silences());
+        forcedSites = new TreeSet<>(base.forcedSites());
+        failures = new TreeMap<>(base.failures());
+        scripts = new ArrayList<>(base.scripts());
+        indexed = catalog.placement();
     }
 
     /** A first version, with no streams or queries yet. */
@@ -98,6 +111,9 @@ public final class Draft {
                         0,
                         List.of(),
                         List.of(),
+                        List.of(),
+                        List.of(),
+                        Collections.emptySortedMap(),
                         List.of()),
                 1);
         draft.members.addAll(members);
@@ -141,6 +157,10 @@ public final class Draft {
                 triosFor(plan, silentSites),
                 List.copyOf(leftOut));
         return version.namingExactly(LatestTable.of(plan));
+    }
+
+    public void changeVersion(long id, UnaryOperator<Query> change) {
+        queries.replaceAll(query -> query.id() == id ? change.apply(query) : query);
     }
 
     /** Adds a stream, view, table or function, unless it stands so already. A later text shadows an earlier one. */
@@ -274,7 +294,17 @@ public final class Draft {
     }
 
     public boolean differsFrom(ClusterState base) {
-        return !toState(base.catalog().version()).equals(base);
+        return !asChanged(base).equals(base);
+    }
+
+    /** The base with the edits so far. It keeps the base's number, since no node can have heard of them. */
+    public ClusterState asChanged(ClusterState base) {
+        return toState(base.catalog().version());
+    }
+
+    /** Whether it has gained versions or shared jobs since the base, or lost a job. Those get replicas as it is proposed. */
+    public boolean needsPlacing(ClusterState base) {
+        return nextQueryId != base.nextQueryId() || !withoutTheirJob(base).isEmpty();
     }
 
     public ClusterState toState() {
@@ -282,6 +312,7 @@ public final class Draft {
     }
 
     private ClusterState toState(long version) {
+        if (!replicas.equals(indexed)) indexed = Placement.of(replicas);
         var catalog = new Catalog(
                 version,
                 topology,
@@ -289,7 +320,7 @@ public final class Draft {
                 List.copyOf(streams),
                 List.copyOf(queries),
                 List.copyOf(feeds),
-                List.copyOf(replicas),
+                indexed,
                 keepWindows,
                 safeBeforeWindow,
                 List.copyOf(revokedTokens),
@@ -308,7 +339,10 @@ public final class Draft {
                 expiredBeforeWindow,
                 List.copyOf(sliceOrders),
                 List.copyOf(servedRequests),
-                List.copyOf(silences));
+                List.copyOf(silences),
+                List.copyOf(forcedSites),
+                Collections.unmodifiableSortedMap(new TreeMap<>(failures)),
+                List.copyOf(scripts));
     }
 
     /** The open queries that can need some of these trios. */

@@ -8,46 +8,60 @@ import org.jspecify.annotations.Nullable;
  * A query whose present version is about to end. Its gateways hold at {@code earliestEnd}, and once they have said how
  * far they got, the end is fixed and the successor takes over.
  *
- * @param successor a new text, whose id is 0; or the version whose sites are to change; or null if the query is dropped
- *     or stopped. Its windows and sites are settled with the end.
- * @param admits the trios of new sites that open when it ends
  * @param urgent whether its windows are held up anyway, so that a long hold costs nothing
  * @param sinceVersion the version that set the hold
- * @param partOfScript whether it may end only together with other statements, which the placer that began it remembers
  */
-public record Handover(
-        String name,
-        long earliestEnd,
-        @Nullable Query successor,
-        List<String> admits,
-        @Nullable String stoppedBecause,
-        boolean urgent,
-        long sinceVersion,
-        boolean partOfScript) {
+public record Handover(String name, Purpose purpose, long earliestEnd, boolean urgent, long sinceVersion) {
+    /** Why the version ends. A successor's windows and sites are settled with the end. */
+    public sealed interface Purpose {}
+
+    /** @param text has the id 0 */
+    public record Replace(Query text) implements Purpose {}
+
+    /**
+     * The same text goes on over other sites.
+     *
+     * @param admits the trios of new sites that open when the version ends
+     */
+    public record Renew(Query version, List<String> admits) implements Purpose {}
+
+    public record Drop() implements Purpose {}
+
+    public record Stop(String reason) implements Purpose {}
 
     /** Ends a version at a window that lies ahead, so that nothing is held up. */
-    public static Handover planned(Query successor, long end, List<String> admits, long version) {
-        return new Handover(successor.name(), end, successor, admits, null, false, version, false);
+    public static Handover planned(String name, Purpose purpose, long end, long version) {
+        return new Handover(name, purpose, end, false, version);
     }
 
     /** Ends the versions from {@code oldest} on at the first window that no console has had. */
-    public static Handover urgent(
-            Query oldest, @Nullable Query successor, @Nullable String stoppedBecause, long version) {
-        return new Handover(
-                oldest.name(), oldest.firstWindow(), successor, List.of(), stoppedBecause, true, version, false);
+    public static Handover urgent(Query oldest, Purpose purpose, long version) {
+        return new Handover(oldest.name(), purpose, oldest.firstWindow(), true, version);
     }
 
-    public Handover asPartOfScript() {
-        return new Handover(name, earliestEnd, successor, admits, stoppedBecause, urgent, sinceVersion, true);
+    public @Nullable Query successor() {
+        return switch (purpose) {
+            case Replace(Query text) -> text;
+            case Renew renew -> renew.version();
+            case Drop _, Stop _ -> null;
+        };
+    }
+
+    public List<String> admits() {
+        return purpose instanceof Renew renew ? renew.admits() : List.of();
+    }
+
+    public @Nullable String stoppedBecause() {
+        return purpose instanceof Stop(String reason) ? reason : null;
     }
 
     public boolean isReplacement() {
-        return successor != null && successor.id() == 0;
+        return purpose instanceof Replace;
     }
 
     /** The sites that the successor leaves out by its own option, whether or not they are suspended. */
     public List<String> silentSites() {
-        return successor == null ? List.of() : silentSitesOf(successor);
+        return successor() instanceof Query successor ? silentSitesOf(successor) : List.of();
     }
 
     public static List<String> silentSitesOf(Query version) {

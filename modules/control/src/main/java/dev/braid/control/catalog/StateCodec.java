@@ -10,7 +10,6 @@ import dev.braid.cluster.TokenNames;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.wire.Digest;
-import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
@@ -22,7 +21,6 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts a state into named sections, so that a change costs only the sections that it touches: a move rewrites a few
@@ -48,15 +46,12 @@ final class StateCodec {
     private static final String GAINS = "gains";
     private static final String REQUESTS = "requests";
     private static final String SILENCES = "silences";
+    private static final String FORCED = "forced";
+    private static final String FAILURES = "failures";
+    private static final String SCRIPTS = "scripts";
     private static final String PLAN = "plan/";
     private static final String QUERY = "query/";
     private static final String REPLICAS = "replicas/";
-
-    private static final int NO_SUCCESSOR = 0;
-    /** As 0.2 wrote it: with no length, so it can't have later fields. */
-    private static final int INLINE_SUCCESSOR = 1;
-
-    private static final int FRAMED_SUCCESSOR = 2;
 
     /** A state's sections. Decoded values are shared with earlier versions wherever a section is unchanged. */
     interface Sections {
@@ -151,7 +146,10 @@ final class StateCodec {
                     .list(
                             state.silences(),
                             (out, silence) -> out.text(silence.site()).varint(silence.sinceMillis()));
-        writeHandovers(section.apply(HANDOVERS), state.handovers());
+        if (!state.forcedSites().isEmpty()) Fields.writeTexts(section.apply(FORCED), state.forcedSites());
+        if (!state.failures().isEmpty()) PendingCodec.writeFailures(section.apply(FAILURES), state.failures());
+        if (!state.scripts().isEmpty()) section.apply(SCRIPTS).list(state.scripts(), PendingCodec::writeScript);
+        section.apply(HANDOVERS).list(state.handovers(), PendingCodec::writeHandover);
 
         section.apply(SHARED)
                 .list(
@@ -197,6 +195,7 @@ final class StateCodec {
                 sections.read(REVOKED, in -> TokenNames.idsAndNames(Fields.readTexts(in))),
                 List.copyOf(jobs),
                 sections.readOr(LEVEL, StateCodec::readOneOffsSortedFrom, Catalog.NOT_YET));
+        PendingCodec.Handovers handovers = sections.read(HANDOVERS, PendingCodec::readHandovers);
         return new ClusterState(
                 catalog,
                 head.placer(),
@@ -207,7 +206,7 @@ final class StateCodec {
                 head.draining(),
                 head.suspendedSites(),
                 head.moves(),
-                sections.read(HANDOVERS, StateCodec::readHandovers),
+                handovers.all(),
                 head.failureScores(),
                 sections.readOr(EXPIRED, WireReader::varint, 0L),
                 sections.readOr(SLICE_ORDERS, in -> Fields.readList(in, StateCodec::readSliceOrder), List.of()),
@@ -216,7 +215,11 @@ final class StateCodec {
                         in -> Fields.readList(in, _ -> new ServedRequest(in.i64(), in.varint(), in.varint())),
                         List.of()),
                 sections.readOr(
-                        SILENCES, in -> Fields.readList(in, _ -> new SiteSilence(in.text(), in.varint())), List.of()));
+                        SILENCES, in -> Fields.readList(in, _ -> new SiteSilence(in.text(), in.varint())), List.of()),
+                sections.readOr(FORCED, Fields::readTexts, List.of()),
+                sections.readOr(FAILURES, PendingCodec::readFailures, Collections.emptySortedMap()),
+                sections.readOr(
+                        SCRIPTS, in -> Fields.readList(in, PendingCodec::readScript), handovers.scriptsWithNoText()));
     }
 
     /** Also adds its replicas to the list. */
@@ -309,63 +312,6 @@ final class StateCodec {
 
     private static ReplicaId readCopy(WireReader in) {
         return new ReplicaId(Fields.readPartition(in), Fields.readNode(in));
-    }
-
-    private static void writeHandovers(WireWriter out, List<Handover> handovers) {
-        out.list(handovers, StateCodec::writeHandover);
-        List<String> ofScripts = handovers.stream()
-                .filter(Handover::partOfScript)
-                .map(Handover::name)
-                .toList();
-        if (!ofScripts.isEmpty()) Fields.writeTexts(out, ofScripts);
-    }
-
-    private static List<Handover> readHandovers(WireReader in) {
-        List<Handover> handovers = Fields.readList(in, StateCodec::readHandover);
-        List<String> ofScripts = in.remaining() > 0 ? Fields.readTexts(in) : List.of();
-        return handovers.stream()
-                .map(handover -> ofScripts.contains(handover.name()) ? handover.asPartOfScript() : handover)
-                .toList();
-    }
-
-    private static void writeHandover(WireWriter out, Handover handover) {
-        out.text(handover.name()).varint(handover.earliestEnd());
-        Query successor = handover.successor();
-        out.u8(successor == null ? NO_SUCCESSOR : FRAMED_SUCCESSOR);
-        if (successor != null) {
-            var plan = new WireWriter();
-            var query = new WireWriter();
-            QueryCodec.writePlan(plan, successor.plan());
-            QueryCodec.writeQuery(query, successor);
-            out.bytes(plan.toBytes()).bytes(query.toBytes());
-        }
-        Fields.writeTexts(out, handover.admits());
-        Fields.writeOptional(out, handover.stoppedBecause(), WireWriter::text);
-        out.bool(handover.urgent()).varint(handover.sinceVersion());
-    }
-
-    private static Handover readHandover(WireReader in) {
-        return new Handover(
-                in.text(),
-                in.varint(),
-                readSuccessor(in),
-                Fields.readTexts(in),
-                Fields.readOptional(in, WireReader::text),
-                in.bool(),
-                in.varint(),
-                false);
-    }
-
-    private static @Nullable Query readSuccessor(WireReader in) {
-        return switch (in.u8()) {
-            case NO_SUCCESSOR -> null;
-            case INLINE_SUCCESSOR -> QueryCodec.readBaseQuery(in, QueryCodec.readBasePlan(in));
-            case FRAMED_SUCCESSOR -> {
-                QueryPlan plan = QueryCodec.readPlan(new WireReader(in.bytes()));
-                yield QueryCodec.readQuery(new WireReader(in.bytes()), plan);
-            }
-            default -> throw new MalformedException("a handover was written by a later release");
-        };
     }
 
     private static SliceOrder readSliceOrder(WireReader in) {

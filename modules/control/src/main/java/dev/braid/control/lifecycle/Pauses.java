@@ -29,16 +29,14 @@ public final class Pauses {
 
     private final Loop loop;
     private final ClusterView view;
-    private final Handovers handovers;
     private final Map<Long, Long> reportedNanos = new HashMap<>();
 
     /** For each paused query. Only the lag that it gains counts against it, not what an outage left it with. */
     private final Map<Long, Long> leastBehind = new HashMap<>();
 
-    public Pauses(Loop loop, ClusterView view, Handovers handovers) {
+    public Pauses(Loop loop, ClusterView view) {
         this.loop = loop;
         this.view = view;
-        this.handovers = handovers;
     }
 
     public void review(ClusterState state, Draft draft) {
@@ -49,19 +47,16 @@ public final class Pauses {
         for (Query query : state.catalog().queries()) {
             String reason = reasons.get(query.id());
             if (reason == null && query.pausedBecause() == null) continue;
-            // Changing a query that this draft has changed already can wait for the next round.
-            int index = draft.queries.indexOf(query);
-            if (index < 0) continue;
             long behind = query.stoppedBecause() == null ? windowsBehind(state, query) : 0;
             boolean paused = behind > Lag.ON_TIME_WINDOWS && reportedNanos.containsKey(query.id());
             if (!paused) leastBehind.remove(query.id());
             long lost = paused ? behind - leastBehind.merge(query.id(), behind, Math::min) : 0;
             if (paused != (query.pausedBecause() != null))
-                draft.queries.set(index, query.pausedBecause(paused ? reason : null));
+                draft.changeVersion(query.id(), version -> version.pausedBecause(paused ? reason : null));
             else if (reason != null
                     && query.priority() != Priority.PROTECTED
                     && lost > Math.min(LONGEST_PAUSE_WINDOWS, draft.keepWindows / 4))
-                handovers.stop(state, draft, query.id(), "it was paused for too long, since " + reason);
+                Stops.note(state, draft, query.id(), "it was paused for too long, since " + reason);
         }
     }
 

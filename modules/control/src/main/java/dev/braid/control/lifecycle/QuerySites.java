@@ -23,51 +23,87 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides, for each query by itself, when a site or one of its streams begins or ceases to count. */
 public final class QuerySites {
+    private static final int MOST_WARM_UP_WINDOWS = 120;
+
     private record Seal(long before, long seenMillis) {}
 
     private final Map<String, Seal> lastSeals = new HashMap<>();
     private final ClusterView view;
     private final Handovers handovers;
+    private final HandoverJudge judge;
 
     public QuerySites(ClusterView view, Handovers handovers) {
         this.view = view;
         this.handovers = handovers;
+        judge = new HandoverJudge(view);
     }
 
     /** Why a version can't go on without these sites with the certainty that consoles agree, or null if it can. */
     public @Nullable String obstacle(ClusterState state, Query version, List<String> sites, boolean forced) {
         var draft = new Draft(state);
         draft.suspendedSites.addAll(sites);
+        if (forced) draft.forcedSites.addAll(sites);
         List<String> silent = silentSites(state, version);
         var absent = new ArrayList<>(silent);
         absent.addAll(notBack(view, state, version, Query.OPEN));
         if (draft.triosFor(version.plan(), absent).isEmpty()) return "it reads no other site";
         var leaving = new ArrayList<>(sites);
         leaving.addAll(silent);
-        Handover handover = handovers.renewal(state, draft, version.leavingOut(silent));
-        return handovers.obstacle(
-                state, draft, handover, forced || !waitsFor(view, state, version, leaving), forced ? sites : List.of());
+        Handover handover = renewalAtOnce(state, draft, version.leavingOut(silent));
+        return judge.obstacle(state, draft, handover, !forced && waitsFor(view, state, version, leaving));
     }
 
     /** Starts new versions of each query whose sites or streams should change. */
     public void renewVersions(ClusterState state, Draft draft) {
         noteSeals(state);
         for (Query query : state.catalog().queries()) {
-            if (!query.isOpen() || Handovers.isChanging(state, draft, query.name()) || freeEarlier(state, draft, query))
-                continue;
+            if (!query.isOpen()
+                    || !QueryLife.of(draft, query.name()).allows(QueryLife.Event.RENEW)
+                    || freeEarlier(state, draft, query)) continue;
             List<String> silent = silentSites(state, query);
             var absent = new ArrayList<>(silent);
-            absent.addAll(notBack(
-                    view, state, query, historyFrom(query, Windows.of(view.millis()) + Handovers.leadOf(query))));
+            absent.addAll(notBack(view, state, query, historyFrom(query, Windows.of(view.millis()) + leadOf(query))));
             List<String> wanted = draft.triosFor(query.plan(), absent);
             if (wanted.isEmpty()) continue;
             boolean outdated = !wanted.equals(query.trios())
                     || missesAStream(state, query, wanted)
                     || omitsASuspendedSite(state, query);
-            if (outdated && handovers.mayPlan(state, query) && keepUp(state, wanted, query))
-                handovers.renewAhead(state, draft, query.leavingOut(silent), List.of());
-            else if (!wanted.containsAll(query.trios())) handovers.renewAtOnce(state, draft, query.leavingOut(silent));
+            if (outdated && handovers.mayPlan(state, query, List.of()) && keepUp(state, wanted, query))
+                renewAhead(state, draft, query.leavingOut(silent), List.of());
+            else if (!wanted.containsAll(query.trios())) renewAtOnce(state, draft, query.leavingOut(silent));
         }
+    }
+
+    /** Goes on with the draft's sites, from far enough ahead that the successor gathers its history as it happens. */
+    private void renewAhead(ClusterState state, Draft draft, Query query, List<String> admits) {
+        long ready = Windows.of(view.millis()) + leadOf(query) + handovers.extraLeadWindows();
+        long end = Math.max(ready, query.firstWindow());
+        Handovers.begin(
+                state, draft, Handover.planned(query.name(), new Handover.Renew(query, admits), end, draft.version));
+    }
+
+    /** How far ahead a planned change of sites takes effect, at least. */
+    private static long leadOf(Query query) {
+        return Handovers.LEAD_WINDOWS + Math.min(MOST_WARM_UP_WINDOWS, Horizons.lookBack(query.plan()));
+    }
+
+    /** Has a version's text go on with the draft's sites from its first window that is held up. */
+    private static Handover renewalAtOnce(ClusterState state, Draft draft, Query version) {
+        return Handover.urgent(
+                Successors.firstWithItsText(state, version), new Handover.Renew(version, List.of()), draft.version);
+    }
+
+    /** Begins that renewal if all consoles are sure to agree, and says whether it did. */
+    private boolean renewAtOnce(ClusterState state, Draft draft, Query version) {
+        Handover handover = renewalAtOnce(state, draft, version);
+        // A version that has all its input needs its replicas, and not other sites.
+        long cut = judge.cut(state, version.name());
+        if (cut >= version.endWindow() || judge.obstacle(state, draft, handover) != null) return false;
+        // One that counts the same trios would only lose its catch-up, and be renewed again.
+        if (!new Successors(view, state, draft, handover, Math.max(cut, handover.earliestEnd())).leavesATrioOut())
+            return false;
+        Handovers.begin(state, draft, handover);
+        return true;
     }
 
     /** Renews a version that can't reach its end because of a site that it need not wait for. False if there is none, or it must wait. */
@@ -79,7 +115,7 @@ public final class QuerySites {
             leaving.addAll(silent);
             if (isHeldUp(view, state, version, leaving)
                     && !draft.triosFor(version.plan(), silent).isEmpty())
-                return handovers.renewAtOnce(state, draft, version.leavingOut(silent));
+                return renewAtOnce(state, draft, version.leavingOut(silent));
         }
         return false;
     }
@@ -191,16 +227,14 @@ public final class QuerySites {
      * it, so no receipt ever calls a row on time that some result leaves out.
      */
     public void admitNewSites(ClusterState state, Draft draft) {
-        if (!draft.handovers.isEmpty() || !state.handovers().isEmpty()) return;
+        if (!state.handovers().isEmpty()) return;
         List<String> newcomers = newcomers(view, draft);
         List<Query> readers = draft.readersOf(newcomers);
         if (!readers.stream()
-                .allMatch(
-                        query -> handovers.canConfirmAhead(state, query) && handovers.mayPlan(state, query, newcomers)))
+                .allMatch(query -> judge.canConfirmAhead(state, query) && handovers.mayPlan(state, query, newcomers)))
             return;
         if (readers.isEmpty()) for (String trio : newcomers) draft.open(trio, Windows.of(view.millis()));
-        for (Query query : readers)
-            handovers.renewAhead(state, draft, query.leavingOut(silentSites(state, query)), newcomers);
+        for (Query query : readers) renewAhead(state, draft, query.leavingOut(silentSites(state, query)), newcomers);
     }
 
     /** The trios that have yet to open, and whose nodes run. */
@@ -220,7 +254,7 @@ public final class QuerySites {
                 .filter(trio -> !draft.isOpened(trio))
                 .toList();
         for (Query query : draft.readersOf(shut))
-            if (!handovers.canConfirmAhead(state, query))
+            if (!judge.canConfirmAhead(state, query))
                 return query.name()
                         + " reads only sites that are silent, and silent consoles might go on with it and lack the rows of "
                         + site.name()

@@ -60,7 +60,7 @@ public final class RegionalFeeds {
         for (Query query : state.catalog().queries()) if (query.isRegionalFeed()) feeds.put(query.name(), query);
         var kept = new HashSet<String>();
         for (Query parent : state.catalog().queries()) {
-            List<String> regions = parent.isOpen() && !Handovers.isBeingDropped(state, parent.name())
+            List<String> regions = parent.isOpen() && QueryLife.of(draft, parent.name()) != QueryLife.DROPPING
                     ? state.feedRegions(parent)
                     : List.of();
             if (regions.isEmpty()) continue;
@@ -75,15 +75,15 @@ public final class RegionalFeeds {
                 Query feed = feeds.get(name);
                 if (feed != null && feed.isOpen() && isRetired(state, feed)) continue;
                 kept.add(name);
-                if (Handovers.isChanging(state, draft, name) || !draft.queries.contains(parent)) continue;
+                if (!QueryLife.of(draft, name).allows(QueryLife.Event.DECLARE)) continue;
                 QueryPlan plan = parent.plan().within(region);
                 if (feed != null && feed.isOpen()) update(state, draft, parent, feed, plan);
                 else if ((always || heldUp) && mayStart(draft, feed, plan)) start(state, draft, parent, name, plan);
             }
         }
         for (Query feed : feeds.values())
-            if (!kept.contains(feed.name()) && !Handovers.isChanging(state, draft, feed.name()))
-                drop(state, draft, feed);
+            if (!kept.contains(feed.name()) && QueryLife.of(draft, feed.name()).allows(QueryLife.Event.DROP))
+                Handovers.drop(state, draft, feed);
     }
 
     /** The first version of a cluster is left in peace for a while, since some of its nodes are still starting. */
@@ -132,14 +132,14 @@ public final class RegionalFeeds {
 
     private void start(ClusterState state, Draft draft, Query parent, String name, QueryPlan plan) {
         long now = Windows.of(view.millis());
-        long first = Math.max(now, Handovers.firstWithItsText(state, parent).firstWindow());
+        long first = Math.max(now, Successors.firstWithItsText(state, parent).firstWindow());
         long inputFrom = parent.inputFromWindow();
         Query feed =
                 draft.newVersion(name, parent.sql(), plan, first, inputFrom).following(parent);
         // Earlier runs of the feed can't be read once its name is used again.
         List<Query> running = state.running();
         draft.queries.removeIf(earlier -> earlier.name().equals(name) && !running.contains(earlier));
-        draft.queries.add(feed);
+        QueryLife.step(draft, name, QueryLife.Event.DECLARE, () -> draft.queries.add(feed));
         draft.keepInput(plan, Math.max(inputFrom, first - Horizons.lookBack(plan)));
         LOG.info("The regional feed {} starts at window {}", name, first);
     }
@@ -147,8 +147,9 @@ public final class RegionalFeeds {
     private void update(ClusterState state, Draft draft, Query parent, Query feed, QueryPlan plan) {
         if (feed.priority() != parent.priority())
             draft.queries.replaceAll(query -> query.name().equals(feed.name()) ? query.with(parent.priority()) : query);
-        else if (!QueryCodec.isSamePlan(feed.plan(), plan) || !hasHistoryOf(feed, parent))
-            handovers.follow(state, draft, feed, parent, plan);
+        else if ((!QueryCodec.isSamePlan(feed.plan(), plan) || !hasHistoryOf(feed, parent))
+                && handovers.mayPlan(state, feed, List.of()))
+            new Replacements(view).follow(state, draft, feed, parent, plan);
     }
 
     private static boolean hasHistoryOf(Query feed, Query parent) {
@@ -156,12 +157,6 @@ public final class RegionalFeeds {
         return feed.inputFromWindow() == parent.inputFromWindow()
                 && LatestTable.of(feed.plan()).stream()
                         .allMatch(table -> feed.firstWindowOf(table) == wanted.firstWindowOf(table));
-    }
-
-    private void drop(ClusterState state, Draft draft, Query feed) {
-        if (feed.isOpen()) handovers.drop(state, draft, feed);
-        else if (feed.stoppedBecause() != null && draft.queries.contains(feed))
-            draft.queries.set(draft.queries.indexOf(feed), feed.endingAt(feed.endWindow(), null));
     }
 
     /** Why a query can't have the feeds that it asks for, or null. */

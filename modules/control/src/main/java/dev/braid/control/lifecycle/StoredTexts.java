@@ -25,14 +25,12 @@ public final class StoredTexts {
 
     private final Loop loop;
     private final Planner planner;
-    private final Handovers handovers;
     private final Map<Long, Optional<String>> faults = new HashMap<>();
     private boolean busy;
 
-    public StoredTexts(Loop loop, Planner planner, Handovers handovers) {
+    public StoredTexts(Loop loop, Planner planner) {
         this.loop = loop;
         this.planner = planner;
-        this.handovers = handovers;
     }
 
     /** Plans one text at a time, off the loop. Feeds go with their query. */
@@ -41,7 +39,7 @@ public final class StoredTexts {
         for (Query query : state.catalog().queries()) {
             if (!query.isOpen() || query.isRegionalFeed()) continue;
             Optional<String> fault = faults.get(query.id());
-            if (fault != null) fault.ifPresent(reason -> handovers.stop(state, draft, query.id(), reason));
+            if (fault != null) fault.ifPresent(reason -> Stops.note(state, draft, query.id(), reason));
             else if (state.definitions().bindings().containsKey(Definitions.key(query)))
                 faults.put(query.id(), Optional.empty());
             else if (!busy) {

@@ -48,7 +48,6 @@ final class Successors {
     private final Draft draft;
     private final Handover handover;
     private final long cut;
-    private final List<String> forcedSites;
     private final ClusterView view;
     private final ClusterState state;
     private final List<Query> chain;
@@ -58,9 +57,7 @@ final class Successors {
     /** By their models' ids, for the versions that can't leave out the sites that they should. */
     private final Map<Long, List<String>> countedTrios = new HashMap<>();
 
-    Successors(
-            ClusterView view, ClusterState state, Draft draft, Handover handover, long cut, List<String> forcedSites) {
-        this.forcedSites = forcedSites;
+    Successors(ClusterView view, ClusterState state, Draft draft, Handover handover, long cut) {
         this.view = view;
         this.state = state;
         this.draft = draft;
@@ -71,19 +68,25 @@ final class Successors {
         List<Query> past = chain.stream()
                 .filter(version -> version.endWindow() > Math.max(cut, version.firstWindow()))
                 .toList();
-        if (handover.successor() instanceof Query successor) {
-            if (!handover.isReplacement()) past.forEach(this::renew);
-            else if (parent() instanceof Query parent) begin(successor, parent, parent.inputFromWindow(), Query.OPEN);
-            else begin(successor, chain.getLast(), Query.OPEN);
-        } else if (handover.stoppedBecause() != null) {
-            Query failed = lastKept();
-            List<Query> waiting = past.stream()
-                    .dropWhile(version -> isSameText(version, failed))
-                    .toList();
-            if (!waiting.isEmpty() && cut < waiting.getFirst().firstWindow())
-                begin(waiting.getFirst(), failed, waiting.getFirst().firstWindow());
-            waiting.forEach(this::renew);
+        switch (handover.purpose()) {
+            case Handover.Renew _ -> past.forEach(this::renew);
+            case Handover.Replace(Query text) -> {
+                if (parent() instanceof Query parent) begin(text, parent, parent.inputFromWindow(), Query.OPEN);
+                else begin(text, chain.getLast(), Query.OPEN);
+            }
+            case Handover.Stop _ -> takeOverFromFailure(past);
+            case Handover.Drop _ -> {}
         }
+    }
+
+    /** A later text that is waiting also gives the windows from the failure to its own first one. */
+    private void takeOverFromFailure(List<Query> past) {
+        Query failed = lastKept();
+        List<Query> waiting =
+                past.stream().dropWhile(version -> isSameText(version, failed)).toList();
+        if (!waiting.isEmpty() && cut < waiting.getFirst().firstWindow())
+            begin(waiting.getFirst(), failed, waiting.getFirst().firstWindow());
+        waiting.forEach(this::renew);
     }
 
     /** The last version that stays. It may be left empty, so that its readers learn what became of it. */
@@ -249,7 +252,7 @@ final class Successors {
                 .filter(trio -> !trios.contains(trio))
                 .map(trio -> draft.topology.trio(trio).site())
                 .distinct()
-                .filter(site -> !(forcedSites.contains(site) && draft.suspendedSites.contains(site))
+                .filter(site -> !draft.forcedSites.contains(site)
                         && origin.mayHaveRowsOf(draft.topology.site(site), draft.topology, start.plan(), trios))
                 .toList();
         if (kept.isEmpty()) return outcome;
@@ -271,8 +274,7 @@ final class Successors {
     }
 
     private boolean onlyLeavesSitesOut(Query last, List<String> trios) {
-        return handover.successor() != null
-                && !handover.isReplacement()
+        return handover.purpose() instanceof Handover.Renew
                 && handover.admits().isEmpty()
                 && last.trios().containsAll(trios)
                 && last.trios().stream()
@@ -280,6 +282,14 @@ final class Successors {
                                 draft.topology.site(draft.topology.trio(trio).site()))
                         .noneMatch(site -> site.gainedStreams().keySet().stream()
                                 .anyMatch(stream -> Zones.misses(last, site, stream)));
+    }
+
+    /** The oldest of the running versions up to this one that differ from it only in their sites. */
+    static Query firstWithItsText(ClusterState state, Query version) {
+        Query first = version;
+        for (Query earlier : state.chain(version.name()).reversed())
+            if (earlier.endWindow() == first.firstWindow() && differOnlyInSites(earlier, first)) first = earlier;
+        return first;
     }
 
     /** A version that goes on from checkpoints reads from there, whatever the others do. */

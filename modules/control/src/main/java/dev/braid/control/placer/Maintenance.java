@@ -13,10 +13,8 @@ import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
-import dev.braid.control.lifecycle.CheckpointHolders;
 import dev.braid.control.lifecycle.TableSuccession;
 import dev.braid.control.messaging.Seconds;
-import dev.braid.platform.Loop;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.Horizons;
@@ -29,7 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** Slow tasks: trios' seats, versions that have ended, and how much input must be kept. */
+/** Says how much input must be kept. */
 final class Maintenance {
     private static final long LONGEST_STEP_WINDOWS = 300;
     private static final long LEAST_FREE_BYTES = 1L << 30;
@@ -39,21 +37,14 @@ final class Maintenance {
     private final Retirement retirement;
     private long movedInWindow;
 
-    Maintenance(Loop loop, ClusterView view, NodeFitness fitness) {
-        retirement = new Retirement(loop, view);
+    Maintenance(ClusterView view, NodeFitness fitness, Retirement retirement) {
+        this.retirement = retirement;
         this.view = view;
         this.fitness = fitness;
     }
 
-    void advance(ClusterState state, Draft draft) {
-        TrioRepairs.advance(state, draft, view, fitness);
-        retirement.advance(state, draft);
-        new CheckpointHolders(view, state).advance(draft);
-        advanceSafeWindow(state, draft);
-    }
-
     /** Only as often as retention calls for, since every version is written on every node. */
-    private void advanceSafeWindow(ClusterState state, Draft draft) {
+    void advanceSafeWindow(ClusterState state, Draft draft) {
         long now = Windows.of(view.millis());
         long fitsFrom = 0;
         for (Trio trio : state.topology().trios())
@@ -71,9 +62,6 @@ final class Maintenance {
         if (state.oldestInput(now) < due) return;
         // A site whose disks are full may need the last part of a step to go before it can seal the rest.
         if (now - movedInWindow > 2 * step) due = draft.safeBeforeWindow + 1;
-        // What follows counts on the checkpoints of the replicas that there were.
-        if (!draft.replicas.equals(state.catalog().replicas())
-                || !draft.queries.equals(state.catalog().queries())) return;
         Set<Long> apart = new HashSet<>();
         Map<String, Set<Long>> waiting = new HashMap<>();
         for (Query query : state.catalog().queriesAndJobs()) {

@@ -13,7 +13,7 @@ import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Incidents;
 import dev.braid.control.health.Lag;
-import dev.braid.control.lifecycle.Handovers;
+import dev.braid.control.lifecycle.Stops;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
@@ -50,7 +50,6 @@ final class Migrations {
     private final Incidents incidents;
     private final Sizing sizing;
     private final Reconciler reconciler;
-    private final Handovers handovers;
     private final TableCustody custody;
     private final Map<ReplicaId, Long> caughtUpSince = new HashMap<>();
 
@@ -61,8 +60,7 @@ final class Migrations {
             CatchUpTracker catchUps,
             Incidents incidents,
             Sizing sizing,
-            Reconciler reconciler,
-            Handovers handovers) {
+            Reconciler reconciler) {
         this.incidents = incidents;
         this.sizing = sizing;
         this.reconciler = reconciler;
@@ -70,7 +68,6 @@ final class Migrations {
         this.view = view;
         this.fitness = fitness;
         this.catchUps = catchUps;
-        this.handovers = handovers;
         custody = new TableCustody(view, fitness);
     }
 
@@ -263,7 +260,7 @@ final class Migrations {
                 Digest theirs = view.digests(twin).get(digest.getKey());
                 if (theirs == null) continue;
                 if (theirs.equals(digest.getValue())) return true;
-                handovers.stop(
+                Stops.note(
                         state,
                         draft,
                         joiner.partition().query(),

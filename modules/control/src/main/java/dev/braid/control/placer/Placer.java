@@ -2,26 +2,29 @@ package dev.braid.control.placer;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.CatalogStore;
-import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.consensus.CatalogAcceptor;
 import dev.braid.control.consensus.CatalogProposer;
 import dev.braid.control.consensus.PlacerElection;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Incidents;
+import dev.braid.control.lifecycle.CheckpointHolders;
 import dev.braid.control.lifecycle.Handovers;
 import dev.braid.control.lifecycle.Pauses;
+import dev.braid.control.lifecycle.PendingScripts;
 import dev.braid.control.lifecycle.QuerySites;
 import dev.braid.control.lifecycle.RegionalFeeds;
 import dev.braid.control.lifecycle.Sharing;
+import dev.braid.control.lifecycle.Stops;
 import dev.braid.control.lifecycle.StoredTexts;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.placement.PlacementInput;
 import dev.braid.operators.plan.Planner;
 import dev.braid.platform.Loop;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the placer's tasks while this node is the placer. Nothing that it does is needed for results to flow. */
+/** Runs the placer's passes while this node is the placer. Nothing that it does is needed for results to flow. */
 public final class Placer {
     private static final long PAUSE_NANOS = Seconds.nanos(2.5);
     private static final long SOON_NANOS = Seconds.nanos(0.1);
@@ -29,23 +32,47 @@ public final class Placer {
     /** Long enough for every group to have been asked and to have answered. */
     private static final long SETTLING_NANOS = Seconds.nanos(2);
 
-    /** What the tasks remember, for as long as this node stays the placer. */
+    /** What the passes remember, for as long as this node stays the placer. */
     private final class Term {
         final Incidents incidents = new Incidents(loop, store, view);
         final CatchUpTracker catchUps = new CatchUpTracker(loop, view);
         final NodeFitness fitness = new NodeFitness(loop, store, view, incidents, catchUps);
         final Sharing sharing = new Sharing(loop, view);
-        final Handovers handovers = new Handovers(loop, view, sharing);
+        final Handovers handovers = new Handovers(loop, view, planner);
         final QuerySites querySites = new QuerySites(view, handovers);
-        final RegionalFeeds regionalFeeds = new RegionalFeeds(loop, view, incidents, handovers);
-        final Sizing sizing = new Sizing(loop, view, handovers, store.state());
+        final Sizing sizing = new Sizing(loop, view, store.state());
         final Reconciler reconciler = new Reconciler(loop, view, fitness, incidents, sizing, Placer.this::workSoon);
-        final Migrations migrations =
-                new Migrations(loop, view, fitness, catchUps, incidents, sizing, reconciler, handovers);
-        final StoredTexts storedTexts = new StoredTexts(loop, planner, handovers);
-        final Pauses pauses = new Pauses(loop, view, handovers);
-        final Maintenance maintenance = new Maintenance(loop, view, fitness);
-        final MemberRenewal memberRenewal = new MemberRenewal(view, fitness, election);
+        final Retirement retirement = new Retirement(loop, view);
+        final Passes passes = new Passes(loop.random());
+
+        /** These finish what has begun, and run as soon as a report or a plan may let them. */
+        final List<Passes.Pass> prompt = List.of(
+                handovers::advance,
+                new Stops(view, sharing)::advance,
+                reconciler::apply,
+                new Migrations(loop, view, fitness, catchUps, incidents, sizing, reconciler)::advance);
+
+        final List<Passes.Pass> everySecond = List.of(
+                (_, draft) -> OneOffOrder.advance(draft, view),
+                new StoredTexts(loop, planner)::review,
+                querySites::renewVersions,
+                querySites::openGainedStreams,
+                querySites::admitNewSites,
+                new RegionalFeeds(loop, view, incidents, handovers)::reconcile,
+                new Pauses(loop, view)::review,
+                (state, draft) -> {
+                    if (!incidents.isStorm()) sharing.advance(state, draft);
+                },
+                sizing::review,
+                new MemberRenewal(view, fitness, election)::advance,
+                (state, draft) -> TrioRepairs.advance(state, draft, view, fitness),
+                retirement::advance,
+                (state, draft) -> new CheckpointHolders(view, state).advance(draft),
+                new Maintenance(view, fitness, retirement)::advanceSafeWindow,
+                (state, draft) -> SealMarks.advance(state, draft, view),
+                (state, draft) -> SiteSilences.advance(state, draft, view));
+
+        boolean owesReview;
     }
 
     private final Loop loop;
@@ -76,7 +103,7 @@ public final class Placer {
         this.election = election;
         editor = new CatalogEditor(loop, store, catalogAcceptor, proposer, this::isInCharge, this::facts);
         view.onReport(() -> {
-            if (!store.state().moves().isEmpty() || !store.state().handovers().isEmpty()) workSoon();
+            if (store.state().hasUnfinishedWork()) workSoon();
         });
         store.watch(() -> loop.defer(editor::proceed));
     }
@@ -102,8 +129,8 @@ public final class Placer {
         return Objects.requireNonNull(term).fitness;
     }
 
-    public Handovers handovers() {
-        return Objects.requireNonNull(term).handovers;
+    public PendingScripts scripts() {
+        return Objects.requireNonNull(term).handovers.scripts();
     }
 
     public QuerySites querySites() {
@@ -125,7 +152,9 @@ public final class Placer {
         term.incidents.tick();
         term.catchUps.tick(store.state());
         term.fitness.tick();
-        work(true);
+        term.passes.schedule(term.everySecond);
+        term.owesReview = true;
+        work();
     }
 
     private void workSoon() {
@@ -133,41 +162,27 @@ public final class Placer {
         workingSoon = true;
         loop.schedule(SOON_NANOS, () -> {
             workingSoon = false;
-            work(false);
+            work();
         });
     }
 
-    private void work(boolean everything) {
+    private void work() {
         Term now = term;
         if (now == null || !isInCharge() || !editor.isIdle()) return;
+        now.passes.schedule(now.prompt);
         editor.change(
                 draft -> {
-                    ClusterState state = store.state();
-                    now.handovers.advance(state, draft);
-                    now.reconciler.apply(state, draft);
-                    now.migrations.advance(state, draft);
-                    if (everything) {
-                        OneOffOrder.advance(draft, view);
-                        now.handovers.stopFailures(state, draft);
-                        now.storedTexts.review(state, draft);
-                        now.querySites.renewVersions(state, draft);
-                        now.querySites.openGainedStreams(state, draft);
-                        now.regionalFeeds.reconcile(state, draft);
-                        now.querySites.admitNewSites(state, draft);
-                        now.sizing.review(state, draft);
-                        now.memberRenewal.advance(state, draft);
-                        now.maintenance.advance(state, draft);
-                        SealMarks.advance(state, draft, view);
-                        SiteSilences.advance(state, draft, view);
-                        now.pauses.review(state, draft);
-                        if (!now.incidents.isStorm()) now.sharing.advance(state, draft);
-                    }
-                    if (!draft.differsFrom(state)) return;
+                    now.passes.run(store.state(), draft);
+                    if (!draft.differsFrom(store.state())) return;
                     draft.failureScores.clear();
                     draft.failureScores.addAll(now.fitness.failureScores());
                 },
                 () -> {
-                    if (everything && now.equals(term) && editor.isIdle()) now.reconciler.review(store.state());
+                    if (!now.equals(term)) return;
+                    if (!now.passes.areDone()) workSoon();
+                    if (!now.owesReview || !editor.isIdle()) return;
+                    now.owesReview = false;
+                    now.reconciler.review(store.state());
                 },
                 _ -> {});
     }

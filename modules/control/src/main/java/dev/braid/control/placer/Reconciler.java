@@ -59,6 +59,7 @@ final class Reconciler {
     private final Map<StageZone, Backoff> backoffs = new HashMap<>();
     private Map<NodeId, PlacementInput.Condition> reviewedConditions = Map.of();
     private long reviewedVersion;
+    private List<Replica> reviewedReplicas = List.of();
     private long reviewedNanos;
     private boolean planning;
     private @Nullable Plan plan;
@@ -91,6 +92,7 @@ final class Reconciler {
                 && conditions.equals(reviewedConditions)) return;
         reviewedConditions = conditions;
         reviewedVersion = state.catalog().version();
+        reviewedReplicas = state.catalog().replicas();
         reviewedNanos = loop.nanos();
         PlacementInput facts = fitness.facts();
         long now = view.millis();
@@ -123,7 +125,9 @@ final class Reconciler {
                 for (Move move : ready.reinforcements())
                     if (draft.moves.stream().noneMatch(other -> other.reslices(move.partition())))
                         begin(state, draft, budget, needOfRedundancy(state, move), move);
-            if (state.catalog().version() == reviewedVersion && draft.moves.isEmpty())
+            if (state.catalog().version() == reviewedVersion
+                    && state.catalog().replicas().equals(reviewedReplicas)
+                    && draft.moves.isEmpty())
                 for (ReplicaId copy : ready.surplus())
                     if (custody.mayLeave(state, draft, List.of(copy), List.of()))
                         draft.replicas.remove(copy.serving(true));

@@ -42,15 +42,15 @@ final class Retirement {
         List<Query> running = state.running();
         endedNanos.keySet().removeIf(id -> running.stream().noneMatch(query -> query.id() == id));
         for (Query query : state.catalog().queries()) {
-            if (query.isOpen() || state.findHandover(query.name()) != null || !draft.queries.contains(query)) continue;
+            if (query.isOpen() || state.findHandover(query.name()) != null) continue;
             if (!running.contains(query)) {
                 if (query.endWindow() < now - draft.keepWindows
                         && !awaitsMend(state, query)
                         && state.catalog().keptCheckpoints().stream()
                                 .noneMatch(kept -> kept.partition().query() == query.id())) draft.queries.remove(query);
             } else if (query.holdWindow() != Query.OPEN) {
-                if (draft.handovers.isEmpty()) endWhereItBrokeOff(state, draft, query);
-            } else if (draft.handovers.isEmpty() && isDelivered(state, query) && setTablesAside(state, draft, query)) {
+                endWhereItBrokeOff(state, draft, query);
+            } else if (isDelivered(state, query) && setTablesAside(state, draft, query)) {
                 long given = nextWindow(state, query);
                 if (given < query.endWindow()
                         && isDropped(state, query)

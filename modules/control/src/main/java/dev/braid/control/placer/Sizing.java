@@ -14,7 +14,7 @@ import dev.braid.control.catalog.StageZone;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
-import dev.braid.control.lifecycle.Handovers;
+import dev.braid.control.lifecycle.Stops;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.platform.Loop;
@@ -101,7 +101,6 @@ public final class Sizing {
 
     private final Loop loop;
     private final ClusterView view;
-    private final Handovers handovers;
     private final Map<Long, Long> createdNanos = new HashMap<>();
     private final Map<StageZone, HeatTrend> trends = new HashMap<>();
     private final Map<StageZone, SplitGain> gains = new HashMap<>();
@@ -111,10 +110,9 @@ public final class Sizing {
     private long knownBeforeId;
     private long splitInVersion;
 
-    Sizing(Loop loop, ClusterView view, Handovers handovers, ClusterState state) {
+    Sizing(Loop loop, ClusterView view, ClusterState state) {
         this.loop = loop;
         this.view = view;
-        this.handovers = handovers;
         knownBeforeId = state.nextQueryId();
     }
 
@@ -209,7 +207,7 @@ public final class Sizing {
                     heat,
                     effort.describe() + (heat > 1 && effort.heat() <= 1 ? ", and is growing" : ""));
         if (heat > 1 && effort.workNanos() > HOPELESS_WORK_NANOS && isOnProbation(query))
-            handovers.stop(
+            Stops.note(
                     state,
                     draft,
                     query.id(),
@@ -256,7 +254,7 @@ public final class Sizing {
         // A shared job is dissolved instead, so that only the member that doesn't fit is paused.
         boolean isJob = state.catalog().findJob(query.id()) != null;
         if (!splitting && (isJob || (!failure.isPause() && !isProtected)))
-            handovers.stop(state, draft, query.id(), failure.reason());
+            Stops.note(state, draft, query.id(), failure.reason());
         else if (failure.isPause() && !neverFitted && draft.replicas.contains(copy.serving(true)))
             crowdedOut.put(copy, report.stateBytes());
         return null;

@@ -22,7 +22,6 @@ final class TrioRepairs {
     private TrioRepairs() {}
 
     static void advance(ClusterState state, Draft draft, ClusterView view, NodeFitness fitness) {
-        if (!draft.topology.equals(state.topology())) return;
         for (Trio trio : state.topology().trios())
             for (NodeId member : trio.members()) {
                 if (view.silentNanos(member) < DEAD_NANOS || !isFencedOff(trio, member, view)) continue;

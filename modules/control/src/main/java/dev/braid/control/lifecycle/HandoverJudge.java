@@ -1,0 +1,144 @@
+package dev.braid.control.lifecycle;
+
+import dev.braid.catalog.Query;
+import dev.braid.cluster.Node;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Trio;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Handover;
+import dev.braid.control.catalog.Refusal;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Health;
+import dev.braid.wire.Windows;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Says whether a handover may begin, and where it may end, by what {@link Cutovers} can prove. It changes and remembers nothing. */
+public final class HandoverJudge {
+    private final ClusterView view;
+    private final Cutovers cutovers;
+
+    public HandoverJudge(ClusterView view) {
+        this.view = view;
+        cutovers = new Cutovers(view);
+    }
+
+    /** Refuses to stop counting console nodes that a suspension would have to account for. */
+    public void checkMayForget(ClusterState state, List<Node> consoleNodes) {
+        for (Query query : state.catalog().queries())
+            for (Node node : consoleNodes)
+                if (query.isOpen() && cutovers.mayBeAhead(state, state.chain(query.name()), node.id()))
+                    throw new Refusal(
+                            409,
+                            node.id() + " is silent, and its consoles may have windows of " + query.name()
+                                    + " that the others lack. Wait until it is back or the query has gone on for a minute without it,"
+                                    + " or force this if a later suspension may show those consoles other rows than the rest");
+    }
+
+    /** Whether enough nodes are up to confirm an end that lies ahead. */
+    boolean canConfirmAhead(ClusterState state, Query query) {
+        return cutovers.canConfirmAhead(state, query);
+    }
+
+    /** The awaited sites whose consoles might not hear of a change. */
+    List<String> silentConsoleSites(ClusterState state, String name) {
+        return silentConsoleSites(state, name, List.of());
+    }
+
+    /** The first window that a query has not given. */
+    long cut(ClusterState state, String name) {
+        return cutovers.firstNotGiven(state, state.chain(name), 0, false);
+    }
+
+    /** The same for a query that has failed, and so finishes no window that is under way. */
+    long cutAfterFailure(ClusterState state, String name) {
+        return cutovers.firstNotGiven(state, state.chain(name), 0, true);
+    }
+
+    /** Why an urgent handover can't go ahead with the draft's sites, or null if it can. */
+    @Nullable
+    String obstacle(ClusterState state, Draft draft, Handover handover) {
+        return obstacle(state, draft, handover, !isForced(state, handover));
+    }
+
+    /** @param needsProof false if consoles need not be sure to agree on the windows at the cut */
+    @Nullable
+    String obstacle(ClusterState state, Draft draft, Handover handover, boolean needsProof) {
+        String name = handover.name();
+        var leaving = new ArrayList<>(handover.silentSites());
+        leaving.addAll(draft.suspendedSites);
+        List<String> silent = silentConsoleSites(state, name, leaving);
+        if (!silent.isEmpty())
+            return "the consoles at " + String.join(", ", silent) + " can't be reached either, and may have windows of "
+                    + name + " that the others lack; wait, or suspend them too";
+        long end = Math.max(cut(state, name), handover.earliestEnd());
+        if (new Successors(view, state, draft, handover, end).obstacle() instanceof String reason) return reason;
+        String doubt = needsProof ? doubt(state, name, true) : null;
+        return doubt == null
+                ? null
+                : doubt
+                        + "; wait for the site, or force a suspension if some consoles may show other rows than the rest for the windows at the cut";
+    }
+
+    /** Empty until all who count have confirmed the hold, and while consoles might disagree with a successor. */
+    OptionalLong agreedEnd(ClusterState state, Handover handover) {
+        List<Query> chain = state.chain(handover.name());
+        if (!cutovers.isConfirmed(state, chain, handover, awaitedSites(state, chain, handover.silentSites())))
+            return OptionalLong.empty();
+        boolean broken = handover.stoppedBecause() != null;
+        // A broken version would never reach an end that lies ahead, so every console would lack the windows up to it.
+        boolean doubted = handover.urgent()
+                && !broken
+                && !isForced(state, handover)
+                && doubt(state, handover.name(), handover.successor() != null) != null;
+        if (doubted && handover.successor() != null) return OptionalLong.empty();
+        // An end that is still ahead needs nobody's memory. A planned hold may have been published after its window.
+        boolean ahead = doubted || !handover.urgent();
+        long earliest = Math.max(handover.earliestEnd(), ahead ? Windows.of(view.millis()) + 1 : 0);
+        return OptionalLong.of(
+                ahead
+                        ? cutovers.firstNotReached(state, chain, earliest)
+                        : cutovers.firstNotGiven(state, chain, earliest, broken));
+    }
+
+    /** Only an operator's suspension can be forced, and never a query's own choice to leave a site out. */
+    private boolean isForced(ClusterState state, Handover handover) {
+        if (state.forcedSites().isEmpty()
+                || !(handover.purpose() instanceof Handover.Renew)
+                || !handover.silentSites().isEmpty()) return false;
+        long cut = cut(state, handover.name());
+        return state.chain(handover.name()).stream()
+                .anyMatch(
+                        version -> version.endWindow() > cut && QuerySites.counts(state, version, state.forcedSites()));
+    }
+
+    /** Why a query's version can't safely end at the first window that it has not given, if it can't. */
+    private @Nullable String doubt(ClusterState state, String name, boolean byTestimony) {
+        return cutovers.doubt(state, state.chain(name), cut(state, name), byTestimony);
+    }
+
+    private List<String> silentConsoleSites(ClusterState state, String name, List<String> leaving) {
+        Set<String> awaited = awaitedSites(state, state.chain(name), leaving);
+        return state.topology().sites().stream()
+                .filter(site -> site.consoles() && awaited.contains(site.name()))
+                .filter(site -> site.nodes().stream()
+                        .anyMatch(node -> view.health(node.id()) != Health.DOWN && view.isOverdue(node.id())))
+                .map(Site::name)
+                .toList();
+    }
+
+    /** The sites whose silence holds up a change of a query: those that it reads, and that nobody has given up on. */
+    private static Set<String> awaitedSites(ClusterState state, List<Query> chain, List<String> leaving) {
+        var sites = new HashSet<String>();
+        for (Query version : chain) for (Trio trio : state.triosOf(version)) sites.add(trio.site());
+        state.suspendedSites().forEach(sites::remove);
+        leaving.forEach(sites::remove);
+        if (!chain.isEmpty()) chain.getLast().leftOutSites().forEach(sites::remove);
+        return sites;
+    }
+}

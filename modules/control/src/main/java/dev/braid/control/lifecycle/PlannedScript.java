@@ -1,0 +1,36 @@
+package dev.braid.control.lifecycle;
+
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Definitions;
+import dev.braid.control.catalog.Outliner;
+import dev.braid.operators.plan.Outline;
+import dev.braid.operators.plan.Planner;
+import java.util.ArrayList;
+import java.util.List;
+
+/** @param basis the definitions that it was planned on */
+public record PlannedScript(String sql, Definitions basis, Outliner outliner, List<Planner.Declaration> declarations) {
+    /** Plans a script for queries that start at that time. Call off the loop. */
+    public static PlannedScript of(Planner planner, ClusterState state, String sql, long startMillis) {
+        var outliner = new Outliner(planner);
+        outliner.read(state);
+        Definitions basis = state.definitions();
+        var names = new ArrayList<String>();
+        for (Outline statement : planner.outline(sql)) {
+            names.add(statement.name());
+            names.addAll(statement.mentions());
+        }
+        // Only the definitions that it uses are bound again, since a large table takes seconds.
+        List<String> used = basis.texts(basis.reached(names, basis.all().size(), outliner));
+        List<Planner.Declaration> declarations = planner.planStartingAt(used, sql, startMillis);
+        declarations.forEach(declaration -> outliner.of(declaration.sql()));
+        return new PlannedScript(sql, basis, outliner, declarations);
+    }
+
+    public List<String> queryNames() {
+        return declarations.stream()
+                .filter(Planner.DeclaredQuery.class::isInstance)
+                .map(Planner.Declaration::name)
+                .toList();
+    }
+}

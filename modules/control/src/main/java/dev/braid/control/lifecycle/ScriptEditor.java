@@ -1,0 +1,250 @@
+package dev.braid.control.lifecycle;
+
+import dev.braid.catalog.Query;
+import dev.braid.catalog.Zones;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Trio;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Definitions;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Handover;
+import dev.braid.control.catalog.Outliner;
+import dev.braid.control.catalog.PendingScript;
+import dev.braid.control.catalog.QueryCodec;
+import dev.braid.control.catalog.Refusal;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Lag;
+import dev.braid.control.health.NodeReport;
+import dev.braid.control.placement.Families;
+import dev.braid.operators.plan.LatestTable;
+import dev.braid.operators.plan.Planner;
+import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.Stage;
+import dev.braid.wire.Windows;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Puts planned statements into a draft: it defines what they declare, and creates, replaces or mends their queries. */
+public final class ScriptEditor {
+    private static final int MOST_QUERIES = 200;
+    private static final int MOST_VERSIONS = 2000;
+    private static final long MOST_CATALOG_BYTES = 12 << 20;
+
+    private final ClusterView view;
+    private final ClusterState state;
+
+    public ScriptEditor(ClusterView view, ClusterState state) {
+        this.view = view;
+        this.state = state;
+    }
+
+    /** @param from the first window of the queries that it creates, if that isn't the present */
+    public void declare(Draft draft, PlannedScript script, OptionalLong from) {
+        edit(draft, script.basis(), script.outliner(), () -> {
+            for (Planner.Declaration declaration : script.declarations()) {
+                if (declaration instanceof Planner.DeclaredQuery query)
+                    declareQuery(draft, query, draft.definitions.all().size(), from);
+                else draft.define(declaration, script.outliner());
+            }
+        });
+    }
+
+    /** Declares something that was planned on the basis, drops the definitions that nothing needs now, and checks the limits. */
+    public void edit(Draft draft, Definitions basis, Outliner outliner, Runnable declare) {
+        if (!draft.definitions.all().equals(basis.all()))
+            throw new Refusal(409, "the views and streams changed meanwhile; try again");
+        List<Query> before = List.copyOf(draft.queries);
+        declare.run();
+        draft.definitions = draft.definitions.keptFor(mayBeBackedUp(draft), outliner);
+        if (draft.queries.stream()
+                        .filter(query -> query.isOpen() && !query.isRegionalFeed())
+                        .count()
+                > MOST_QUERIES)
+            throw new Refusal(422, "a cluster runs " + MOST_QUERIES + " queries at most; drop one first");
+        long firstNewId = before.stream().mapToLong(Query::id).max().orElse(0) + 1;
+        checkCost(
+                draft.queries.stream().filter(query -> query.id() >= firstNewId).toList());
+        checkSize(draft);
+    }
+
+    static void checkSize(Draft draft) {
+        if (draft.queries.size() > MOST_VERSIONS || size(draft) > MOST_CATALOG_BYTES)
+            throw new Refusal(
+                    422,
+                    "the catalog is full: its SQL and plans may have 12 MiB, and its queries 2,000 versions. Past versions go when their windows expire");
+    }
+
+    public static void checkSources(Draft draft, Planner.DeclaredQuery declared) {
+        Query query = Query.of(Query.NEXT_ID, declared.name(), declared.sql(), declared.plan(), 0, draft.topology);
+        for (int index = 0; index < query.plan().stages().size(); index++) {
+            Stage stage = query.plan().stages().get(index);
+            if (stage.scope() != Stage.Scope.SITE
+                    || !Zones.of(draft.topology, query, index).isEmpty()) continue;
+            boolean ingested = draft.topology.sites().stream()
+                    .anyMatch(site -> site.feeds(Objects.requireNonNull(stage.stream()), Query.NEXT_ID));
+            throw new Refusal(
+                    422,
+                    query.name() + " reads " + stage.stream() + " from no site: "
+                            + (ingested
+                                    ? "check its conditions on site and region; the regions are "
+                                            + draft.topology.regions()
+                                    : "none ingests it. Declare it in a script of its own, add it to a site's `streams`, and run `braid site add`"));
+        }
+        if (RegionalFeeds.problemWith(declared) instanceof String problem) throw new Refusal(422, problem);
+        if (draft.triosFor(query.plan()).isEmpty())
+            throw new Refusal(422, "every site that " + query.name() + " reads is suspended");
+    }
+
+    /** The newest version of each query that exists, and those that may be about to take its place. */
+    private static List<Query> mayBeBackedUp(Draft draft) {
+        var queries = new ArrayList<>(draft.toState().existingQueries());
+        for (Handover handover : draft.handovers) if (handover.successor() != null) queries.add(handover.successor());
+        queries.removeIf(Query::isRegionalFeed);
+        return queries;
+    }
+
+    /** The query was planned on the draft's definitions before this place. */
+    public void declareQuery(Draft draft, Planner.DeclaredQuery declared, int place, OptionalLong from) {
+        declareQuery(draft, declared, from);
+        for (QueryPlan plan : List.of(declared.plan(), declared.formerPlan()))
+            draft.definitions = draft.definitions.binding(Definitions.key(declared.sql(), plan), place);
+    }
+
+    private void declareQuery(Draft draft, Planner.DeclaredQuery declared, OptionalLong from) {
+        String name = declared.name();
+        checkSources(draft, declared);
+        Query old = state.newest(name);
+        boolean exists = old != null && (old.isOpen() || old.stoppedBecause() != null);
+        // A script that is sent again finds its change made or under way.
+        Query coming = state.findHandover(name) instanceof Handover handover ? handover.successor() : old;
+        if (coming != null && coming.isOpen() && isSame(coming, declared)) return;
+        if (exists && !declared.replace())
+            throw new Refusal(409, "the query " + name + " exists; write CREATE OR REPLACE to change it");
+        if (exists && from.isPresent())
+            throw new Refusal(
+                    409,
+                    "the windows of " + name
+                            + " have been read, so it can't start in the past; drop it first, or use a new name");
+        QueryPlan plan =
+                old != null && exists ? new TableSuccession(view, state, old).planOf(declared) : declared.plan();
+        if (old != null && old.isOpen()) {
+            new Replacements(view).replace(state, draft, old, declared.sql(), plan);
+        } else
+            QueryLife.step(
+                    draft,
+                    name,
+                    QueryLife.Event.DECLARE,
+                    () -> start(draft, declared, plan, exists ? old : null, from));
+    }
+
+    /** @param stopped the version that it mends, if any */
+    private void start(
+            Draft draft, Planner.DeclaredQuery declared, QueryPlan plan, @Nullable Query stopped, OptionalLong from) {
+        String name = declared.name();
+        long first = from.orElse(Windows.of(view.millis()));
+        long oldest = Math.max(
+                state.oldestInput(Windows.of(view.millis())),
+                Lag.keptFrom(view, state.catalog(), plan, draft.triosFor(plan)));
+        if (from.isPresent() && first < oldest)
+            throw new Refusal(422, "the oldest window that " + name + " can start from is " + oldest);
+        // A mended query goes on where it stopped, and one that was dropped must not seem to.
+        if (stopped != null && stopped.endWindow() >= oldest) first = stopped.endWindow();
+        else if (from.isEmpty()) first = clearOfEarlierVersions(name, first);
+        var start = new TableSuccession.Start(plan, first, null);
+        if (stopped != null)
+            start = switch (new TableSuccession(view, state, stopped).to(plan, draft.triosFor(plan), first)) {
+                case TableSuccession.Start possible -> possible;
+                case TableSuccession.Obstacle(String reason) -> throw new Refusal(409, reason);
+            };
+        long inputFrom = stopped != null && start.inputFromWindow() == Query.OPEN
+                ? Past.inputFrom(view, state, stopped, plan, first)
+                : Math.min(first, start.inputFromWindow());
+        Query created = draft.newVersion(name, declared.sql(), start.plan(), first, inputFrom)
+                .withTables(start.origin(), null);
+        if (from.isPresent() && first < draft.safeBeforeWindow) checkInputStays(created);
+        draft.queries.add(stopped != null ? created.following(stopped) : created);
+        draft.keepInput(created.plan(), inputFrom);
+    }
+
+    /** A version that was dropped before it began is in nobody's way. */
+    private long clearOfEarlierVersions(String name, long window) {
+        long first = window;
+        for (Query version : state.catalog().queries())
+            if (version.name().equals(name) && version.firstWindow() <= first)
+                first = Math.max(first, version.endWindow() + 1);
+        return first;
+    }
+
+    /** A site that doesn't hear of the query would let its first windows expire, and its tables could never be filled. */
+    private void checkInputStays(Query query) {
+        if (!query.hasUnboundedHistory() && LatestTable.of(query.plan()).isEmpty()) return;
+        for (String name : Zones.trios(state.topology(), query.plan())) {
+            Trio trio = state.topology().trio(name);
+            if (trio.members().stream().filter(view::isUp).count() < 2)
+                throw new Refusal(
+                        503,
+                        trio.site() + " can't be told to keep its old input, so " + query.name()
+                                + " can't start before window "
+                                + state.catalog().safeBeforeWindow()
+                                + " until that site is back");
+        }
+    }
+
+    /** Whether a version has this statement's text and plan. */
+    public static boolean isSame(Query query, Planner.DeclaredQuery declared) {
+        return query.sql().equals(declared.sql())
+                && Stream.of(declared.plan(), declared.formerPlan())
+                        .anyMatch(plan -> QueryCodec.isSamePlan(unbounded(query.plan()), unbounded(plan)));
+    }
+
+    /** A stage that has taken over a checkpointed table has a longer history than was planned. */
+    private static QueryPlan unbounded(QueryPlan plan) {
+        return new QueryPlan(
+                plan.encodingVersion(),
+                plan.output(),
+                plan.stages().stream().map(Stage::withUnboundedHistory).toList(),
+                plan.options());
+    }
+
+    /** One query always gets its chance, since nodes pause what turns out to cost too much. */
+    private void checkCost(List<Query> added) {
+        if (added.size() < 2) return;
+        ToDoubleFunction<Site> cost = Families.costInSiteStages(added);
+        for (Trio trio : state.topology().trios()) {
+            Site site = state.topology().site(trio.site());
+            long stages = Math.round(cost.applyAsDouble(site));
+            int room = trio.members().stream()
+                    .map(view::report)
+                    .filter(Objects::nonNull)
+                    .mapToInt(NodeReport::roomForSiteStages)
+                    .max()
+                    .orElse(Integer.MAX_VALUE);
+            if (stages > room)
+                throw new Refusal(
+                        422,
+                        "these " + added.size() + " queries would cost " + site.name() + " as much as " + stages
+                                + " unshared ones, and its nodes have the time for about " + room
+                                + " more; create fewer at once, drop some, or add nodes");
+        }
+    }
+
+    private static long size(Draft draft) {
+        long bytes = 0;
+        for (PendingScript script : draft.scripts) bytes += script.sql().getBytes(StandardCharsets.UTF_8).length;
+        for (Definitions.Definition definition : draft.definitions.all())
+            bytes += definition.sql().getBytes(StandardCharsets.UTF_8).length;
+        var queries = new ArrayList<>(draft.queries);
+        for (Handover handover : draft.handovers) if (handover.successor() != null) queries.add(handover.successor());
+        for (Query query : queries) {
+            bytes += query.sql().getBytes(StandardCharsets.UTF_8).length;
+            for (Stage stage : query.plan().stages()) bytes += stage.program().length;
+        }
+        return bytes;
+    }
+}

@@ -1,0 +1,100 @@
+package dev.braid.control.lifecycle;
+
+import dev.braid.catalog.Query;
+import dev.braid.catalog.SharedJob;
+import dev.braid.catalog.StopReasons;
+import dev.braid.cluster.Node;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Handover;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.NodeReport;
+import dev.braid.control.lifecycle.QueryLife.Event;
+import dev.braid.replica.Failure;
+import dev.braid.replica.Replicas;
+import dev.braid.results.Results;
+import java.util.HashMap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stops the versions that have failed. A failure is first noted in the catalog, since it may have to wait for a handover or for an
+ * earlier version, and its evidence, such as two digests that differ, is soon gone.
+ */
+public final class Stops {
+    private static final Logger LOG = LoggerFactory.getLogger(Stops.class);
+
+    private final ClusterView view;
+    private final HandoverJudge judge;
+    private final Sharing sharing;
+
+    public Stops(ClusterView view, Sharing sharing) {
+        this.view = view;
+        this.sharing = sharing;
+        judge = new HandoverJudge(view);
+    }
+
+    /** Notes that a version or a shared job has failed. The first reason stays, unless another disputes an earlier window. */
+    public static void note(ClusterState state, Draft draft, long id, String reason) {
+        if (!canFail(state, id)) return;
+        draft.failures.merge(
+                id,
+                reason,
+                (first, next) -> StopReasons.disputedWindow(next) < StopReasons.disputedWindow(first) ? next : first);
+    }
+
+    /** Notes the failures that nodes report, and acts on all whose turn has come. */
+    public void advance(ClusterState state, Draft draft) {
+        noteReported(state, draft);
+        draft.failures.keySet().removeIf(id -> !canFail(state, id));
+        draft.failures.forEach((id, reason) -> {
+            if (state.catalog().findJob(id) instanceof SharedJob job) sharing.dissolve(draft, job, reason);
+            else if (state.findQuery(id) instanceof Query version && draft.queries.contains(version))
+                stop(state, draft, version, reason);
+        });
+    }
+
+    /** One that has been stopped or dropped, or has given all its windows, is past failing. */
+    private static boolean canFail(ClusterState state, long id) {
+        if (state.catalog().findJob(id) != null) return true;
+        if (!(state.findQuery(id) instanceof Query version)) return false;
+        List<Query> chain = state.chain(version.name());
+        return chain.contains(version) && chain.getLast().isOpen();
+    }
+
+    private void stop(ClusterState state, Draft draft, Query version, String reason) {
+        String name = version.name();
+        if (!QueryLife.of(draft, name).allows(Event.FAIL)) return;
+        long given = judge.cutAfterFailure(state, name);
+        if (given < version.firstWindow()) return;
+        LOG.error("Stopping the query {}: {}", name, reason);
+        if (given < version.endWindow())
+            Handovers.begin(state, draft, Handover.urgent(version, new Handover.Stop(reason), draft.version));
+        // It keeps its end, so the later versions go on as they are.
+        else
+            QueryLife.step(
+                    draft,
+                    name,
+                    Event.FAIL,
+                    () -> draft.changeVersion(version.id(), failed -> failed.endingAt(failed.endWindow(), reason)));
+    }
+
+    private void noteReported(ClusterState state, Draft draft) {
+        var firstToSuspect = new HashMap<Long, Node>();
+        for (Node node : state.topology().nodes()) {
+            NodeReport report = view.report(node.id());
+            if (report == null) continue;
+            for (Replicas.Report replica : report.replicas()) {
+                if (!(replica.failure() instanceof Failure failure)) continue;
+                long id = replica.partition().query();
+                boolean confirmed = failure.isSuspicion()
+                        && (!firstToSuspect.computeIfAbsent(id, _ -> node).equals(node)
+                                || state.topology().nodes().size() == 1);
+                if (confirmed || failure.kind() == Failure.Kind.BROKEN) note(state, draft, id, failure.reason());
+            }
+            for (Results.Standing standing : report.standings())
+                if (standing.failure() != null) note(state, draft, standing.query(), standing.failure());
+        }
+    }
+}
