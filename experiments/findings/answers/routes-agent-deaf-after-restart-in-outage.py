@@ -6,7 +6,7 @@ from rig import *
 
 ports(21120)
 cluster = Cluster("""CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind VARCHAR NOT NULL, origin_as BIGINT,
-  as_path VARCHAR, peer VARCHAR); CREATE QUERY q AS SELECT origin_as FROM route_changes;""", ["route_changes"])
+  as_path VARCHAR, peer VARCHAR); CREATE QUERY q AS SELECT origin_as FROM route_changes WHERE kind = 'announce';""", ["route_changes"])
 link, feed_port, listeners, made = Link(cluster.ports.values()), port(), [], {}
 
 
