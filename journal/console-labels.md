@@ -18,3 +18,6 @@ windows that were held up at a drop never come. So it notes what every console h
 
 The editor lost the comments around a statement, since the catalog keeps a statement from its first word to its last. Storing them would make the same script differ from what
 0.4 stored, and a script that is applied again would get 409. So they stay in the tab, whose drafts Edit now looks through. Other users see only the comments inside a statement.
+
+At first a partial window also withheld the map's ticks, so a new cluster showed ? everywhere for a minute. A tick says that a region measured something, was read whole
+and has nothing listed, which holds for a partial window too. So the ticks stay, and the bar says that the window is partial.

@@ -132,7 +132,7 @@ function cell(app, regions, region, at, result) {
  * @param {Regions} regions @param {Result | undefined} result @param {string} region
  */
 function covers({ sites }, result, region) {
-  if (!result || result.more_rows || result.partial) return false;
+  if (!result || result.more_rows) return false;
   const isElsewhere = (/** @type {string} */ name) =>
     sites.some((site) => site.name === name && site.region !== region);
   return (result.left_out_sites ?? []).every(isElsewhere);

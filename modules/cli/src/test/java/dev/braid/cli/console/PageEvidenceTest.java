@@ -100,7 +100,6 @@ class PageEvidenceTest {
         open("", ".bubble.calm");
         run("site.queries.anomalies.fields = site.queries.totals.fields = {partial: true}");
         tab.awaitText("No anomalies in what was counted");
-        assertThat(tab.page.locator(".bubble.calm").count()).isZero();
         run("location.hash = '" + TOTALS + "'");
         tab.await(".rows td");
         tab.awaitText("This window is partial");
