@@ -72,6 +72,8 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [joiners](joiners.md) | Why new slices never caught up, what a split costs, and two scenarios that failed |
 | [reconciler](reconciler.md), [pacing](pacing.md) | How many moves may run at once, and when |
 | [operations](operations.md) | Changing a running cluster |
+| [mends](mends.md) | Where a stopped query ends, and three failing seeds |
+| [what-cannot-be-promised](what-cannot-be-promised.md) | Why no design covers a forced override, replicas that disagree, or an unheard revocation |
 
 ## Cost and scale
 
@@ -85,7 +87,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 
 ## Bugs
 
-[bugs/](bugs) has a file for each bug that was found after 0.3: who found it, its cause, the fix, its test and its cost. [upgrade-gate](upgrade-gate.md) tells how the fixes wait for every node, and [checker-runs](checker-runs.md) lists the outside checker's runs.
+[bugs/](bugs) has a file for each bug that was found after 0.3: who found it, its cause, the fix, its test and its cost. [upgrade-gate](upgrade-gate.md) tells how the fixes waited for every node, and why 0.5 stops the cluster instead, and [checker-runs](checker-runs.md) lists the outside checker's runs.
 
 ## How it was checked
 

@@ -18,3 +18,19 @@ Options that lost:
 
 The cost: a node that is dead during the upgrade keeps the gate shut until it is removed or returns, and there is no way back to 0.3 once it has opened. `status` names such nodes.
 A suspended site that is silent doesn't count, since it may never return.
+
+## 0.5 has no gate
+
+The gate had grown to about twenty conditions in control, ingest and the gateway, each a second behaviour that no fault test ran with real old nodes, and one of them
+could count a one-off twice. 0.5 changes seals, batch identity and tables, so the gate would have had to keep all three old mechanisms alive. We chose a full stop:
+probes keep their batches and retry, so it costs a minute of delay and no rows.
+
+- The overlay speaks one version, and its negotiation is gone. Both 0.4 and 0.5 name a peer of another version, since the header and its seal are the same.
+- The `owner` file's format went from 1 to 2. All earlier releases compare that file whole, so they refuse the directory before they read anything else. Without this they
+  could take new records for damage. Their message advises "an empty one", which would lose data, but it quotes the file, so the file's second line says not to. It is rewritten
+  in place, because a rename needs room on a disk that may be full.
+- A node marks its directory as it starts, so one that was upgraded by mistake can't go back. Marking only once it has met its peers would allow that, but then every
+  module would have to promise to write nothing before.
+- The version is a constant, not read from the manifest: it is in every detailed report, and a seed must replay alike from classes and from jars.
+
+`experiments/released-data/full-stop.py` runs all of this on real processes.

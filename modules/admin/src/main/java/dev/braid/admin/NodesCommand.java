@@ -26,7 +26,7 @@ public final class NodesCommand extends Group {
                 nodes,
                 page -> Screen.table(
                         page.path("nodes"),
-                        "NODE,SITE,HEALTH,LOAD,DISK FREE,REPLICAS,TRIOS,ROLE",
+                        "NODE,SITE,HEALTH,LOAD,DISK FREE,REPLICAS,TRIOS,VERSION,ROLE",
                         node -> List.of(
                                 node.path("name").asText(),
                                 node.path("site").asText(),
@@ -37,6 +37,7 @@ public final class NodesCommand extends Group {
                                 Screen.bytes(node.path("free_disk_bytes")),
                                 node.path("replicas").asText(),
                                 Screen.join(node.path("trios")),
+                                node.path("release").asText("-"),
                                 node.path("name").equals(page.path("placer"))
                                         ? "placer"
                                         : node.path("member").asBoolean() ? "member" : "")));

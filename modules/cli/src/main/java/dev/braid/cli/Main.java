@@ -1,6 +1,7 @@
 package dev.braid.cli;
 
 import dev.braid.operators.plan.SqlException;
+import dev.braid.platform.Release;
 import dev.braid.platform.Tool;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
@@ -31,10 +32,7 @@ public final class Main {
         var output = new StandardOutput();
         System.setOut(new PrintStream(output, true, System.out.charset()));
         var braid = new CommandLine(new Main());
-        braid.getCommandSpec()
-                .version("Braid "
-                        + Objects.requireNonNullElse(
-                                Main.class.getPackage().getImplementationVersion(), "(not packaged)"));
+        braid.getCommandSpec().version("Braid " + Release.VERSION);
         toolsFor(arguments.length == 0 ? "" : arguments[0]).forEach(tool -> braid.addSubcommand(tool.get()));
         // Only now, or every subcommand would inherit it.
         braid.getCommandSpec().usageMessage().footer("", "bin/braid also has: build, test, release");

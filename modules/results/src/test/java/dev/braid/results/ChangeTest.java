@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeTest {
     private static final int HISTORY = 30;
@@ -271,6 +273,35 @@ class ChangeTest {
                 .satisfies(report -> assertThat(report.failure().reason()).contains("a2-1", "different frames"));
         assertThat(rig.on("b1-1").results().feed("broken").nextWindow()).isLessThan(rig.now() - 7);
         assertThat(rig.worstDelayFrom(Rig.FIRST + 3)).isLessThan(250);
+    }
+
+    /** As 0.4 left a query that stopped while a console node was down. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void windowsThatAStoppedVersionNeverGaveAreRefusedAndTakeNoEarlierOnesAlong(boolean aNodeIsDown) {
+        rig.consoles.clear();
+        rig.run(10);
+        Query stopped = rig.queries.getFirst();
+        long failed = rig.end(stopped, rig.now() + 2, _ -> true);
+        rig.queries.set(0, stopped.endingAt(failed, null));
+        rig.publish();
+        rig.run(15);
+        if (aNodeIsDown) rig.world.machine("b1-1").kill();
+        rig.queries.set(0, stopped.endingAt(failed + 10, "it failed"));
+        rig.replicas.clear();
+        rig.add(rig.without(stopped, failed + 10));
+        rig.run(5);
+
+        ResultFeed feed = rig.on("a1-1").results().feed("q");
+        var told = new ArrayList<String>();
+        for (long window : List.of(failed - 1, failed))
+            rig.world
+                    .machine("a1-1")
+                    .run(() -> feed.read(window, _ -> told.add("rows of " + window), () -> told.add("gone " + window)));
+        rig.run(10);
+        assertThat(told).containsExactlyInAnyOrder("rows of " + (failed - 1), "gone " + failed);
+        assertThat(feed.oldestKeptFor(failed - 1)).isEqualTo(Rig.FIRST);
+        assertThat(feed.oldestKeptFor(failed)).isEqualTo(failed + 10);
     }
 
     @Test

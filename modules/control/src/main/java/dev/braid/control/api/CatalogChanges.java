@@ -27,7 +27,7 @@ final class CatalogChanges {
         context.change(
                 call,
                 draft -> revoke(draft, List.of(token)),
-                () -> call.confirm("Tokens with the id or name " + token + " are refused from now on"));
+                () -> call.confirm("Tokens with the id or name " + token + " are revoked"));
     }
 
     void reinstate(Call call) {

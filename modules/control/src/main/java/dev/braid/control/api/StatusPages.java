@@ -140,7 +140,8 @@ final class StatusPages {
                 line.put("ready", report.ready())
                         .put("load_percent", report.loadPercent())
                         .put("free_disk_bytes", report.freeDiskBytes())
-                        .put("version", report.version());
+                        .put("version", report.version())
+                        .put("release", report.release());
         }
         call.answer(page);
     }

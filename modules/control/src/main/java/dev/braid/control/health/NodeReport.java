@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param notStoring the members of its trios that can't take a copy as far as it knows, itself included
  * @param keptFrom the oldest window that it has of each trio whose log it has merged
  * @param settledTrios those that are settled, if not all are
+ * @param release the version of Braid that it runs
  */
 public record NodeReport(
         long version,
@@ -50,7 +51,8 @@ public record NodeReport(
         int roomForSiteStages,
         List<NodeId> notStoring,
         SortedMap<String, Long> keptFrom,
-        List<String> settledTrios) {
+        List<String> settledTrios,
+        String release) {
 
     /** No version has this id. Its standing is for all that have no replicas, and is there only if the node lacks some of their windows. */
     public static final long ENDED_VERSIONS = 0;

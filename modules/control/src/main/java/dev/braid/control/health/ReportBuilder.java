@@ -15,6 +15,7 @@ import dev.braid.ingest.SealedLog;
 import dev.braid.ingest.TrioState;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Platform;
+import dev.braid.platform.Release;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas;
 import dev.braid.results.Results;
@@ -157,7 +158,8 @@ public final class ReportBuilder {
                 replicas.roomForSiteStages(),
                 notStoring,
                 keptFrom,
-                settled ? List.of() : settledTrios);
+                settled ? List.of() : settledTrios,
+                Release.VERSION);
     }
 
     private NodeReport.Details details() {

@@ -58,6 +58,7 @@ final class ReportCodec {
                 report.keptFrom().entrySet(),
                 (_, trio) -> out.text(trio.getKey()).varint(trio.getValue()));
         out.list(report.settledTrios(), WireWriter::text);
+        out.text(report.release());
         return out.toBytes();
     }
 
@@ -86,6 +87,7 @@ final class ReportCodec {
         List<NodeId> notStoring = in.list(Fields::readNode);
         SortedMap<String, Long> keptFrom = readMap(in, WireReader::text, WireReader::varint);
         List<String> settledTrios = in.list(WireReader::text);
+        String release = in.text();
         return new NodeReport(
                 version,
                 wallMillis,
@@ -108,7 +110,8 @@ final class ReportCodec {
                 room,
                 notStoring,
                 keptFrom,
-                settledTrios);
+                settledTrios,
+                release);
     }
 
     private static void writeReplica(WireWriter out, Replicas.Report report) {

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -27,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The real disk: a directory that belongs to one node, and to one process at a time. */
 public final class DataDirectory implements Disk, AutoCloseable {
-    private static final String OWNER_PREFIX = "Braid data, format 1, of the node ";
 
     /** So that one big file's sync doesn't hold up receipts. */
     private static final int SYNC_THREADS = 3;
@@ -203,18 +201,23 @@ public final class DataDirectory implements Disk, AutoCloseable {
     /** Another node's votes and copies would count twice if this one took them for its own. */
     private void claim(NodeId owner) throws IOException {
         Path marker = root.resolve("owner");
-        String expected = OWNER_PREFIX + owner.name();
+        var own = new OwnerMark(OwnerMark.FORMAT, owner.name());
         if (Files.exists(marker)) {
-            String found = new String(Files.readAllBytes(marker), StandardCharsets.UTF_8).strip();
-            if (!found.equals(expected))
-                throw new IOException(marker + " says \"" + found + "\", but this is " + owner
-                        + " with format 1; give it its own directory or an empty one");
+            OwnerMark found = OwnerMark.read(marker);
+            if (!found.node().equals(own.node()))
+                throw new IOException(root + " belongs to " + found.node() + ", but this is " + owner
+                        + "; give it its own directory or an empty one");
+            if (found.format() > own.format())
+                throw new IOException(root + " was written by a later release of Braid; start " + owner + " with that");
+            // In place, since the disk may be full.
+            if (found.format() < own.format())
+                Files.writeString(marker, own.text(), StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
             return;
         }
         Path draft = root.resolve("owner.new");
         Files.writeString(
                 draft,
-                expected + "\n",
+                own.text(),
                 StandardOpenOption.CREATE,
                 StandardOpenOption.TRUNCATE_EXISTING,
                 StandardOpenOption.DSYNC);

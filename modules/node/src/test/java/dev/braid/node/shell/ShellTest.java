@@ -236,6 +236,19 @@ class ShellTest {
     }
 
     @Test
+    void aDirectoryOfAnEarlierReleaseOpensAndOneOfALaterReleaseIsLeftAlone() throws IOException {
+        Path owner = directory.resolve("owner");
+        Files.writeString(owner, "Braid data, format 1, of the node " + SELF + "\n");
+        new DataDirectory(directory, SELF, loop, Metrics.NONE).close();
+        assertThat(owner).content().startsWith("Braid data, format 2, of the node " + SELF + "\n");
+
+        Files.writeString(owner, "Braid data, format 3, of the node " + SELF + "\n");
+        assertThatThrownBy(() -> new DataDirectory(directory, SELF, loop, Metrics.NONE))
+                .hasMessageContaining("a later release");
+        assertThat(owner).content().contains("format 3");
+    }
+
+    @Test
     void aDirectoryServesOneNodeAndOneProcess() throws IOException {
         try (var _ = new DataDirectory(directory, SELF, loop, Metrics.NONE)) {
             assertThatThrownBy(() -> new DataDirectory(directory, SELF, loop, Metrics.NONE))

@@ -1,0 +1,28 @@
+package dev.braid.node.shell;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Says whose a data directory is, and which releases may open it. An earlier one would take newer files for damaged, and delete them. */
+record OwnerMark(int format, String node) {
+    /** Releases up to 0.4 wrote 1. Raise it in each release that stores what the one before can't read. */
+    static final int FORMAT = 2;
+
+    private static final Pattern LINE = Pattern.compile("Braid data, format ([0-9]{1,9}), of the node (\\S+)");
+
+    static OwnerMark read(Path file) throws IOException {
+        Matcher line = LINE.matcher(new String(Files.readAllBytes(file), StandardCharsets.UTF_8));
+        if (!line.lookingAt()) throw new IOException(file + " doesn't say whose directory this is");
+        return new OwnerMark(Integer.parseInt(line.group(1)), line.group(2));
+    }
+
+    /** Releases up to 0.4 quote it as they refuse to start, and then advise an empty directory. */
+    String text() {
+        return "Braid data, format %d, of the node %s\nIt needs Braid 0.5 or later: upgrade, and do not empty it.\n"
+                .formatted(format, node);
+    }
+}
