@@ -24,7 +24,12 @@ public final class Batch {
     /** Bounds what a relay's batch expands to. */
     public static final int MAX_RELAYED_SOURCES = 50_000;
 
-    private static final int SPAN_FORMAT = 1, ONE_OFF_FORMAT = 2, RELAY_FORMAT = 3;
+    private static final int SPAN_FORMAT = 1, ONE_OFF_FORMAT = 2, RELAY_FORMAT = 3, RELAY_ONE_OFF_FORMAT = 4;
+
+    /** Added to the format if a request's digest follows it. */
+    private static final int WITH_REQUEST = 16;
+
+    private static final ExtraFields NO_EXTRAS = new ExtraFields();
     private static final OneOff.Timing[] TIMINGS = OneOff.Timing.values();
     private static final BitSet NONE = new BitSet(0);
     private static final int PIECE_BYTES = 1 << 20;
@@ -34,7 +39,32 @@ public final class Batch {
         private static final long serialVersionUID = 1;
     }
 
+    /**
+     * The stored batches that may hold these very rows already. It is no part of the batch, and is not stored.
+     *
+     * @param formerDigests what earlier releases made of the same request
+     * @param savedAs the batch that an export's line says that it came from
+     */
+    public record Kin(List<Digest> formerDigests, @Nullable Digest savedAs) {
+        public static final Kin NONE = new Kin(List.of(), null);
+
+        public static Kin read(WireReader in) {
+            return new Kin(in.list(WireReader::digest), in.bool() ? in.digest() : null);
+        }
+
+        public void write(WireWriter out) {
+            out.list(formerDigests, WireWriter::digest).bool(savedAs != null);
+            if (savedAs != null) out.digest(savedAs);
+        }
+
+        public boolean isEmpty() {
+            return formerDigests.isEmpty() && savedAs == null;
+        }
+    }
+
     private final byte[] bytes;
+    private final boolean relay;
+    private final @Nullable Digest request;
     private final @Nullable OneOff oneOff;
     private final String source;
     private final long from;
@@ -43,12 +73,16 @@ public final class Batch {
     private final int rowCount;
     private final int columnsAt;
     private @Nullable Digest digest;
-    private @Nullable Digest alias;
+    private @Nullable Batch whole;
+    private Kin kin = Kin.NONE;
 
     private Batch(byte[] bytes) {
         this.bytes = bytes;
         var in = new WireReader(bytes);
-        oneOff = readOneOff(in);
+        Marks marks = Marks.read(in);
+        relay = marks.relay;
+        request = marks.request;
+        oneOff = marks.oneOff;
         source = in.text();
         from = in.varint();
         until = from + in.varint();
@@ -58,7 +92,32 @@ public final class Batch {
     }
 
     public static Batch of(String source, long from, long until, boolean last, Rows rows) {
-        return of(new Head(source, from, until, last, null), rows, null, Integer.MAX_VALUE);
+        return of(new Head(source, from, until, last, null, null), rows, NO_EXTRAS, null, Integer.MAX_VALUE);
+    }
+
+    /** What comes before the source. */
+    private record Marks(
+            boolean relay,
+            @Nullable Digest request,
+            @Nullable OneOff oneOff) {
+        static Marks read(WireReader in) {
+            int first = in.u8(), format = first & ~WITH_REQUEST;
+            if (format < SPAN_FORMAT || format > RELAY_ONE_OFF_FORMAT)
+                throw new MalformedException("unknown batch format " + first);
+            boolean isOneOff = format == ONE_OFF_FORMAT || format == RELAY_ONE_OFF_FORMAT;
+            return new Marks(
+                    format >= RELAY_FORMAT,
+                    first == format ? null : in.digest(),
+                    isOneOff ? new OneOff(in.oneOf(TIMINGS), in.digest()) : null);
+        }
+
+        WireWriter write(WireWriter out) {
+            int ofSpan = relay ? RELAY_FORMAT : SPAN_FORMAT, ofOneOff = relay ? RELAY_ONE_OFF_FORMAT : ONE_OFF_FORMAT;
+            int format = oneOff == null ? ofSpan : ofOneOff;
+            if (request == null) out.u8(format);
+            else out.u8(format | WITH_REQUEST).digest(request);
+            return oneOff == null ? out : out.u8(oneOff.timing().ordinal()).digest(oneOff.id());
+        }
     }
 
     /** All of a batch but its rows. */
@@ -67,11 +126,16 @@ public final class Batch {
             long from,
             long until,
             boolean last,
-            @Nullable OneOff mark) {
-        WireWriter write(int rowCount, WireWriter out) {
-            if (mark == null) out.u8(SPAN_FORMAT);
-            else out.u8(ONE_OFF_FORMAT).u8(mark.timing().ordinal()).digest(mark.id());
-            return out.text(source)
+            @Nullable OneOff mark,
+            @Nullable Digest request) {
+        Head of(String otherSource) {
+            return new Head(otherSource, from, until, last, mark, request);
+        }
+
+        WireWriter write(boolean relay, int rowCount, WireWriter out) {
+            return new Marks(relay, request, mark)
+                    .write(out)
+                    .text(source)
                     .varint(from)
                     .varint(until - from)
                     .bool(last || mark != null)
@@ -83,14 +147,14 @@ public final class Batch {
      * Of the chosen rows in their order, or of all. A large batch is encoded twice, first to learn its size, since an array that
      * grows would take three times as much. Beyond {@code mostBytes} it throws {@link TooLarge}.
      */
-    static Batch of(Head head, Rows rows, int @Nullable [] chosen, int mostBytes) {
+    static Batch of(Head head, Rows rows, ExtraFields extras, int @Nullable [] chosen, int mostBytes) {
         long[] spilled = {0};
-        WireWriter rest = encode(head, rows, chosen, piece -> spilled[0] += piece.size());
+        WireWriter rest = encode(head, rows, extras, chosen, piece -> spilled[0] += piece.size());
         if (spilled[0] + rest.size() > mostBytes) throw new TooLarge();
         if (spilled[0] == 0) return new Batch(rest.toBytes());
         ByteBuffer whole = ByteBuffer.allocate((int) spilled[0] + rest.size());
         Consumer<WireWriter> append = piece -> whole.put(piece.array(), 0, piece.size());
-        append.accept(encode(head, rows, chosen, append));
+        append.accept(encode(head, rows, extras, chosen, append));
         return new Batch(whole.array());
     }
 
@@ -98,14 +162,16 @@ public final class Batch {
     static Digest digestOf(Head head, Rows rows, int[] chosen) {
         return Digest.of(sha -> {
             Consumer<WireWriter> update = piece -> sha.update(piece.array(), 0, piece.size());
-            update.accept(encode(head, rows, chosen, update));
+            update.accept(encode(head, rows, NO_EXTRAS, chosen, update));
         });
     }
 
     /** Hands out a piece whenever it has a large one, and returns the last. */
-    private static WireWriter encode(Head head, Rows rows, int @Nullable [] chosen, Consumer<WireWriter> pieces) {
+    private static WireWriter encode(
+            Head head, Rows rows, ExtraFields extras, int @Nullable [] chosen, Consumer<WireWriter> pieces) {
         int count = chosen == null ? rows.size() : chosen.length;
-        WireWriter out = head.write(count, new WireWriter(Math.min(PIECE_BYTES, 64 + 16 * count)));
+        WireWriter out = head.write(false, count, new WireWriter(Math.min(PIECE_BYTES, 64 + 16 * count)));
+        BatchColumns.writeExtras(extras, out);
         BatchColumns.write(rows, chosen, out, () -> {
             if (out.size() < PIECE_BYTES) return;
             pieces.accept(out);
@@ -116,15 +182,9 @@ public final class Batch {
 
     /** Joins the batches of the sources that a relay passes on to its own, which is the last and gives the span. */
     public static Batch relaying(List<Batch> parts) {
-        Batch own = parts.getLast();
-        var out = new WireWriter()
-                .u8(RELAY_FORMAT)
-                .text(own.source)
-                .varint(own.from)
-                .varint(own.until - own.from)
-                .bool(own.last)
-                .varint(parts.stream().mapToInt(Batch::rowCount).sum())
-                .varint(parts.size() - 1);
+        int rows = parts.stream().mapToInt(Batch::rowCount).sum();
+        WireWriter out =
+                parts.getLast().head().write(true, rows, new WireWriter()).varint(parts.size() - 1);
         for (Batch part : parts) {
             int length = part.bytes.length - part.columnsAt;
             out.text(part.source).varint(part.rowCount).varint(length).raw(part.bytes, part.columnsAt, length);
@@ -132,23 +192,27 @@ public final class Batch {
         return new Batch(out.toBytes());
     }
 
+    static void checkRelayed(int sources) {
+        if (sources > MAX_RELAYED_SOURCES)
+            throw new MalformedException("a batch may relay at most " + MAX_RELAYED_SOURCES + " sources");
+    }
+
     /** A batch for each source that has rows in this one: a one-off for each that is relayed, and then its own. */
     public List<Batch> parts() {
-        if (!isRelay()) return List.of(this);
-        var in = new WireReader(bytes, columnsAt, bytes.length - columnsAt);
+        if (!relay) return List.of(this);
+        WireReader in = columns();
         int relayed = in.bounded(Integer.MAX_VALUE);
-        if (relayed > MAX_RELAYED_SOURCES)
-            throw new MalformedException("a batch may relay at most " + MAX_RELAYED_SOURCES + " sources");
-        // The same rows from two relays count twice, so they must not pass for one batch.
-        var mark = new OneOff(OneOff.Timing.GIVEN, Digest.of(source));
+        checkRelayed(relayed);
+        // The same rows from two relays, or in two requests, count twice, so they must not pass for one batch.
+        Digest id = oneOff == null ? Digest.of(source) : new Digest(oneOff.id().high(), digest().low());
+        var mark = new OneOff(OneOff.Timing.GIVEN, id);
         var parts = new ArrayList<Batch>(relayed + 1);
         for (int i = 0; i <= relayed; i++) {
-            boolean isOwn = i == relayed;
-            var out = new WireWriter();
-            if (isOwn) out.u8(SPAN_FORMAT);
-            else out.u8(ONE_OFF_FORMAT).u8(mark.timing().ordinal()).digest(mark.id());
-            out.text(in.text()).varint(from).varint(until - from).bool(last || !isOwn);
-            parts.add(new Batch(out.varint(in.varint()).raw(in.bytes()).toBytes()));
+            Head head = i == relayed ? head().of(in.text()) : new Head(in.text(), from, until, true, mark, null);
+            WireWriter out = head.write(false, in.bounded(Integer.MAX_VALUE), new WireWriter());
+            var part = new Batch(out.raw(in.bytes()).toBytes());
+            part.whole = this;
+            parts.add(part);
         }
         if (in.remaining() > 0
                 || !parts.getLast().source.equals(source)
@@ -159,13 +223,17 @@ public final class Batch {
 
     /** The same rows as a one-off. */
     public Batch asOneOff(OneOff mark) {
-        return withRest(oneOffHeader(mark, from, until), columnsAt);
+        var head = new Head(source, from, until, true, mark, request);
+        return withRest(head.write(relay, rowCount, new WireWriter()), columnsAt);
     }
 
     /** The same one-off, with this time in every row. */
     public Batch stampedAt(long millis) {
-        var in = new WireReader(bytes, columnsAt, bytes.length - columnsAt);
-        WireWriter out = oneOffHeader(Objects.requireNonNull(oneOff), millis, millis + 1);
+        if (relay)
+            return relaying(parts().stream().map(part -> part.stampedAt(millis)).toList());
+        WireReader in = columns();
+        var head = new Head(source, millis, millis + 1, true, Objects.requireNonNull(oneOff), request);
+        WireWriter out = head.write(false, rowCount, new WireWriter());
         BatchColumns.replaceTimes(in, rowCount, millis, out);
         return withRest(out, in.position());
     }
@@ -176,8 +244,12 @@ public final class Batch {
         return new Batch(joined);
     }
 
-    private WireWriter oneOffHeader(OneOff mark, long newFrom, long newUntil) {
-        return new Head(source, newFrom, newUntil, true, mark).write(rowCount, new WireWriter());
+    private Head head() {
+        return new Head(source, from, until, last, oneOff, request);
+    }
+
+    private WireReader columns() {
+        return new WireReader(bytes, columnsAt, bytes.length - columnsAt);
     }
 
     /** Reads only the header of bytes that came from {@link #bytes()}. */
@@ -188,7 +260,7 @@ public final class Batch {
     /** Where a batch begins, from just the first of its bytes. */
     public static long peekFrom(byte[] head) {
         var in = new WireReader(head);
-        readOneOff(in);
+        Marks.read(in);
         in.text();
         return in.varint();
     }
@@ -196,20 +268,15 @@ public final class Batch {
     /** Whose batch it is, from just the first of its bytes. */
     public static String peekSource(byte[] head) {
         var in = new WireReader(head);
-        readOneOff(in);
+        Marks.read(in);
         return in.text();
-    }
-
-    private static @Nullable OneOff readOneOff(WireReader in) {
-        int version = in.u8();
-        if (version < SPAN_FORMAT || version > RELAY_FORMAT)
-            throw new MalformedException("unknown batch format " + version);
-        return version == ONE_OFF_FORMAT ? new OneOff(in.oneOf(TIMINGS), in.digest()) : null;
     }
 
     /** As {@link #appendTo(Rows)}, for bytes from a client, which must have the stream's columns as they are or were. */
     void appendChecked(Rows rows) {
-        var in = new WireReader(bytes, columnsAt, bytes.length - columnsAt);
+        WireReader in = columns();
+        if (request != null || BatchColumns.hasExtras(in))
+            throw new MalformedException("fields that are not columns must be sent as JSON");
         int lacked = BatchColumns.read(in, rowCount, rows, NONE);
         if (in.remaining() > 0) throw new MalformedException("the batch has more columns than its stream");
         if (lacked > 0 && !rows.schema().field(rows.schema().size() - lacked).added())
@@ -223,30 +290,54 @@ public final class Batch {
 
     /** The same, but the columns to skip get rows of no particular value. */
     public void appendTo(Rows rows, BitSet skipped) {
-        if (isRelay()) parts().forEach(part -> part.appendTo(rows, skipped));
-        else BatchColumns.read(new WireReader(bytes, columnsAt, bytes.length - columnsAt), rowCount, rows, skipped);
+        if (relay) parts().forEach(part -> part.appendTo(rows, skipped));
+        else BatchColumns.read(columns(), rowCount, rows, skipped);
+    }
+
+    /** Whether it has no column that the stream gained after it had this schema. */
+    public boolean fits(Schema schema) {
+        if (relay) return parts().stream().allMatch(part -> part.fits(schema));
+        return BatchColumns.endsWithin(columns(), rowCount, schema);
+    }
+
+    /** Of a batch that is no relay's. */
+    ExtraFields extras() {
+        return BatchColumns.skipExtras(columns()) instanceof WireReader in ? ExtraFields.read(in, rowCount) : NO_EXTRAS;
     }
 
     public byte[] bytes() {
         return bytes;
     }
 
-    /** The batch's identity within its stream. */
+    /** The name under which it is stored, within its stream. */
     public Digest digest() {
         Digest known = digest;
         if (known == null) digest = known = Digest.of(bytes);
         return known;
     }
 
-    /** The digest that a node on the other side of the upgrade from 0.3 would give this one-off. It is not stored. */
-    public @Nullable Digest alias() {
-        return alias;
+    /**
+     * The digest of the request as it was sent, if a node that knew other columns would have made another batch of it. Of the
+     * batches that have one such digest, only one is saved.
+     */
+    public @Nullable Digest request() {
+        return request;
     }
 
-    public Batch withAlias(Digest other) {
+    /** The relay's batch of which this is one of the {@link #parts()}, or else itself. */
+    public Batch whole() {
+        return whole == null ? this : whole;
+    }
+
+    public Kin kin() {
+        return kin;
+    }
+
+    public Batch with(Kin newKin) {
+        if (newKin.isEmpty()) return this;
         var known = new Batch(bytes);
         known.digest = digest;
-        known.alias = other;
+        known.kin = newKin;
         return known;
     }
 
@@ -256,7 +347,7 @@ public final class Batch {
 
     /** Whether it has several {@link #parts()}. */
     public boolean isRelay() {
-        return bytes[0] == RELAY_FORMAT;
+        return relay;
     }
 
     /** Whether its rows came with no time, and get theirs from the trio. */

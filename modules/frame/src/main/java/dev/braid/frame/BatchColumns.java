@@ -7,13 +7,32 @@ import dev.braid.wire.Words;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** The columns of a batch. Each is its null rows, then its values. */
+/** The columns of a batch, after its {@link ExtraFields} if it has any. Each is its null rows, then its values. */
 final class BatchColumns {
     private static final int V4_ADDRESS = 32;
     /** An IPv6 shape less its tag. */
     private static final int V6_TAG_OFFSET = Net.V6 - V4_ADDRESS - 1;
 
+    /** Stands where the first column would begin with a 0. */
+    private static final int EXTRAS_TAG = 2;
+
     private BatchColumns() {}
+
+    static void writeExtras(ExtraFields extras, WireWriter out) {
+        if (!extras.isEmpty()) out.u8(EXTRAS_TAG).bytes(extras.toBytes());
+    }
+
+    static boolean hasExtras(WireReader in) {
+        return in.remaining() > 0 && in.array()[in.position()] == EXTRAS_TAG;
+    }
+
+    /** Moves on to the first column, and returns the extra fields that it has passed, if any. */
+    static @Nullable WireReader skipExtras(WireReader in) {
+        if (!hasExtras(in)) return null;
+        in.u8();
+        int length = in.bounded(in.remaining());
+        return new WireReader(in.array(), in.skip(length), length);
+    }
 
     /** Added columns at the end are left out while they are empty, so a batch that is sent again keeps its digest. */
     static void write(Rows rows, int @Nullable [] chosen, WireWriter out, Runnable mayDrain) {
@@ -42,22 +61,27 @@ final class BatchColumns {
                 : rows.column(index).select(rows.schema().field(index).type(), chosen);
     }
 
-    private static boolean isAllNull(Column column) {
+    static boolean isAllNull(Column column) {
         for (int row = 0; row < column.size(); row++) if (!column.isNull(row)) return false;
         return true;
     }
 
-    /** Columns that the batch lacks are null, and any beyond the schema stay unread. Returns how many it lacked. */
+    /** Columns that the batch lacks come from its extra fields, and any beyond the schema stay unread. Returns how many it lacked. */
     static int read(WireReader in, int count, Rows rows, BitSet skipped) {
+        WireReader extraBytes = skipExtras(in);
+        ExtraFields extras = null;
         int lacked = 0;
         for (int c = 0; c < rows.schema().size(); c++) {
             Column column = rows.column(c);
-            int first = column.extend(count);
             if (in.remaining() == 0) {
-                for (int row = first; row < first + count; row++) column.setNull(row);
+                if (extras == null && extraBytes != null && !skipped.get(c))
+                    extras = ExtraFields.read(extraBytes, count);
+                if (extras != null) extras.appendTo(column, rows.schema().field(c), count);
+                else for (int row = 0; row < count; row++) column.addNull();
                 lacked++;
                 continue;
             }
+            int first = column.extend(count);
             int nullBytes = in.bool() ? (count + 7) / 8 : 0;
             int nullsAt = in.skip(nullBytes);
             if (skipped.get(c)) {
@@ -72,8 +96,20 @@ final class BatchColumns {
         return lacked;
     }
 
+    static boolean endsWithin(WireReader in, int count, Schema schema) {
+        skipExtras(in);
+        for (int c = 0; c < schema.size() && in.remaining() > 0; c++) {
+            in.skip(in.bool() ? (count + 7) / 8 : 0);
+            skip(in, Column.of(schema.field(c).type()), count);
+        }
+        return in.remaining() == 0;
+    }
+
     /** Passes over the first column, which has no nulls, and writes it with one value throughout. */
     static void replaceTimes(WireReader in, int count, long millis, WireWriter out) {
+        int start = in.position();
+        skipExtras(in);
+        out.raw(in.array(), start, in.position() - start);
         in.bool();
         in.varint();
         in.skip(count * in.u8());

@@ -2,6 +2,7 @@ package dev.braid.frame;
 
 import dev.braid.wire.Digest;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The fields around a JSON batch's rows, which may come in any order. */
@@ -19,6 +20,9 @@ final class BatchHeader {
     Digest oneOffId;
 
     @Nullable
+    Digest savedAs;
+
+    @Nullable
     Digest partOf;
 
     @Nullable
@@ -29,6 +33,16 @@ final class BatchHeader {
     boolean last;
     boolean hasRows;
     List<Long> lateWindows = List.of();
+
+    Batch.Head head(@Nullable OneOff mark, @Nullable Digest request) {
+        return new Batch.Head(Objects.requireNonNull(source), from, until, last, mark, request);
+    }
+
+    /** The mark that an export's line has, if any. */
+    @Nullable
+    OneOff exportedMark() {
+        return oneOffId == null ? null : new OneOff(OneOff.Timing.GIVEN, oneOffId);
+    }
 
     boolean isOneOff() {
         return from == ABSENT && until == ABSENT;

@@ -5,18 +5,15 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
-import dev.braid.wire.Windows;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Objects;
-import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +27,9 @@ public final class BatchParser {
     /** A column that a row leaves out still takes memory, so a wide stream's batches have fewer rows. */
     private static final int MAX_VALUES = 5_000_000;
 
-    private static final JsonFactory JSON = JsonFactory.builder()
+    /** Python writes NaN, which must cost only its row. */
+    static final JsonFactory JSON = JsonFactory.builder()
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(32)
@@ -42,6 +41,7 @@ public final class BatchParser {
     private final Rows rows;
     private final PlainBatchReader plainReader;
     private final JsonRowReader rowReader;
+    private RowNotes notes = new RowNotes();
     private int mostRows;
 
     public BatchParser(Schema schema) {
@@ -60,7 +60,11 @@ public final class BatchParser {
                 read(length == body.length ? body : Arrays.copyOfRange(body, offset, offset + length), sieve);
         if (header.isOneOff()) cover(header, nowMillis);
         Rows good = goodRows(header, sieve);
-        return parsed(header, Batch.of(headOf(header), good, null, Integer.MAX_VALUE), null, sieve);
+        return parsed(
+                header,
+                notes.toBatch(header.head(header.exportedMark(), null), good, null, Integer.MAX_VALUE),
+                null,
+                sieve);
     }
 
     /**
@@ -69,80 +73,34 @@ public final class BatchParser {
      *
      * @param key the request's idempotency key, if it has one
      * @param nonce differs from that of every other request
-     * @param sortedFromWindow a one-off whose times begin before this window keeps the order of its rows, and so the
-     *     identity that release 0.3 may have saved it under
      */
-    public ParsedBatch request(byte[] body, @Nullable String key, Digest nonce, long sortedFromWindow) {
+    public ParsedBatch request(byte[] body, @Nullable String key, Digest nonce) {
         allowValues(MAX_VALUES);
         var sieve = new RowSieve();
         BatchHeader header = read(body, sieve);
-        if (!header.isOneOff()) {
-            Rows good = goodRows(header, sieve);
-            Batch batch = header.oneOffId == null
-                    ? Batch.of(headOf(header), good, null, Batch.MAX_BYTES)
-                    : oneOf(
-                            new Form(
-                                    headOf(header),
-                                    IntStream.range(0, good.size()).toArray()),
-                            new Form(headOf(header), RowOrder.of(good)),
-                            good,
-                            sortedFromWindow);
-            return parsed(header, batch, null, sieve);
-        }
+        if (header.isOneOff()) return oneOff(body, header, sieve, key, nonce);
+        Rows good = goodRows(header, sieve);
+        if (header.exportedMark() instanceof OneOff mark)
+            return parsed(header, new OneOffRequest(header, good, notes, body).ofLine(mark), null, sieve);
+        // Any other body with these rows overlaps this one, and is then compared row by row.
+        Batch.Head head = header.head(null, notes.hasLaterFields ? Digest.of(body) : null);
+        Batch batch = notes.toBatch(head, good, null, Batch.MAX_BYTES);
+        return parsed(header, batch.with(new Batch.Kin(List.of(), header.savedAs)), null, sieve);
+    }
 
-        long placeholder = 0;
+    private ParsedBatch oneOff(byte[] body, BatchHeader header, RowSieve sieve, @Nullable String key, Digest nonce) {
+        long noTime = 0;
         for (int row = 0; row < rows.size(); row++)
             if (!rows.column(0).isNull(row) && RowSieve.isTime(rows.longs(0).get(row)))
-                placeholder = Math.max(placeholder, rows.longs(0).get(row) + 1);
-        cover(header, placeholder);
+                noTime = Math.max(noTime, rows.longs(0).get(row) + 1);
+        cover(header, noTime);
         Rows good = goodRows(header, sieve);
-        int[] sent = IntStream.range(0, good.size()).toArray();
-        int[] sorted = RowOrder.of(good);
-        long noTime = placeholder;
-        LongSummaryStatistics times = Arrays.stream(good.longs(0).values(), 0, good.size())
-                .filter(time -> time != noTime)
-                .summaryStatistics();
-        int[] untimed = select(sorted, time -> time == noTime);
-
-        // Rows that all have their times are their own identity, so such a request can be repeated with no key.
-        Digest asSent = untimed.length == 0 ? new Digest(0, 0) : nonce, inAnyOrder = asSent;
-        var stamping = new OneOff(OneOff.Timing.STAMPED, asSent);
-        if (key != null) {
-            asSent = Digest.of(Batch.digestOf(headOf(header), good, sent) + key);
-            inAnyOrder = Digest.of(Batch.digestOf(headOf(header), good, sorted) + key);
-            stamping = OneOff.keyed(asSent, inAnyOrder);
-        }
-        Batch toStamp = Batch.of(headOf(header, stamping), good, untimed, Batch.MAX_BYTES);
-        if (times.getCount() == 0) return parsed(header, toStamp, null, sieve);
-        // Release 0.3 let rejected rows widen the span, which is part of the identity.
-        header.until = Math.min(header.until, placeholder);
-        var former =
-                new Form(headOf(header, new OneOff(OneOff.Timing.GIVEN, asSent)), select(sent, time -> time != noTime));
-        header.from = times.getMin();
-        header.until = times.getMax() + 1;
-        var present = new Form(
-                headOf(header, new OneOff(OneOff.Timing.GIVEN, inAnyOrder)), select(sorted, time -> time != noTime));
-        return parsed(
-                header, oneOf(former, present, good, sortedFromWindow), untimed.length == 0 ? null : toStamp, sieve);
-    }
-
-    /** One way to save a one-off's rows. */
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Form(Batch.Head head, int[] order) {}
-
-    /** A node may hear of the upgrade late, so in a cluster that has run 0.3 the form that isn't chosen is an alias. */
-    private static Batch oneOf(Form former, Form present, Rows good, long sortedFromWindow) {
-        boolean sorts = Windows.of(present.head.from()) >= sortedFromWindow;
-        Form chosen = sorts ? present : former, other = sorts ? former : present;
-        Batch batch = Batch.of(chosen.head, good, chosen.order, Batch.MAX_BYTES);
-        if (sortedFromWindow == 0) return batch;
-        return batch.withAlias(Batch.digestOf(other.head, good, other.order));
-    }
-
-    private int[] select(int[] from, LongPredicate byTime) {
-        return Arrays.stream(from)
-                .filter(row -> byTime.test(rows.longs(0).get(row)))
-                .toArray();
+        // A batch with a span is saved even so, or its site would wait for that time.
+        if (good.size() == 0 && !sieve.rejections().isEmpty())
+            throw new MalformedException("every row was rejected; row 0: "
+                    + sieve.rejections().getFirst().error());
+        OneOffRequest.Batches batches = new OneOffRequest(header, good, notes, body).split(noTime, key, nonce);
+        return parsed(header, batches.first(), batches.untimed(), sieve);
     }
 
     /** Reads the binary form, which is {@link Batch#bytes()}, and keeps the array. */
@@ -166,31 +124,27 @@ public final class BatchParser {
         Rows good = sieve.keepGood(rows, part.from(), part.until());
         return good.size() == part.rowCount()
                 ? part
-                : Batch.of(
-                        new Batch.Head(part.source(), part.from(), part.until(), part.last(), null),
-                        good,
-                        null,
-                        Batch.MAX_BYTES);
+                : Batch.of(part.source(), part.from(), part.until(), part.last(), good);
     }
 
     private BatchHeader read(byte[] body, RowSieve sieve) {
+        if (!notes.isBlank()) notes = new RowNotes();
         BatchHeader header = plainReader.read(body);
         if (header == null) header = readAnyJson(body, sieve);
+        else notes.hasLaterFields = hasAddedValues();
         if (header.source == null || !header.hasRows) throw new MalformedException("a batch needs source and rows");
         return header;
     }
 
+    private boolean hasAddedValues() {
+        for (int c = rows.schema().size() - 1; rows.schema().field(c).added(); c--)
+            if (!BatchColumns.isAllNull(rows.column(c))) return true;
+        return false;
+    }
+
     private Rows goodRows(BatchHeader header, RowSieve sieve) {
         RowSieve.checkHeader(Objects.requireNonNull(header.source), header.from, header.until);
-        return sieve.keepGood(rows, header.from, header.until);
-    }
-
-    private static Batch.Head headOf(BatchHeader header) {
-        return headOf(header, header.oneOffId == null ? null : new OneOff(OneOff.Timing.GIVEN, header.oneOffId));
-    }
-
-    private static Batch.Head headOf(BatchHeader header, @Nullable OneOff mark) {
-        return new Batch.Head(Objects.requireNonNull(header.source), header.from, header.until, header.last, mark);
+        return sieve.keepGood(rows, header.from, header.until, notes::keep);
     }
 
     private static ParsedBatch parsed(BatchHeader header, Batch batch, @Nullable Batch untimed, RowSieve sieve) {
@@ -223,12 +177,8 @@ public final class BatchParser {
                 case "source" -> header.source = JsonValues.text(json, token);
                 case "site" -> header.site = JsonValues.text(json, token);
                 case "one_off" -> header.oneOffId = digest(JsonValues.text(json, token));
-                case "part_of" -> {
-                    // A node has always ignored a field of this name.
-                    if (token == JsonToken.VALUE_STRING && json.getText().matches("[0-9a-f]{32}"))
-                        header.partOf = digest(json.getText());
-                    else json.skipChildren();
-                }
+                case "saved_as" -> header.savedAs = digestOrNull(json);
+                case "part_of" -> header.partOf = digestOrNull(json);
                 case "region" -> header.region = json.skipChildren().getText();
                 case "from" -> header.from = JsonValues.timestamp(json, token);
                 case "until" -> header.until = JsonValues.timestamp(json, token);
@@ -259,9 +209,15 @@ public final class BatchParser {
     private void readRows(JsonParser json, RowSieve sieve) throws IOException {
         for (int position = 0; json.nextToken() != JsonToken.END_ARRAY; position++) {
             checkRowCount(position + 1);
-            String problem = rowReader.read(json);
+            String problem = rowReader.read(json, notes);
             if (problem != null) sieve.unreadable(position, problem);
         }
+    }
+
+    /** A sender may have a field of its own by that name, which a node has always ignored. */
+    private static @Nullable Digest digestOrNull(JsonParser json) throws IOException {
+        String text = json.skipChildren().getText();
+        return text.matches("[0-9a-f]{32}") ? digest(text) : null;
     }
 
     private static Digest digest(String hex) {

@@ -15,6 +15,7 @@ public final class ExportLine {
     private final Batch batch;
     private final List<Long> lateWindows;
     private final Rows rows;
+    private final ExtraFields extras;
     private final JsonGenerator json = JsonRows.generator(out);
     private int nextRow;
 
@@ -23,6 +24,7 @@ public final class ExportLine {
         this.lateWindows = lateWindows;
         rows = new Rows(schema);
         batch.appendTo(rows);
+        extras = batch.isRelay() ? new ExtraFields() : batch.extras();
     }
 
     public boolean isDone() {
@@ -34,7 +36,8 @@ public final class ExportLine {
         try {
             if (nextRow == 0) writeStart();
             while (nextRow < rows.size()) {
-                JsonRows.writeObject(rows, nextRow++, json);
+                JsonRows.writeObject(rows, nextRow, extras.beyond(rows.schema(), nextRow), json);
+                nextRow++;
                 if (out.size() >= bytes) break;
             }
             if (nextRow == rows.size()) writeEnd();
@@ -54,6 +57,9 @@ public final class ExportLine {
         if (batch.last()) json.writeBooleanField("last", true);
         if (batch.oneOff() instanceof OneOff oneOff)
             json.writeStringField("one_off", oneOff.id().toString());
+        // Any other line overlaps its batch if it is posted back, and is known by that.
+        if (batch.oneOff() != null || batch.whole().isRelay())
+            json.writeStringField("saved_as", batch.whole().digest().toString());
         json.writeArrayFieldStart("rows");
     }
 

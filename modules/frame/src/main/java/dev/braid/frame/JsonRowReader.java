@@ -2,25 +2,30 @@ package dev.braid.frame;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.io.SerializedString;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Appends JSON objects to rows. A column that an object leaves out is null. One thread at a time. */
-public final class JsonRowReader {
+final class JsonRowReader {
     /** The digits of seconds since 1970, or of a date or a time of day in any order. */
     private static final Pattern TIME = Pattern.compile("\\d{9}|\\d[eE]|\\d:\\d\\d|\\d[-/]\\d+[-/]\\d");
 
     private final Rows rows;
     private final Schema schema;
     private final SerializedString[] names;
+    private final List<String> extras = new ArrayList<>();
+    private @Nullable String source;
     private @Nullable String problem;
     private @Nullable String unknown;
     private @Nullable String unknownTime;
 
-    public JsonRowReader(Rows rows) {
+    JsonRowReader(Rows rows) {
         this.rows = rows;
         schema = rows.schema();
         names = schema.fields().stream()
@@ -32,12 +37,15 @@ public final class JsonRowReader {
      * Consumes the value that starts at the parser's current token. Returns null if that added a row, and otherwise
      * what is wrong with it. {@link RowRules} has the checks that remain.
      */
-    public @Nullable String read(JsonParser json) throws IOException {
+    @Nullable
+    String read(JsonParser json, RowNotes notes) throws IOException {
         if (json.currentToken() != JsonToken.START_OBJECT) {
             json.skipChildren();
             return "a row must be an object";
         }
         int row = rows.size();
+        extras.clear();
+        source = null;
         problem = null;
         unknown = null;
         unknownTime = null;
@@ -46,30 +54,56 @@ public final class JsonRowReader {
                     json.nextFieldName(names[Math.min(expected, names.length - 1)]) && expected < names.length;
             if (json.currentToken() != JsonToken.FIELD_NAME) break;
             int column = inOrder ? expected : schema.indexOf(json.currentName());
-            readValue(json, column, row);
+            readValue(json, column, row, notes);
             if (column >= 0) expected = column + 1;
         }
         for (int column = 0; column < names.length; column++)
             if (rows.column(column).size() == row) leaveOut(column);
         if (problem != null) rows.truncate(row);
+        else notes.addRow(source, extras);
         return problem;
     }
 
-    private void readValue(JsonParser json, int column, int row) throws IOException {
+    private void readValue(JsonParser json, int column, int row, RowNotes notes) throws IOException {
         String name = json.currentName();
         JsonToken token = json.nextToken();
-        if (column < 0 && UnknownFields.isUnknown(name, schema)) {
-            unknown = name;
-            if (couldBeTime(json, token)) unknownTime = name;
-        }
-        if (column >= 0)
-            try {
+        boolean isNull = token == JsonToken.VALUE_NULL;
+        try {
+            if (column >= 0) {
+                notes.hasLaterFields |= !isNull && schema.field(column).added();
                 JsonValues.expect(rows.column(column).size() == row, "given once");
                 JsonValues.append(json, token, schema.field(column).type(), rows.column(column));
-            } catch (MalformedException e) {
-                if (problem == null) problem = schema.field(column).name() + ": " + e.getMessage();
+            } else if (UnknownFields.isUnknown(name, schema)) {
+                notes.hasLaterFields |= !isNull;
+                readUnknown(json, name, token);
+            } else if (name.equals("source") && !isNull) {
+                notes.hasLaterFields = true;
+                readSource(json, token);
             }
+        } catch (MalformedException e) {
+            if (problem == null) problem = name + ": " + e.getMessage();
+        }
         if (token.isStructStart()) json.skipChildren();
+    }
+
+    /** Keeps the value if some column could hold it. */
+    private void readUnknown(JsonParser json, String name, JsonToken token) throws IOException {
+        unknown = name;
+        if (couldBeTime(json, token)) unknownTime = name;
+        if (token == JsonToken.VALUE_NULL || token.isStructStart() || json.isNaN()) return;
+        String text = json.getText();
+        if (!JsonValues.isUnicode(name) || !JsonValues.isUnicode(text)) return;
+        extras.add(name);
+        extras.add(
+                token == JsonToken.VALUE_STRING
+                        ? '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"'
+                        : text);
+    }
+
+    /** A probe's number is as good as its name. */
+    private void readSource(JsonParser json, JsonToken token) throws IOException {
+        source = token == JsonToken.VALUE_NUMBER_INT ? json.getText() : JsonValues.text(json, token);
+        JsonValues.expect(RowSieve.isSource(source), "text of " + RowSieve.SOURCE_RULE);
     }
 
     private static boolean couldBeTime(JsonParser json, JsonToken token) throws IOException {

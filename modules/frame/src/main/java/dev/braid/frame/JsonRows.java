@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 
 /** Writes rows as JSON objects with every column, nulls too. Timestamps are milliseconds since the epoch. */
 public final class JsonRows {
@@ -89,13 +90,22 @@ public final class JsonRows {
         json.writeEndArray();
     }
 
-    static void writeObject(Rows rows, int row, JsonGenerator json) throws IOException {
+    private static void writeObject(Rows rows, int row, JsonGenerator json) throws IOException {
+        writeObject(rows, row, Map.of(), json);
+    }
+
+    /** @param extras further fields, with their values as JSON */
+    static void writeObject(Rows rows, int row, Map<String, String> extras, JsonGenerator json) throws IOException {
         json.writeStartObject();
         for (int c = 0; c < rows.schema().size(); c++) {
             Field field = rows.schema().field(c);
             json.writeFieldName(field.name());
             if (rows.column(c).isNull(row)) json.writeNull();
             else writeValue(field.type(), rows, c, row, json);
+        }
+        for (Map.Entry<String, String> extra : extras.entrySet()) {
+            json.writeFieldName(extra.getKey());
+            json.writeRawValue(extra.getValue());
         }
         json.writeEndObject();
     }

@@ -20,6 +20,7 @@ final class JsonValues {
             column.addNull();
             return;
         }
+        if (json.isNaN()) throw new MalformedException("can't be " + json.getText() + "; send null for no value");
         switch (type.kind()) {
             case BIGINT -> ((LongColumn) column).add(integer(json, token));
             case TIMESTAMP -> ((LongColumn) column).add(timestamp(json, token));
@@ -44,12 +45,15 @@ final class JsonValues {
     static String text(JsonParser json, JsonToken token) throws IOException {
         expect(token == JsonToken.VALUE_STRING, "text");
         String text = json.getText();
-        for (int i = 0; i < text.length(); i++)
-            if (Character.isSurrogate(text.charAt(i))) {
-                expect(Character.isSupplementaryCodePoint(text.codePointAt(i)), "valid Unicode");
-                i++;
-            }
+        expect(isUnicode(text), "valid Unicode");
         return text;
+    }
+
+    static boolean isUnicode(String text) {
+        for (int i = 0; i < text.length(); i++)
+            if (Character.isSurrogate(text.charAt(i)) && !Character.isSupplementaryCodePoint(text.codePointAt(i++)))
+                return false;
+        return true;
     }
 
     static long timestamp(JsonParser json, JsonToken token) throws IOException {

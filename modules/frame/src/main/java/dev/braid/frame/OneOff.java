@@ -3,7 +3,7 @@ package dev.braid.frame;
 import dev.braid.wire.Digest;
 
 /**
- * Marks a batch that claims no span of its source's time. Nobody waits for its source, and it overlaps no other batch.
+ * Marks a batch that claims no span of its source's time. Nobody waits for its source, and it overlaps no other request.
  *
  * @param id tells it from another request with the same rows
  */
@@ -19,15 +19,15 @@ public record OneOff(Timing timing, Digest id) {
     }
 
     /**
-     * The mark of rows to be stamped once. Only the high half of an id tells such requests apart, and release 0.3 made it from
-     * the rows as they were sent. The low half carries the id that ignores their order, for the trio to choose.
+     * The mark of rows to be stamped once. Only the high half of a stored id tells such requests apart. Until the rows are
+     * stamped, that half has the id that an earlier release gave the request, and the low half the present one.
      */
-    static OneOff keyed(Digest asSent, Digest inAnyOrder) {
-        return new OneOff(Timing.STAMPED_ONCE, new Digest(asSent.high(), inAnyOrder.high()));
+    static OneOff keyed(Digest formerId, Digest presentId) {
+        return new OneOff(Timing.STAMPED_ONCE, new Digest(formerId.high(), presentId.high()));
     }
 
-    /** A {@linkplain #keyed keyed} mark that is the same for the same rows in any order. */
-    public OneOff inAnyOrder() {
+    /** A {@linkplain #keyed keyed} mark as it is stored. */
+    public OneOff withPresentId() {
         return new OneOff(timing, new Digest(id.low(), id.low()));
     }
 }

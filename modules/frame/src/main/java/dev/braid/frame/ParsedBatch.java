@@ -25,7 +25,10 @@ public record ParsedBatch(
 
     /** Whether the batch alone tells all that the request said, and all that its receipt needs. */
     public boolean isJustItsBatch() {
-        return site == null && rejected.isEmpty() && batch.oneOff() == null;
+        return site == null
+                && rejected.isEmpty()
+                && batch.oneOff() == null
+                && batch.kin().isEmpty();
     }
 
     public long storedBytes() {

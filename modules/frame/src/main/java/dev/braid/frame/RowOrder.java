@@ -8,17 +8,16 @@ import java.util.stream.IntStream;
 public final class RowOrder {
     private RowOrder() {}
 
-    /** Equal for two batches that differ at most in the order of their rows. It decodes the batch. */
-    public static Digest digest(Batch batch, Schema schema) {
+    private static Digest digest(Batch batch, Schema schema) {
         var rows = new Rows(schema);
         batch.appendTo(rows);
         return Batch.digestOf(
-                new Batch.Head(batch.source(), batch.from(), batch.until(), batch.last(), batch.oneOff()),
+                new Batch.Head(batch.source(), batch.from(), batch.until(), batch.last(), batch.oneOff(), null),
                 rows,
                 of(rows));
     }
 
-    /** As {@link #digest}, and also the same whichever empty columns the stream has at its end. */
+    /** Equal for two batches that differ at most in the order of their rows, whichever empty columns the stream ends with. */
     public static Digest identity(Batch batch, Schema schema) {
         List<Field> fields = schema.fields();
         return digest(

@@ -27,7 +27,15 @@ public final class RowRules {
         long[] times = rows.longs(0).values();
         for (int row = 0; row < count; row++)
             if (times[row] < from || times[row] >= until)
-                listener.broken(row, "ts " + times[row] + " is not from " + from + " up to " + until);
+                listener.broken(
+                        row, "ts " + times[row] + " is not from " + from + " up to " + until + unitsHint(times[row]));
+    }
+
+    /** What to add to a complaint about a time that looks like seconds, microseconds or nanoseconds since the epoch. */
+    public static String unitsHint(long time) {
+        boolean seconds = time >= 1_000_000_000L && time < 10_000_000_000L;
+        if (!seconds && time < 1_000_000_000_000_000L) return "";
+        return "; times are in milliseconds, and " + time + " looks like " + (seconds ? "seconds" : "a smaller unit");
     }
 
     /** Spares the commonest columns a branch for each row. */
@@ -50,7 +58,7 @@ public final class RowRules {
                                         : " is out of range for " + field.type()));
     }
 
-    private static boolean valid(Type.Kind kind, Column column, int row) {
+    static boolean valid(Type.Kind kind, Column column, int row) {
         return switch (kind) {
             case BIGINT, TIMESTAMP -> true;
             case BOOLEAN -> (((LongColumn) column).get(row) & ~1L) == 0;

@@ -4,11 +4,13 @@ import dev.braid.wire.MalformedException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Separates a request's bad rows from its good ones. */
 final class RowSieve {
     private static final int MAX_SOURCE_LENGTH = 200;
+    static final String SOURCE_RULE = "from 1 to " + MAX_SOURCE_LENGTH + " characters";
 
     /** The year 9999, which keeps all arithmetic on times far from overflow. */
     private static final long LATEST_MILLIS = 253_402_300_800_000L;
@@ -22,9 +24,12 @@ final class RowSieve {
         return millis >= 0 && millis < LATEST_MILLIS - 1;
     }
 
+    static boolean isSource(String name) {
+        return !name.isEmpty() && name.length() <= MAX_SOURCE_LENGTH;
+    }
+
     static void checkHeader(String source, long from, long until) {
-        if (source.isEmpty() || source.length() > MAX_SOURCE_LENGTH)
-            throw new MalformedException("source must have from 1 to " + MAX_SOURCE_LENGTH + " characters");
+        if (!isSource(source)) throw new MalformedException("source must have " + SOURCE_RULE);
         if (from < 0 || until < from || until > LATEST_MILLIS)
             throw new MalformedException(
                     "from and until must be milliseconds since the epoch, and from can't be later than until");
@@ -38,6 +43,11 @@ final class RowSieve {
 
     /** Leaves the rows that obey the rules, and returns the same object. A further call takes the request's next rows. */
     Rows keepGood(Rows rows, long from, long until) {
+        return keepGood(rows, from, until, _ -> {});
+    }
+
+    /** The same, and says which rows are left unless all are. */
+    Rows keepGood(Rows rows, long from, long until, Consumer<int[]> onKept) {
         var bad = new BitSet(0);
         int[] positions = unread.isEmpty()
                 ? null
@@ -49,9 +59,11 @@ final class RowSieve {
             list(sifted + (positions == null ? row : positions[row]), problem);
         });
         sifted += rows.size();
-        if (!bad.isEmpty())
-            rows.keep(
-                    IntStream.range(0, rows.size()).filter(row -> !bad.get(row)).toArray());
+        if (bad.isEmpty()) return rows;
+        int[] kept =
+                IntStream.range(0, rows.size()).filter(row -> !bad.get(row)).toArray();
+        rows.keep(kept);
+        onKept.accept(kept);
         return rows;
     }
 

@@ -106,11 +106,11 @@ class BatchParserTest {
     void aRequestsRowsWithNoTimeAreStampedApartAndExportedWithTheirIdentity() {
         byte[] body = "{\"source\":\"a\",\"rows\":[{\"target\":\"::1\"},{},{\"ts\":4990,\"target\":\"::2\"}]}"
                 .getBytes(StandardCharsets.UTF_8);
-        ParsedBatch parsed = parser.request(body, null, new Digest(1, 2), 0);
+        ParsedBatch parsed = parser.request(body, null, new Digest(1, 2));
         assertThat(parsed.rejected()).extracting(ParsedBatch.Rejection::row).containsExactly(1);
         assertThat(List.of(parsed.batch().from(), parsed.batch().until())).containsExactly(4990L, 4991L);
         var lines = new ArrayList<Digest>();
-        for (ParsedBatch each : List.of(parsed, parser.request(body, null, new Digest(1, 3), 0))) {
+        for (ParsedBatch each : List.of(parsed, parser.request(body, null, new Digest(1, 3)))) {
             byte[] line = JsonRows.exportLine(each.untimed().stampedAt(7000), SCHEMA, List.of());
             assertThat(new String(line, StandardCharsets.UTF_8)).contains("[{\"ts\":7000,\"target\":\"::1\"");
             lines.add(parser.json(line, 0, line.length, -1).batch().digest());
@@ -147,8 +147,7 @@ class BatchParserTest {
         byte[] line = ("{\"source\":\"a\",\"rows\":[" + (row + ",").repeat(49_999) + row + "]}")
                 .getBytes(StandardCharsets.UTF_8);
         assertThat(gained.json(line, 0, line.length, 0).rowCount()).isEqualTo(50_000);
-        assertThatThrownBy(() -> gained.request(line, null, new Digest(1, 1), 0))
-                .hasMessageContaining("at most");
+        assertThatThrownBy(() -> gained.request(line, null, new Digest(1, 1))).hasMessageContaining("at most");
     }
 
     private static String each(String column) {

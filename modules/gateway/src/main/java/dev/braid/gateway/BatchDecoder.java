@@ -27,7 +27,6 @@ final class BatchDecoder {
 
     private static final int MOST_KEPT_ROWS = 4096;
 
-    private final Backend backend;
     private final Loop loop;
     private final long startNonce;
     private long requests;
@@ -41,7 +40,6 @@ final class BatchDecoder {
     }
 
     BatchDecoder(Backend backend) {
-        this.backend = backend;
         loop = backend.loop();
         startNonce = loop.random().nextLong();
         backend.control().watch(_ -> idleParsers.clear());
@@ -61,9 +59,7 @@ final class BatchDecoder {
             if (idle.size() < MOST_IDLE_PARSERS && isSmall(outcome)) idle.push(parser);
             done.accept(outcome);
         };
-        long sortedFromWindow = backend.catalog().oneOffsSortedFrom();
-        Supplier<ParsedBatch> read =
-                () -> binary ? parser.binary(body) : parser.request(body, key, nonce, sortedFromWindow);
+        Supplier<ParsedBatch> read = () -> binary ? parser.binary(body) : parser.request(body, key, nonce);
         if (offLoop) loop.offload(Loop.Priority.INGEST, () -> parse(read), finish);
         else finish.accept(parse(read));
     }

@@ -20,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -268,15 +269,26 @@ final class BatchIntake {
         String stream = target.stream().name();
         Batch untimed = parsed.untimed();
         backend.ingest().save(target.site(), stream, parsed.batch(), failoverMillis, first -> {
-            if (untimed == null || !(first instanceof SaveOutcome.Saved)) reply.accept(first);
+            if (untimed == null || !(first instanceof SaveOutcome.Saved saved)) reply.accept(first);
             else
                 loop.defer(() -> backend.ingest()
                         .save(
                                 target.site(),
                                 stream,
                                 untimed,
-                                second -> reply.accept(second instanceof SaveOutcome.Saved ? first : second)));
+                                second -> reply.accept(
+                                        second instanceof SaveOutcome.Saved alsoSaved
+                                                ? joined(parsed, saved, alsoSaved)
+                                                : second)));
         });
+    }
+
+    private static SaveOutcome joined(ParsedBatch parsed, SaveOutcome.Saved timed, SaveOutcome.Saved untimed) {
+        int timedRows = parsed.batch().rowCount();
+        int rows = timed.earlierRows().orElse(timedRows) + untimed.earlierRows().orElse(parsed.rowCount() - timedRows);
+        return rows == parsed.rowCount()
+                ? new SaveOutcome.Saved(timed.lateWindows(), timed.openFromMillis())
+                : new SaveOutcome.Saved(timed.lateWindows(), timed.openFromMillis(), OptionalInt.of(rows));
     }
 
     /** Made outside the upload, so that the wait for a receipt doesn't keep the body. */

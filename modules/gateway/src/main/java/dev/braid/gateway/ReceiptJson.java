@@ -12,17 +12,22 @@ final class ReceiptJson {
 
     /** {@code ownTrio} has the addresses of the source's trio if this node isn't in it, and is otherwise empty. */
     static byte[] of(int rows, List<ParsedBatch.Rejection> rejected, SaveOutcome.Saved saved, List<String> ownTrio) {
-        if (saved.lateWindows().isEmpty() && rejected.isEmpty() && ownTrio.isEmpty())
+        boolean savedEarlier = saved.earlierRows().isPresent();
+        if (saved.lateWindows().isEmpty() && rejected.isEmpty() && ownTrio.isEmpty() && !savedEarlier)
             return ("{\"saved\":" + rows + ",\"late_windows\":[],\"open_from\":" + saved.openFromMillis() + "}")
                     .getBytes(StandardCharsets.ISO_8859_1);
         return Json.object(out -> {
-            out.writeNumberField("saved", rows);
+            out.writeNumberField("saved", saved.earlierRows().orElse(rows));
             out.writeArrayFieldStart("late_windows");
             for (long window : saved.lateWindows()) out.writeNumber(window);
             out.writeEndArray();
             out.writeNumberField("open_from", saved.openFromMillis());
             if (!ownTrio.isEmpty()) Json.texts(out, "ingest", ownTrio);
-            if (rejected.isEmpty()) return;
+            if (savedEarlier)
+                out.writeStringField(
+                        "note",
+                        "this request was saved before, and the columns of that time decided which rows were rejected");
+            if (rejected.isEmpty() || savedEarlier) return;
             out.writeArrayFieldStart("rejected");
             for (ParsedBatch.Rejection rejection : rejected) {
                 out.writeStartObject();

@@ -9,7 +9,6 @@ import dev.braid.ingest.closing.ReadThrough;
 import dev.braid.ingest.link.Calls;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
-import dev.braid.wire.Digest;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
@@ -79,10 +78,10 @@ final class Forwarding {
         String stream = in.text();
         Batch batch = Batch.decode(in.bytes());
         var forwarded = new Forwarded(from, in.varint());
-        int failoverMillis = in.remaining() > 0 ? in.bounded(Ingest.MOST_FAILOVER_MILLIS) : 0;
+        int failoverMillis = in.bounded(Ingest.MOST_FAILOVER_MILLIS);
         member.save(
                 stream,
-                in.remaining() > 0 ? batch.withAlias(in.digest()) : batch,
+                batch.with(Batch.Kin.read(in)),
                 failoverMillis,
                 forwarded,
                 outcome -> reply.accept(Outcomes.write(outcome).varint(loop.nanos() - arrivedNanos)));
@@ -205,9 +204,7 @@ final class Forwarding {
                     .text(stream)
                     .bytes(batch.bytes())
                     .varint((askedNanos - arrivedNanos + contact.transitNanos) / 1_000_000);
-            Digest alias = batch.alias();
-            if (failoverMillis > 0 || alias != null) request.varint(failoverMillis);
-            if (alias != null) request.digest(alias);
+            batch.kin().write(request.varint(failoverMillis));
             calls.call(
                     new Calls.Target(
                             member, trio.name(), Messenger.Priority.LIVE, repeatable ? SAVE_NANOS : STAMP_NANOS),

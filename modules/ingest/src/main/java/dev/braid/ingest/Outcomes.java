@@ -4,6 +4,7 @@ import dev.braid.frame.Batch;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -22,8 +23,11 @@ final class Outcomes {
     static WireWriter write(SaveOutcome outcome) {
         var out = new WireWriter(32);
         return switch (outcome) {
-            case SaveOutcome.Saved(var late, long openFrom) ->
-                out.u8(0).list(late, WireWriter::varint).varint(openFrom);
+            case SaveOutcome.Saved(var late, long openFrom, var earlierRows) -> {
+                out.u8(0).list(late, WireWriter::varint).varint(openFrom).bool(earlierRows.isPresent());
+                earlierRows.ifPresent(out::varint);
+                yield out;
+            }
             case SaveOutcome.Overlaps(long coveredUntil) -> out.u8(1).varint(coveredUntil);
             case SaveOutcome.OutOfTime(var reason, long serverTime) ->
                 out.u8(2).text(reason).varint(serverTime);
@@ -34,7 +38,11 @@ final class Outcomes {
 
     static SaveOutcome readSave(WireReader in) {
         return switch (in.bounded(4)) {
-            case 0 -> new SaveOutcome.Saved(in.list(WireReader::varint), in.varint());
+            case 0 ->
+                new SaveOutcome.Saved(
+                        in.list(WireReader::varint),
+                        in.varint(),
+                        in.bool() ? OptionalInt.of(in.bounded(Integer.MAX_VALUE)) : OptionalInt.empty());
             case 1 -> new SaveOutcome.Overlaps(in.varint());
             case 2 -> new SaveOutcome.OutOfTime(in.text(), in.varint());
             case 3 -> new SaveOutcome.Overloaded(in.text());

@@ -1,11 +1,27 @@
 package dev.braid.ingest;
 
+import dev.braid.frame.Batch;
 import java.util.List;
+import java.util.OptionalInt;
 
 /** What became of a batch. */
 public sealed interface SaveOutcome {
-    /** Two machines have it on disk. */
-    record Saved(List<Long> lateWindows, long openFromMillis) implements SaveOutcome {}
+    /**
+     * Two machines have it on disk.
+     *
+     * @param earlierRows how many rows were saved when its request first came, if other columns then made that another number
+     */
+    record Saved(List<Long> lateWindows, long openFromMillis, OptionalInt earlierRows) implements SaveOutcome {
+        public Saved(List<Long> lateWindows, long openFromMillis) {
+            this(lateWindows, openFromMillis, OptionalInt.empty());
+        }
+
+        /** The receipt of a stored batch, for another that was made of the same request. */
+        public Saved of(Batch stored, Batch offered) {
+            if (stored.rowCount() == offered.rowCount()) return this;
+            return new Saved(lateWindows, openFromMillis, OptionalInt.of(stored.rowCount()));
+        }
+    }
 
     /** It overlaps a different batch of its source, and was not saved. */
     record Overlaps(long coveredUntilMillis) implements SaveOutcome {}

@@ -5,8 +5,10 @@ import dev.braid.ingest.copy.Fetcher;
 import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.seal.Seal;
+import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Page;
+import dev.braid.ingest.store.Store;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
@@ -21,8 +23,9 @@ import java.util.function.Consumer;
  * so it is stamped again. The stamp lies between a request's arrival and its receipt, so requests keep their order.
  *
  * <p>A request with an idempotency key may be under way at several members. Each stamps it only for the first unsealed
- * window, and only if no earlier seal holds it, so one window at most counts it. Within a window all make the same batch.
- * Such a request has two ids, one for its rows as they were sent and one for any order, and either may be in a seal.
+ * window, and only if no earlier seal holds it, so one window at most counts it. Within a window all make the same batch,
+ * or else rivals. Such a request has two ids, the one that an earlier release gave it and the present one, and either may be in
+ * a seal.
  */
 final class Stamper {
     /** How long a key is remembered, from when its window was sealed. A seal is kept for at least so long after its window. */
@@ -40,30 +43,28 @@ final class Stamper {
         void save(Batch batch, Consumer<SaveOutcome> reply);
     }
 
+    private record Counted(long window, Digest key) {}
+
     private final Loop loop;
+    private final Store store;
     private final Peers peers;
     private final Ledger ledger;
     private final Fetcher fetcher;
 
     /** The window that counted each request with a key, oldest first. It is filled only when such a request asks. */
-    private final LinkedHashMap<Long, Long> countedIn = new LinkedHashMap<>();
+    private final LinkedHashMap<Long, Counted> countedIn = new LinkedHashMap<>();
 
     /** The first unsealed window in each of the last seconds, oldest first. */
     private final ArrayDeque<Long> frontiers = new ArrayDeque<>();
 
     private long indexedBefore;
-    private long anyOrderFromWindow = Long.MAX_VALUE;
 
-    Stamper(Loop loop, Peers peers, Ledger ledger, Fetcher fetcher) {
+    Stamper(Loop loop, Store store, Peers peers, Ledger ledger, Fetcher fetcher) {
+        this.store = store;
         this.loop = loop;
         this.peers = peers;
         this.ledger = ledger;
         this.fetcher = fetcher;
-    }
-
-    /** Before this window release 0.3 may have stamped the same request, and knew only its first id. */
-    void configure(long oneOffsSortedFrom) {
-        anyOrderFromWindow = oneOffsSortedFrom;
     }
 
     /** Call it once a second. A request whose window is held gets no receipt, and may be sent again after a burst of seals. */
@@ -118,7 +119,7 @@ final class Stamper {
                 ledger.sealedBefore() - KEY_WINDOWS);
         long oldest = Math.max(Math.max(ledger.firstWindow(), ledger.storedFrom()), remembered);
         indexedBefore = Math.max(indexedBefore, oldest);
-        while (!countedIn.isEmpty() && countedIn.firstEntry().getValue() < oldest) countedIn.pollFirstEntry();
+        while (!countedIn.isEmpty() && countedIn.firstEntry().getValue().window < oldest) countedIn.pollFirstEntry();
         for (int read = 0; read < Page.WINDOWS && indexedBefore < ledger.sealedBefore(); read++, indexedBefore++) {
             Seal seal = ledger.seal(indexedBefore);
             if (seal == null) {
@@ -126,52 +127,54 @@ final class Stamper {
                 return false;
             }
             for (Digest key : seal.batches().keys())
-                if (key.equals(Label.stampedOnceKey(key.high(), indexedBefore)))
-                    countedIn.put(key.high(), indexedBefore);
+                if (Label.isStampedOnce(key, indexedBefore)) countedIn.put(key.high(), new Counted(indexedBefore, key));
         }
         return indexedBefore == ledger.sealedBefore();
     }
 
     private final class Keyed {
-        private final Batch asSent;
-        private final Batch inAnyOrder;
+        private final Batch batch;
         private final Saver saver;
         private final Consumer<SaveOutcome> reply;
-        private final long asSentId;
-        private final long anyOrderId;
+        private final long formerId;
+        private final long presentId;
         private final long arrivalWindow = Windows.of(peers.siteMillis());
         private final long deadlineNanos = loop.nanos() + TIMEOUT_NANOS;
         private long triedWindow;
         private boolean answered;
 
-        Keyed(String stream, Batch batch, Saver saver, Consumer<SaveOutcome> reply) {
-            asSent = batch;
-            inAnyOrder = batch.asOneOff(Objects.requireNonNull(batch.oneOff()).inAnyOrder());
+        Keyed(String stream, Batch keyed, Saver saver, Consumer<SaveOutcome> reply) {
+            batch = keyed.asOneOff(Objects.requireNonNull(keyed.oneOff()).withPresentId());
             this.saver = saver;
             this.reply = reply;
-            asSentId = Label.of(stream, Digest.of(stream), asSent).key().high();
-            anyOrderId = Label.of(stream, Digest.of(stream), inAnyOrder).key().high();
+            formerId = Label.of(stream, Digest.of(stream), keyed).key().high();
+            presentId = Label.of(stream, Digest.of(stream), batch).key().high();
         }
 
         void step() {
             if (answered) return;
             if (indexSeals()) {
-                Long window = countedIn.getOrDefault(anyOrderId, countedIn.get(asSentId));
-                if (window != null) {
-                    answer(new SaveOutcome.Saved(List.of(), Windows.endMillis(window)));
-                    return;
-                }
-                tryFirstUnsealed();
+                Counted counted = countedIn.getOrDefault(presentId, countedIn.get(formerId));
+                if (counted == null) tryFirstUnsealed();
+                else answerAs(counted);
             }
+            if (answered) return;
             if (loop.nanos() - deadlineNanos < 0) loop.schedule(POLL_NANOS, this::step);
             else answer(new SaveOutcome.Unavailable("the site's present window is not sealed yet"));
+        }
+
+        private void answerAs(Counted counted) {
+            var receipt = new SaveOutcome.Saved(List.of(), Windows.endMillis(counted.window));
+            if (batch.request() == null) answer(receipt);
+            else if (store.find(counted.window, counted.key) instanceof Entry entry
+                    && store.read(entry) instanceof byte[] bytes) answer(receipt.of(Batch.decode(bytes), batch));
+            else fetcher.want(counted.window, List.of(counted.key));
         }
 
         private void tryFirstUnsealed() {
             long window = ledger.sealedBefore();
             if (window < arrivalWindow || window < ledger.closedBefore() || window == triedWindow) return;
             triedWindow = window;
-            Batch batch = window < anyOrderFromWindow ? asSent : inAnyOrder;
             saver.save(batch.stampedAt(Windows.endMillis(window) - 1), outcome -> {
                 if (!(outcome instanceof SaveOutcome.Saved)) answer(outcome);
             });

@@ -183,7 +183,7 @@ final class TrioMember implements Peer.Handler {
                 agreement,
                 announcer);
         intake = new Intake(loop, pulse, disputes, peers, store, ledger, roster, admission, history, receipts);
-        stamper = new Stamper(loop, peers, ledger, fetcher);
+        stamper = new Stamper(loop, store, peers, ledger, fetcher);
         sealed = new SealedWindows(platform.loop(), store, ledger, fetcher, arrivals);
         exports = new Exports(loop, pulse, store, ledger, history, receipts, lateness, disputes, sealed, arrivals);
         pages = new PageServer(store);
@@ -226,7 +226,6 @@ final class TrioMember implements Peer.Handler {
         roster.configure(catalog::findStream, trio.members().size() + outsiders.size());
         intake.configure(catalog::findStream);
         sealed.configure(catalog::findStream);
-        stamper.configure(catalog.oneOffsSortedFrom());
         agreement.configure(trio.members());
         recovery.configure(
                 trio.members(),

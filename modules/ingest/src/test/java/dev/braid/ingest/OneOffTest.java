@@ -8,6 +8,7 @@ import dev.braid.frame.Field;
 import dev.braid.frame.OneOff;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
+import dev.braid.frame.StreamDefinition;
 import dev.braid.frame.Type;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
@@ -24,7 +25,7 @@ class OneOffTest {
     private static final Schema SCHEMA =
             Schema.of(new Field("ts", Type.BIGINT, false), new Field("n", Type.BIGINT, true));
 
-    private TestSite site = new TestSite(1).start().run(5000);
+    private TestSite site = start();
     private final List<SaveOutcome> outcomes = new ArrayList<>();
     private long requests;
 
@@ -101,9 +102,7 @@ class OneOffTest {
     }
 
     @Test
-    void aRequestThatTheReleaseBeforeSavedCountsOnceIfItIsSentAgainAfterTheUpgrade() {
-        site.oneOffsSortedFrom = Long.MAX_VALUE;
-        site.publish();
+    void aRequestThatRelease03SavedCountsOnceIfItIsSentAgainAfterTheUpgrade() {
         long ts = site.world.millis() + 5100;
         var timed = new Rows(SCHEMA);
         var untimed = new Rows(SCHEMA);
@@ -115,11 +114,10 @@ class OneOffTest {
         }
         Batch toStamp = Batch.of("me", 0, 1, true, untimed);
         var given = new OneOff(OneOff.Timing.GIVEN, new Digest(0, 0));
-        var keyed = new OneOff(OneOff.Timing.STAMPED_ONCE, Digest.of(toStamp.digest() + "a"));
+        long id = Digest.of(toStamp.digest() + "a").high();
+        var keyed = new OneOff(OneOff.Timing.STAMPED_ONCE, new Digest(id, id));
         SavingTest.late(site.save(0, Batch.of("me", ts, ts + 1, true, timed).asOneOff(given)));
         SaveOutcome receipt = site.save(0, toStamp.asOneOff(keyed));
-        site.oneOffsSortedFrom = site.window() + 30;
-        site.publish();
         for (long waitMillis : new long[] {1000, 40_000}) {
             String rows = "{\"ts\":%d,\"n\":2},{\"ts\":%<d,\"n\":1}".formatted(ts);
             assertThat(SavingTest.late(site.run(waitMillis).save(1, oneOff(rows, null))))
@@ -128,31 +126,6 @@ class OneOffTest {
         }
         assertThat(site.run(3000).export(0, TestSite.FIRST_WINDOW, site.window()))
                 .hasSize(2);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aOneOffCountsOnceThoughOneOfItsNodesHeardOfTheUpgradeLate(boolean thatOneIsFirst) {
-        site = new TestSite(1, 6);
-        site.trios.add(site.trio("second", 3, 4, 5));
-        long heard = site.start().run(5000).window();
-        String rows = "{\"ts\":%d},{\"ts\":%d}".formatted(site.world.millis() + 1, site.world.millis());
-        for (String key : Arrays.asList(null, "a"))
-            for (int node = 0; node < 6; node++) {
-                long fromWindow = (node == 0) == thatOneIsFirst ? Long.MAX_VALUE : heard;
-                assertThat(SavingTest.late(site.run(1500).save(node, oneOff(rows, key, fromWindow))))
-                        .containsExactly(heard);
-            }
-        assertThat(site.export(0, heard, site.window())).hasSize(2);
-    }
-
-    @Test
-    void aOneOffCountsOnceIfItsNodeHearsOfTheUpgradeBeforeTheResend() {
-        long now = site.world.millis();
-        String rows = "{\"ts\":%d},{\"ts\":%d}".formatted(now + 1, now);
-        for (long fromWindow : new long[] {Long.MAX_VALUE, Windows.of(now)})
-            site.save(0, oneOff(rows, null, fromWindow));
-        assertThat(site.run(3000).export(0, Windows.of(now), site.window())).hasSize(1);
     }
 
     @Test
@@ -214,8 +187,7 @@ class OneOffTest {
                 .formatted(probe.name, site.world.millis())
                 .getBytes(StandardCharsets.UTF_8);
         site.save(
-                0,
-                new BatchParser(SCHEMA).request(body, null, new Digest(1, 1), 0).batch());
+                0, new BatchParser(SCHEMA).request(body, null, new Digest(1, 1)).batch());
         assertThat(site.run(15_000).worstDelayMillis(window)).isLessThan(1500);
     }
 
@@ -234,7 +206,7 @@ class OneOffTest {
             byte[] body = ("{'source':'me','rows':[" + good + "," + bad.replace("LONG", "x".repeat(70_000)) + "]}")
                     .replace('\'', '"')
                     .getBytes(StandardCharsets.UTF_8);
-            var parsed = new BatchParser(schema).request(body, null, new Digest(1, ++requests), 0);
+            var parsed = new BatchParser(schema).request(body, null, new Digest(1, ++requests));
             assertThat(parsed.rejected()).hasSize(1);
             assertThat(parsed.batch().rowCount()).isOne();
             assertThat(SavingTest.late(site.save(0, parsed.batch()))).isEmpty();
@@ -263,14 +235,16 @@ class OneOffTest {
     }
 
     private Batch oneOff(String rows, String key) {
-        return oneOff(rows, key, site.oneOffsSortedFrom);
-    }
-
-    private Batch oneOff(String rows, String key, long sortedFromWindow) {
         byte[] body = ("{\"source\":\"me\",\"rows\":[" + rows + "]}").getBytes(StandardCharsets.UTF_8);
         return new BatchParser(SCHEMA)
-                .request(body, key, new Digest(1, ++requests), sortedFromWindow)
+                .request(body, key, new Digest(1, ++requests))
                 .batch();
+    }
+
+    private static TestSite start() {
+        var site = new TestSite(1);
+        site.streams = List.of(StreamDefinition.withDefaultGraces(TestSite.STREAM, SCHEMA));
+        return site.start().run(5000);
     }
 
     private int counted() {

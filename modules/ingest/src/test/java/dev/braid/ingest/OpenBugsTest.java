@@ -3,14 +3,12 @@ package dev.braid.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.frame.Batch;
-import dev.braid.frame.BatchParser;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Store;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import dev.braid.world.World;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -51,7 +49,16 @@ class OpenBugsTest {
                 Batch batch = TestSite.batch("a", from, from + 100, true, rows);
                 Label now = Label.of(TestSite.STREAM, Digest.of(TestSite.STREAM), batch);
                 store.add(
-                        new Label(now.kind(), now.key(), now.source(), from, now.until(), true, true, now.marks()),
+                        new Label(
+                                now.kind(),
+                                now.key(),
+                                now.source(),
+                                from,
+                                now.until(),
+                                true,
+                                Label.Era.UNENDORSED,
+                                null,
+                                now.marks()),
                         batch.bytes());
             }
             store.log().commit();
@@ -62,22 +69,6 @@ class OpenBugsTest {
             machine.disk().restore(old.disk().copy());
         assertThat(upgraded.start().run(6000).windows().get(Windows.of(from)).batches())
                 .hasSize(1);
-    }
-
-    @Test
-    @ExpectedToFail("Neither node has the other's copy yet, so neither finds the alias")
-    void aOneOffCountsOnceIfItIsSentAtOnceToANodeThatHasHeardOfTheUpgradeAndOneThatHasNot() {
-        long now = site.world.millis();
-        byte[] body = "{\"source\":\"me\",\"rows\":[{\"ts\":%d},{\"ts\":%d}]}"
-                .formatted(now + 1, now)
-                .getBytes(StandardCharsets.UTF_8);
-        for (long sortedFromWindow : new long[] {Long.MAX_VALUE, site.window()}) {
-            Batch batch = new BatchParser(TestSite.SCHEMA)
-                    .request(body, null, new Digest(1, 1), sortedFromWindow)
-                    .batch();
-            site.send(sortedFromWindow == Long.MAX_VALUE ? 0 : 1, TestSite.STREAM, batch, _ -> {});
-        }
-        assertThat(site.run(3000).export(0, Windows.of(now), site.window())).hasSize(1);
     }
 
     @Test

@@ -56,7 +56,10 @@ final class Timeline {
      * order and parts they come.
      */
     void addOnce(Feed feed, Schema schema, ParsedBatch parsed) {
-        Batch batch = parsed.batch();
+        for (Batch batch : parsed.batch().parts()) addOnce(feed, schema, parsed, batch);
+    }
+
+    private void addOnce(Feed feed, Schema schema, ParsedBatch parsed, Batch batch) {
         if (!overlaps(batch)) return;
         Digest whole = Objects.requireNonNullElseGet(parsed.partOf(), () -> RowOrder.identity(batch, schema));
         List<Batch> earlier = parts.computeIfAbsent(new Seen(feed, whole), _ -> new ArrayList<>(1));

@@ -325,6 +325,7 @@ class ReleasedDataTest {
                 lines.add(new String(
                                 JsonRows.exportLine(saved.batch(), schema(stream), saved.lateWindows()),
                                 StandardCharsets.UTF_8)
+                        .replaceFirst("\"saved_as\":\"\\p{XDigit}{32}\",", "")
                         .strip());
         }
     }

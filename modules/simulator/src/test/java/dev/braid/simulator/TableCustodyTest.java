@@ -415,7 +415,7 @@ class TableCustodyTest extends TableScenario {
                     .mapToObj(row -> "{\"prefix\":\"10.0.0.0/8\",\"kind\":\"" + "x".repeat(1000) + row + "\"}")
                     .collect(Collectors.joining(","));
             byte[] body = ("{\"source\":\"burst\",\"rows\":[" + rows + "]}").getBytes(StandardCharsets.UTF_8);
-            Batch batch = parser.request(body, null, new Digest(1, second), 0).batch();
+            Batch batch = parser.request(body, null, new Digest(1, second)).batch();
             node.loop().schedule(0, () -> node.member().ingest().save("s0", "route_changes", batch, 0, _ -> {}));
             world.runFor(Duration.ofSeconds(1));
         }

@@ -96,7 +96,10 @@ class LostSiteSyntaxTest {
         assertThat(parse(after, "{\"ts\": 5, \"n\": 1, \"remark\": 2}").digest())
                 .isEqualTo(old.digest());
         assertThat(after.encodesLike(before.describe())).isTrue();
-        assertThat(new BatchParser(after).binary(old.bytes()).batch().rowCount())
+        assertThat(new BatchParser(after)
+                        .binary(parse(before, "{\"ts\": 5, \"n\": 1}").bytes())
+                        .batch()
+                        .rowCount())
                 .isOne();
         assertThatThrownBy(() -> new BatchParser(before).binary(wide.bytes())).hasMessageContaining("more columns");
         assertThat(rows(after, old, wide)).contains("\"hops\":null", "\"hops\":9");

@@ -293,7 +293,8 @@ public final class Disputes {
             Claim fromSeals = context.claimFromSeals(batch);
             if (fromSeals == null) return false;
             dispute.claim(batch, fromSeals);
-            if (batch.legacy() || Endorsements.name(store, batch)) dispute.claim(batch, Claim.ENDORSED);
+            if (batch.era() == Label.Era.UNENDORSED || Endorsements.name(store, batch))
+                dispute.claim(batch, Claim.ENDORSED);
             if (hasLost(batch)) dispute.claim(batch, Claim.LOST);
         }
         dispute.claimed = true;

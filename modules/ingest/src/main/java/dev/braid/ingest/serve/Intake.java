@@ -1,6 +1,10 @@
 package dev.braid.ingest.serve;
 
 import dev.braid.frame.Batch;
+import dev.braid.frame.OneOff;
+import dev.braid.frame.RowRules;
+import dev.braid.frame.SameRows;
+import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.closing.Roster;
@@ -8,7 +12,6 @@ import dev.braid.ingest.copy.Admission;
 import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.overlap.Disputes;
-import dev.braid.ingest.overlap.SameRows;
 import dev.braid.ingest.recovery.HistoryMerge;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.store.Entry;
@@ -18,6 +21,7 @@ import dev.braid.ingest.store.Store;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -92,24 +96,45 @@ public final class Intake {
         }
         Digest streamDigest = streamDigests.computeIfAbsent(stream, Digest::of);
         Label label = Label.of(stream, streamDigest, batch);
-        if (batch.alias() instanceof Digest alias && !alias.equals(batch.digest()))
-            saveOnce(label, batch.bytes(), Label.batchKey(alias, streamDigest), reply);
-        else save(label, batch.bytes(), false, reply);
+        Batch.Kin kin = batch.kin();
+        // A batch that was exported is on two members, which need not include this one.
+        if (kin.isEmpty()) save(label, batch.bytes(), false, reply);
+        else if (kin.savedAs() != null || history.isInDoubt(label.firstWindow()))
+            vouchFirst(label, reply, () -> saveUnlessHeld(label, batch, streamDigest, true, reply));
+        else saveUnlessHeld(label, batch, streamDigest, false, reply);
     }
 
-    /** Saves a one-off unless it is here under its alias, whose receipt then serves for both. */
-    private void saveOnce(Label batch, byte[] bytes, Digest aliasKey, Consumer<SaveOutcome> reply) {
-        Consumer<Boolean> look = vouched -> {
-            // Rejected rows may have widened either span.
-            Entry twin = null;
-            for (long page = Page.of(batch.firstWindow()); twin == null && page <= Page.of(batch.lastWindow()); page++)
-                twin = store.find(page * Page.WINDOWS, aliasKey);
-            if (twin == null || store.find(batch.firstWindow(), batch.key()) != null)
-                save(batch, bytes, vouched, reply);
-            else confirm(twin.label(), (_, outcome) -> reply.accept(outcome));
-        };
-        if (history.isInDoubt(batch.firstWindow())) vouchFirst(batch, reply, () -> look.accept(true));
-        else look.accept(false);
+    /** Saves a batch unless one of its kin has its rows, whose receipt then serves for both. */
+    private void saveUnlessHeld(
+            Label label, Batch batch, Digest streamDigest, boolean vouched, Consumer<SaveOutcome> reply) {
+        Label kin = store.find(label.firstWindow(), label.key()) == null ? findKin(label, batch, streamDigest) : null;
+        if (kin == null || disputes.standing(kin) == Disputes.Standing.LOST) {
+            save(label, batch.bytes(), vouched, reply);
+            return;
+        }
+        confirm(kin, (kinBytes, outcome) -> {
+            Runnable saveAnew = () -> save(label, batch.bytes(), vouched, reply);
+            if (outcome instanceof SaveOutcome.Overlaps) saveAnew.run();
+            else if (outcome instanceof SaveOutcome.Saved saved)
+                compare(kin, Batch.decode(kinBytes), batch, reply, () -> reply.accept(saved), saveAnew);
+            else reply.accept(outcome);
+        });
+    }
+
+    /** A stored batch of the kin whose span contains this one's. */
+    private @Nullable Label findKin(Label label, Batch batch, Digest streamDigest) {
+        var keys = new ArrayList<Digest>();
+        if (batch.kin().savedAs() instanceof Digest savedAs) {
+            keys.add(Label.batchKey(savedAs, streamDigest));
+            if (batch.oneOff() instanceof OneOff mark)
+                keys.addAll(Label.stampedOnceKeys(mark, savedAs, streamDigest, label.firstWindow()));
+        }
+        for (Digest former : batch.kin().formerDigests()) keys.add(Label.batchKey(former, streamDigest));
+        for (Digest key : keys)
+            if (store.find(label.firstWindow(), key) instanceof Entry entry
+                    && entry.label().from() <= label.from()
+                    && entry.label().until() >= label.until()) return entry.label();
+        return null;
     }
 
     /** Saves a notice of late batches. Those have passed the limits for it. */
@@ -128,7 +153,7 @@ public final class Intake {
     private @Nullable String outOfTime(Batch batch, long now) {
         if (batch.until() > now + MAX_AHEAD_MILLIS) return "the batch ends over 10 s ahead of the site's clock";
         if (batch.from() < Windows.startMillis(ledger.oldestKept()))
-            return "the batch is older than what the site keeps";
+            return "the batch is older than what the site keeps" + RowRules.unitsHint(batch.from());
         if (batch.until() < batch.from()) return "the batch ends before it begins";
         return batch.until() - batch.from() > Label.MAX_SPAN_MILLIS ? "the batch spans over 5 minutes" : null;
     }
@@ -205,16 +230,13 @@ public final class Intake {
 
     /**
      * Answers for a batch that a stored one overlaps. The source will skip what that one covers, so it must be safe on two
-     * machines first. If it has the same rows in another order, its receipt serves for both.
+     * machines first. If it was made of the same request, or has the same rows, its receipt serves for both.
      */
     private void yieldTo(Label rival, Label batch, byte[] bytes, Consumer<SaveOutcome> reply) {
         confirm(rival, (rivalBytes, outcome) -> {
             if (outcome instanceof SaveOutcome.Overlaps) save(batch, bytes, false, reply);
-            else if (outcome instanceof SaveOutcome.Saved)
-                compare(batch, Batch.decode(bytes), Batch.decode(rivalBytes), same -> {
-                    if (same) reply.accept(outcome);
-                    else refuse(batch, rival.until(), reply);
-                });
+            else if (outcome instanceof SaveOutcome.Saved saved)
+                answerByRival(rival, Batch.decode(rivalBytes), saved, batch, Batch.decode(bytes), reply);
             else reply.accept(outcome);
         });
     }
@@ -228,19 +250,51 @@ public final class Intake {
         else receipts.await(entry.label(), bytes, outcome -> done.accept(bytes, outcome));
     }
 
-    private void compare(Label label, Batch batch, Batch rival, Consumer<Boolean> same) {
+    private void answerByRival(
+            Label rival,
+            Batch stored,
+            SaveOutcome.Saved receipt,
+            Label label,
+            Batch batch,
+            Consumer<SaveOutcome> reply) {
+        Runnable refuse = () -> refuse(label, rival.until(), reply);
+        boolean sameSpan =
+                rival.from() == label.from() && rival.until() == label.until() && rival.last() == label.last();
+        if (batch.request() instanceof Digest request && request.equals(stored.request()))
+            reply.accept(receipt.of(stored, batch));
+        else if (sameSpan && stored.rowCount() == batch.rowCount())
+            compare(rival, stored, batch, reply, () -> reply.accept(receipt), refuse);
+        else refuse.run();
+    }
+
+    /** Finds out, off the loop, whether a stored batch has all the rows of an offered one. */
+    private void compare(
+            Label label, Batch stored, Batch offered, Consumer<SaveOutcome> reply, Runnable ifSo, Runnable ifNot) {
         StreamDefinition stream = streams.apply(label.source().stream());
-        if (stream == null || !SameRows.isPossible(batch, rival)) same.accept(false);
-        else loop.offload(Loop.Priority.INGEST, () -> SameRows.in(batch, rival, stream.schema()), same);
+        Runnable cantTell = () ->
+                reply.accept(new SaveOutcome.Unavailable("this node has yet to hear of the stream's last columns"));
+        if (stream == null) {
+            cantTell.run();
+            return;
+        }
+        Schema schema = stream.schema();
+        loop.offload(
+                Loop.Priority.INGEST,
+                () -> {
+                    if (!stored.fits(schema) || !offered.fits(schema)) return cantTell;
+                    return SameRows.areIn(stored, label.era() == Label.Era.PRESENT, offered, schema) ? ifSo : ifNot;
+                },
+                Runnable::run);
     }
 
     /** Tells the source to go on from the end of its newest batch, if that is saved, and otherwise from {@code leastUntil}. */
     private void refuse(Label batch, long leastUntil, Consumer<SaveOutcome> reply) {
+        if (batch.source().isOneOff()) {
+            reply.accept(new SaveOutcome.Unavailable("another copy of this request is being saved"));
+            return;
+        }
         long until = roster.newestUntil(batch.source());
-        Label newest = until <= leastUntil
-                ? null
-                : disputes.latestRival(new Label(
-                        Label.Kind.BATCH, batch.key(), batch.source(), until - 1, until, false, false, batch.marks()));
+        Label newest = until <= leastUntil ? null : disputes.latestRival(batch.at(until - 1));
         if (newest == null) reply.accept(new SaveOutcome.Overlaps(leastUntil));
         else {
             confirm(

@@ -288,7 +288,7 @@ public final class Receipts {
      * not enough: a member's earlier disk may come back with a rival, and nothing would tell which of the two has a receipt.
      */
     private boolean isSafeFromRivals(Waiting batch) {
-        if (batch.label.source().isOneOff()) return true;
+        if (!batch.label.mayHaveRivals()) return true;
         if (batch.endorsedBy != 0) return log.reached(batch.endorsementTicket);
         if (!batch.endorsing) {
             batch.endorsing = true;

@@ -24,7 +24,8 @@ public record Mention(Digest batch, long noticeId, long window) {
                 from,
                 until,
                 false,
-                false,
+                Label.Era.PRESENT,
+                null,
                 new Marks(window, window, noticeId));
     }
 }

@@ -33,7 +33,16 @@ public record Notice(long checkedBefore, List<Late> batches) {
 
     public static Label label(String stream, long id, long stampMillis) {
         var source = new SourceId(streamOf(stream), "");
-        return new Label(Label.Kind.BATCH, key(id), source, stampMillis, stampMillis + 1, true, false, Marks.NONE);
+        return new Label(
+                Label.Kind.BATCH,
+                key(id),
+                source,
+                stampMillis,
+                stampMillis + 1,
+                true,
+                Label.Era.PRESENT,
+                null,
+                Marks.NONE);
     }
 
     public static boolean is(Label label) {

@@ -40,7 +40,7 @@ public final class Page {
     private final long firstWindow;
     private final List<List<Entry>> batchesByWindow = new ArrayList<>(WINDOWS);
 
-    private final Map<SourceId, SourceRecords> bySource = new HashMap<>();
+    private final Map<Object, SourceRecords> bySource = new HashMap<>();
 
     /** Whether any two records of one source overlap. */
     boolean hasOverlaps;
@@ -69,7 +69,7 @@ public final class Page {
         Label label = entry.label();
         Entry replaced = entries.put(entry);
         if (replaced == null) sliceSums[slice(of(firstWindow), label)] += weight(label);
-        if (replaced == null && Label.hasSource(label.kind()) && !label.source().isOneOff()) file(label);
+        if (replaced == null && Label.hasSource(label.kind()) && label.mayHaveRivals()) file(label);
         if (replaced == null && label.kind() == Label.Kind.ENDORSEMENT) endorsements.add(label.key());
         if (replaced == null && label.kind() == Label.Kind.MENTION)
             mentions.computeIfAbsent(Mention.of(label).batch(), _ -> new ArrayList<>(1))
@@ -89,12 +89,12 @@ public final class Page {
 
     /** The source's records, or none if none of them overlaps this one. */
     List<Label> recordsAround(Label label) {
-        SourceRecords records = bySource.get(label.source());
+        SourceRecords records = bySource.get(label.rivalry());
         return records != null && records.anyOverlaps(label) ? records.labels : List.of();
     }
 
     private void file(Label label) {
-        SourceRecords records = bySource.computeIfAbsent(label.source(), _ -> new SourceRecords());
+        SourceRecords records = bySource.computeIfAbsent(label.rivalry(), _ -> new SourceRecords());
         hasOverlaps = hasOverlaps || records.anyOverlaps(label);
         records.labels.add(label);
         records.until = Math.max(records.until, label.until());

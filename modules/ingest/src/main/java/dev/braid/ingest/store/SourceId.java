@@ -11,7 +11,7 @@ public record SourceId(String stream, String name) implements Comparable<SourceI
         return new SourceId(in.text(), in.text());
     }
 
-    /** All of a stream's one-offs come from one nameless source, which is never awaited and never overlaps itself. */
+    /** All of a stream's one-offs come from one nameless source, which is never awaited. */
     public boolean isOneOff() {
         return name.isEmpty();
     }

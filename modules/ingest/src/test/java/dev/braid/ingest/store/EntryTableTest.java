@@ -23,7 +23,8 @@ class EntryTableTest {
         for (int position = 0; position < 20_000; position++) {
             // Keys come again, and some differ only in the half that is not hashed.
             var key = new Digest(random.nextInt(3), new SplittableRandom(random.nextInt(4000)).nextLong());
-            var label = new Label(Label.Kind.BATCH, key, SourceId.NONE, 0, 0, false, false, Marks.NONE);
+            var label =
+                    new Label(Label.Kind.BATCH, key, SourceId.NONE, 0, 0, false, Label.Era.PRESENT, null, Marks.NONE);
             var entry = new Entry(label, segment, position);
             assertThat(table.get(key)).isSameAs(model.get(key));
             assertThat(table.put(entry)).isSameAs(model.put(key, entry));

@@ -130,7 +130,15 @@ class StoreTest {
     private Entry add(long window, String content) {
         long from = Windows.startMillis(WINDOW + window);
         var label = new Label(
-                Label.Kind.BATCH, Digest.of(content), new SourceId("s", "a"), from, from + 1, false, false, Marks.NONE);
+                Label.Kind.BATCH,
+                Digest.of(content),
+                new SourceId("s", "a"),
+                from,
+                from + 1,
+                false,
+                Label.Era.PRESENT,
+                null,
+                Marks.NONE);
         assertThat(store.log().hasRoomForBatch(1000)).isTrue();
         return store.add(label, content.getBytes(StandardCharsets.UTF_8));
     }
