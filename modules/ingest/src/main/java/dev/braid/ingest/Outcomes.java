@@ -62,7 +62,7 @@ final class Outcomes {
 
     static ExportOutcome readExport(WireReader in, LongFunction<ExportOutcome.Pages> pages) {
         return switch (in.bounded(2)) {
-            case 0 -> new RemotePages(pages.apply(in.i64()), in.remaining() > 0 ? in.i64() : Long.MAX_VALUE);
+            case 0 -> new RemotePages(pages.apply(in.i64()), in.i64());
             case 1 -> new ExportOutcome.NotYet(in.text());
             default -> new ExportOutcome.Gone(in.varint());
         };
