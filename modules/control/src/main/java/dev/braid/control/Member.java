@@ -36,7 +36,6 @@ public record Member(
         var overlay = new Overlay(platform, self, file.topology(), file.secrets(), file.relayBytesPerSecond());
         var siteMessenger = new SiteMessenger(platform, self, file.topology(), file.secrets(), overlay);
         var ingest = new TrioIngest(platform, self, siteMessenger, file.retentionBytes());
-        ingest.announceStart(file.topology());
         var ceilings = new Ceilings(platform.loop(), self);
         var gated = new GatedStreams(overlay, ceilings);
         var replicas = new ReplicaHost(platform, self, overlay, gated, ingest, Engine::compile, heapBytes);

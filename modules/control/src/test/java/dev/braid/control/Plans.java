@@ -42,7 +42,8 @@ final class Plans implements Planner {
                                             Schema.of(new Field("ts", Type.TIMESTAMP, false)),
                                             5000,
                                             10_000,
-                                            300_000));
+                                            300_000,
+                                            0));
                         case "view" -> new DeclaredName(name, word, false);
                         default -> new DeclaredQuery(name, word, plan(parts[0]), word.endsWith("!"));
                     });

@@ -93,7 +93,9 @@ final class BatchIntake {
             }));
         exchange.readBody(MOST_BODY_BYTES, body -> {
             var upload = new Upload(sender, exchange, pass, stream, siteInAddress, failoverMillis, binary, body);
-            queue.add(upload.weight, turnOf(body.head(), binary), upload);
+            long window = BodyPreview.firstWindow(body.head(), binary);
+            if (isBacklog(stream, body, binary, window)) queue.addBacklog(upload.weight, upload);
+            else queue.add(upload.weight, turnOf(window), upload);
         });
     }
 
@@ -121,9 +123,16 @@ final class BatchIntake {
         return new Refusal(429, "this node has more batches than it can parse; send it again, here or to another node");
     }
 
-    /** A source that is a little behind must catch up to be awaited again. A backfill gets in line with the newest. */
-    private long turnOf(byte[] head, boolean binary) {
-        long window = BodyPreview.firstWindow(head, binary);
+    /** Only an old body is looked at twice. */
+    private boolean isBacklog(StreamDefinition stream, Body body, boolean binary, long window) {
+        return window != BodyPreview.UNKNOWN_WINDOW
+                && window < Windows.of(loop.wallMillis()) - 1
+                && BodyPreview.source(body.head(), binary) instanceof String source
+                && backend.ingest().isCatchingUp(stream.name(), source);
+    }
+
+    /** A new source may be a little behind, and awaited. A backfill gets in line with the newest. */
+    private long turnOf(long window) {
         return window >= backend.ingest().oldestOpenWindow() - CATCH_UP_WINDOWS
                 ? window
                 : Windows.of(loop.wallMillis());

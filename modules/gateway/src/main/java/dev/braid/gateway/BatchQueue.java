@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Within a window the newest go first, a few to a pass. Sources hedge when a receipt is slow, so taking all in turn
  * would make every source send every batch twice. This way most receipts stay quick, and only the rest are hedged. A
- * backlog is hedged in any order, so it is taken in turn and in bulk, which shares more syncs and refuses fewer requests.
+ * window that is overdue is hedged in any order, so it is taken in turn and in bulk, which shares more syncs and refuses
+ * fewer requests.
+ *
+ * <p>The backlog of a source that was given up on gets only what is left. No window waits for it, in the queue either.
  */
 final class BatchQueue {
     /** Some 500 rows of JSON, which take about as long as two thread hand-offs. */
@@ -38,6 +41,9 @@ final class BatchQueue {
     /** A waiting request costs nothing, and a refused one is read again. Clients give up after 3 s. */
     private static final long MOST_WAIT_NANOS = 2_000_000_000;
 
+    /** Backlogs take this much of a pass, and of the memory for bodies. Their copies cost each peer less than their parse. */
+    private static final long BACKLOG_SLICE_NANOS = 1_000_000, HEAP_BYTES_PER_BACKLOG_BYTE = 32;
+
     private static final long WATCH_NANOS = 100_000_000;
 
     /** One request. Exactly one of its methods is called. */
@@ -50,7 +56,7 @@ final class BatchQueue {
 
     private static final class Waiting implements Comparable<Waiting> {
         final long window;
-        final boolean backlog;
+        final boolean overdue;
         final long rank;
         final long sinceNanos;
 
@@ -60,11 +66,11 @@ final class BatchQueue {
 
         boolean over;
 
-        Waiting(Job job, long window, boolean backlog, long number, long sinceNanos) {
+        Waiting(Job job, long window, boolean overdue, long number, long sinceNanos) {
             this.job = job;
             this.window = window;
-            this.backlog = backlog;
-            rank = backlog ? number : -number;
+            this.overdue = overdue;
+            rank = overdue ? number : -number;
             this.sinceNanos = sinceNanos;
         }
 
@@ -73,6 +79,8 @@ final class BatchQueue {
             return window != other.window ? Long.compare(window, other.window) : Long.compare(rank, other.rank);
         }
     }
+
+    private record Backlog(Job job, int bytes, long sinceNanos) {}
 
     /** The bodies of one range of sizes, which have their own places so that large ones can't hold up small ones. */
     private static final class SizeClass {
@@ -94,6 +102,11 @@ final class BatchQueue {
     // A body leaves these only from the front, so both hold some that have had their turn.
     private final Queue<Waiting> unstarted = new ArrayDeque<>();
     private final Queue<Waiting> unfinished = new ArrayDeque<>();
+
+    private final Queue<Backlog> backlog = new ArrayDeque<>();
+    private final long mostBacklogBytes;
+    private long backlogBytes;
+    private boolean parsingBacklog;
     private long added;
     private long addedAtLastDrain;
     private int refusedSinceSweep;
@@ -108,13 +121,25 @@ final class BatchQueue {
         medium = new SizeClass((long) MEDIUM_PARSES_PER_PROCESSOR * processors);
         large = new SizeClass(Math.max(1, heapBytes / HEAP_BYTES_PER_LARGE_PARSE));
         classes = List.of(large, medium, small);
+        mostBacklogBytes = heapBytes / HEAP_BYTES_PER_BACKLOG_BYTE;
     }
 
     void add(int bodyBytes, long window, Job job) {
         var waiting = new Waiting(job, window, window < Windows.of(loop.wallMillis()) - 1, added++, loop.nanos());
-        (bodyBytes <= MOST_BYTES_ON_LOOP ? small : bodyBytes <= LARGE_BYTES ? medium : large).byWindow.add(waiting);
+        classOf(bodyBytes).byWindow.add(waiting);
         unstarted.add(waiting);
         unfinished.add(waiting);
+        drainSoon();
+    }
+
+    /** Adds a body that no window waits for. */
+    void addBacklog(int bodyBytes, Job job) {
+        if (backlogBytes >= mostBacklogBytes) {
+            job.refuse();
+            return;
+        }
+        backlogBytes += bodyBytes;
+        backlog.add(new Backlog(job, bodyBytes, loop.nanos()));
         drainSoon();
     }
 
@@ -134,7 +159,7 @@ final class BatchQueue {
         });
     }
 
-    /** When the oldest body that has yet to reach ingest was read, or the present if there is none. */
+    /** When the oldest live body that has yet to reach ingest was read, or the present if there is none. */
     long oldestNanos() {
         return unfinished.isEmpty() ? loop.nanos() : unfinished.element().sinceNanos;
     }
@@ -157,13 +182,49 @@ final class BatchQueue {
         if (!held.getAsBoolean())
             for (SizeClass sizeClass : classes)
                 for (Waiting next; (next = startNext(sizeClass)) != null; )
-                    if ((!next.backlog && --quota <= 0) || loop.nanos() - startNanos >= sliceNanos) break;
+                    if ((!next.overdue && --quota <= 0) || loop.nanos() - startNanos >= sliceNanos) break;
+        boolean hasMore = quota <= 0 || loop.nanos() - startNanos >= sliceNanos || drainBacklog();
         draining = false;
-        if (quota <= 0 || loop.nanos() - startNanos >= sliceNanos) drainSoon();
+        if (hasMore) drainSoon();
         watch();
     }
 
+    /** Parses one body at a time, while no live one is waiting. True if it has only run out of time. */
+    private boolean drainBacklog() {
+        long startNanos = loop.nanos();
+        while (!backlog.isEmpty() && !parsingBacklog && !held.getAsBoolean() && !hasLiveBodies()) {
+            if (loop.nanos() - startNanos >= BACKLOG_SLICE_NANOS) return true;
+            SizeClass sizeClass = classOf(backlog.element().bytes);
+            if (sizeClass.freePlaces == 0) break;
+            Job job = takeBacklog();
+            sizeClass.freePlaces--;
+            parsingBacklog = true;
+            job.run(sizeClass != small, () -> {
+                sizeClass.freePlaces++;
+                parsingBacklog = false;
+                if (!backlog.isEmpty() || hasLiveBodies()) drainSoon();
+            });
+        }
+        return false;
+    }
+
+    private Job takeBacklog() {
+        Backlog next = backlog.remove();
+        backlogBytes -= next.bytes;
+        return next.job;
+    }
+
+    private boolean hasLiveBodies() {
+        return !small.byWindow.isEmpty() || !medium.byWindow.isEmpty() || !large.byWindow.isEmpty();
+    }
+
+    private SizeClass classOf(int bodyBytes) {
+        return bodyBytes <= MOST_BYTES_ON_LOOP ? small : bodyBytes <= LARGE_BYTES ? medium : large;
+    }
+
     private void refuseOld(long nowNanos) {
+        while (!backlog.isEmpty() && nowNanos - backlog.element().sinceNanos >= MOST_WAIT_NANOS)
+            takeBacklog().refuse();
         for (Waiting oldest; (oldest = unstarted.peek()) != null; unstarted.remove()) {
             Job job = oldest.job;
             if (job == null) continue;
@@ -189,7 +250,7 @@ final class BatchQueue {
         job.run(sizeClass != small, () -> {
             sizeClass.freePlaces++;
             finish(next);
-            if (!sizeClass.byWindow.isEmpty()) drainSoon();
+            if (!sizeClass.byWindow.isEmpty() || !backlog.isEmpty()) drainSoon();
         });
         return next;
     }
@@ -201,8 +262,7 @@ final class BatchQueue {
 
     /** Nothing else refuses the bodies that are held, or wait behind a long parse. */
     private void watch() {
-        if (watching || draining || (small.byWindow.isEmpty() && medium.byWindow.isEmpty() && large.byWindow.isEmpty()))
-            return;
+        if (watching || draining || (!hasLiveBodies() && backlog.isEmpty())) return;
         watching = true;
         loop.schedule(WATCH_NANOS, () -> {
             watching = false;

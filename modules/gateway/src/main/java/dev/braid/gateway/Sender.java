@@ -43,7 +43,7 @@ final class Sender {
 
     void noteBrokenOff(byte[] head) {
         if (BodyPreview.source(head, binary) instanceof String named)
-            backend.ingest().glimpsed(stream, named);
+            backend.ingest().brokenOff(stream, named);
     }
 
     private void settle(@Nullable String named) {

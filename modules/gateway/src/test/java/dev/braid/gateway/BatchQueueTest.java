@@ -191,29 +191,55 @@ class BatchQueueTest {
         assertThat(List.of(saved, refused)).containsExactly(4, 0);
     }
 
+    @Test
+    void aBacklogYieldsToLiveBodiesAndHoldsNoWindow() {
+        for (int i = 0; i < 5; i++) queue.addBacklog(1000, job(1));
+        loop.nanos += 100 * MILLI;
+        assertThat(queue.oldestNanos()).isEqualTo(loop.nanos);
+        loop.pass();
+        add(6, 1000, 8);
+        while (!loop.deferred.isEmpty()) loop.pass();
+        assertThat(windows).containsExactly(1L, 8L, 8L, 8L, 8L, 8L, 8L, 1L, 1L, 1L, 1L);
+    }
+
+    @Test
+    void aBacklogLeavesMostOfTheMemoryForBodiesToLiveOnes() {
+        for (int i = 0; i < 20; i++) queue.addBacklog(1 << 20, job(1));
+        assertThat(refused).isEqualTo(8);
+        loop.pass();
+        assertThat(offLoop).hasSize(1);
+        loop.nanos += 2000 * MILLI;
+        loop.timers.remove().run();
+        loop.pass();
+        assertThat(refused).isEqualTo(19);
+    }
+
     private void add(int count, int bytes) {
         add(count, bytes, 0);
     }
 
     private void add(int count, int bytes, long window) {
-        for (int i = 0; i < count; i++)
-            queue.add(bytes, window, new BatchQueue.Job() {
-                @Override
-                public void run(boolean elsewhere, Runnable done) {
-                    Runnable work = () -> {
-                        loop.nanos += MILLI;
-                        saved++;
-                        windows.add(window);
-                        done.run();
-                    };
-                    if (elsewhere) offLoop.add(work);
-                    else work.run();
-                }
+        for (int i = 0; i < count; i++) queue.add(bytes, window, job(window));
+    }
 
-                @Override
-                public void refuse() {
-                    refused++;
-                }
-            });
+    private BatchQueue.Job job(long window) {
+        return new BatchQueue.Job() {
+            @Override
+            public void run(boolean elsewhere, Runnable done) {
+                Runnable work = () -> {
+                    loop.nanos += MILLI;
+                    saved++;
+                    windows.add(window);
+                    done.run();
+                };
+                if (elsewhere) offLoop.add(work);
+                else work.run();
+            }
+
+            @Override
+            public void refuse() {
+                refused++;
+            }
+        };
     }
 }

@@ -1,5 +1,6 @@
 package dev.braid.ingest;
 
+import dev.braid.ingest.closing.Culprits;
 import dev.braid.ingest.closing.GracePeriod;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.store.SourceId;
@@ -116,6 +117,7 @@ final class Alarms {
                     "Wait for this to pass before you stop another member.");
         if (member.isStoring() ? member.peers.anyStoring() : member.peers.bothStoring())
             inspectWindows(member, trio, found);
+        inspectSources(member.roster.culprits(), trio, found);
         long skew = member.peers.ownClockErrorMillis();
         if (!member.peers.knowsSiteClock())
             found.add(
@@ -131,6 +133,51 @@ final class Alarms {
                     "This node's clock is " + skew + " ms off the others of " + trio + ".",
                     "Nothing yet, but a second wrong clock would move the site's time.",
                     "Check this machine's time service.");
+    }
+
+    private static void inspectSources(Culprits culprits, String trio, Findings found) {
+        String lateRows = "Some of their rows are late, and count in no live window.";
+        if (!culprits.seldom().isEmpty())
+            found.add(
+                    "ingest-sources-late",
+                    trio + "seldom",
+                    "At " + trio + ", " + named(culprits.seldom()) + " send less often than once a second.",
+                    lateRows + " Each holds windows for its grace.",
+                    "Have them send at least once a second, an empty batch if need be, or give their stream a grace as long as their pauses.");
+        if (!culprits.behind().isEmpty())
+            found.add(
+                    "ingest-sources-late",
+                    trio + "behind",
+                    "At " + trio + ", the batches of " + named(culprits.behind())
+                            + " always end well before they come: the first one's by "
+                            + (culprits.lagMillis() + 500) / 1000 + " s.",
+                    lateRows,
+                    "Set their clocks, and have them send each batch as it ends. If that lag is meant, give their stream a longer grace.");
+        if (!culprits.unsteady().isEmpty())
+            found.add(
+                    "ingest-sources-late",
+                    trio + "unsteady",
+                    "At " + trio + ", " + named(culprits.unsteady())
+                            + " have often been given up on in the last 10 minutes.",
+                    lateRows,
+                    "Check their machines and their network, or give their stream a longer grace.");
+        if (!culprits.undeclared().isEmpty())
+            found.add(
+                    "ingest-failover-undeclared",
+                    trio,
+                    "At " + trio + ", " + named(culprits.undeclared())
+                            + " declare no failover time, and have held a window past its deadline in the last 10 minutes.",
+                    "Such a source can hold results for failover_grace whenever a node has failed, or hears no source.",
+                    "Have them try a second node soon, and say so with the header Braid-Failover-Ms or their stream's option failover."
+                            + " Spread the site's sources over all its ingest nodes.");
+    }
+
+    private static String named(List<SourceId> sources) {
+        List<String> names =
+                sources.stream().limit(NAMED_SOURCES).map(SourceId::name).toList();
+        return sources.size() > NAMED_SOURCES
+                ? sources.size() + " sources, such as " + names + ","
+                : "the sources " + names;
     }
 
     private static void inspectRoom(Retention retention, String trio, Findings found) {

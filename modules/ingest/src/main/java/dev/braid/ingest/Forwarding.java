@@ -4,8 +4,8 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.closing.Forwarded;
-import dev.braid.ingest.closing.Forwarders;
 import dev.braid.ingest.closing.ReadThrough;
+import dev.braid.ingest.closing.Soundness;
 import dev.braid.ingest.link.Calls;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
@@ -65,19 +65,19 @@ final class Forwarding {
     }
 
     /** Tells a trio how far this node has read. A batch counts as read only once the trio has answered for it. */
-    WireWriter testify(String trio, long readingFailedAt) {
+    WireWriter testify(String trio, Soundness reading) {
         SequencedSet<Save> saves = unanswered.get(trio);
         long heldMillis =
                 saves == null || saves.isEmpty() ? 0 : (loop.nanos() - saves.getFirst().arrivedNanos) / 1_000_000;
-        long throughAt = Math.min(readThrough.at(), readThrough.nowAt() - heldMillis);
-        return Forwarders.answer(readThrough.nowAt(), throughAt, Math.max(failedAt, readingFailedAt));
+        long now = readThrough.nowAt();
+        return reading.withForwarding(now - heldMillis, failedAt).write(now);
     }
 
-    void serveSave(TrioMember member, NodeId from, WireReader in, Consumer<WireWriter> reply) {
+    void serveSave(TrioMember member, WireReader in, Consumer<WireWriter> reply) {
         long arrivedNanos = loop.nanos() - readThrough.lagNanos();
         String stream = in.text();
         Batch batch = Batch.decode(in.bytes());
-        var forwarded = new Forwarded(from, in.varint());
+        var forwarded = new Forwarded(in.varint());
         int failoverMillis = in.bounded(Ingest.MOST_FAILOVER_MILLIS);
         member.save(
                 stream,

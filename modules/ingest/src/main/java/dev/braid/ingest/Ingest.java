@@ -3,6 +3,7 @@ package dev.braid.ingest;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.Batch;
+import dev.braid.frame.StreamDefinition;
 import dev.braid.platform.Warning;
 import dev.braid.wire.Digest;
 import java.util.List;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** This node's part in every trio that it belongs to. */
 public interface Ingest {
     /** The longest failover time that a source may declare. */
-    int MOST_FAILOVER_MILLIS = 5000;
+    int MOST_FAILOVER_MILLIS = StreamDefinition.MOST_FAILOVER_MILLIS;
 
     /** The one of a site's trios that keeps a source's batches. */
     static Trio trioOf(List<Trio> trios, String source) {
@@ -86,7 +87,12 @@ public interface Ingest {
     default void turnedAway(String stream, String source) {}
 
     /** A source has hung up in the middle of a request. */
-    default void glimpsed(String stream, String source) {}
+    default void brokenOff(String stream, String source) {}
+
+    /** Whether a source was given up on and has yet to reach the present, so that no window waits for its old batches. */
+    default boolean isCatchingUp(String stream, String source) {
+        return false;
+    }
 
     /**
      * An operator's command: the site's trios that this node is in stop waiting for the sources that are silent now. Their

@@ -4,9 +4,9 @@ import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
-import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.Batch;
+import dev.braid.ingest.closing.Hearing;
 import dev.braid.ingest.closing.ReadThrough;
 import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.link.Envelope;
@@ -41,6 +41,7 @@ public final class TrioIngest implements Ingest {
     private final Messenger messenger;
     private final Calls calls;
     private final ReadThrough readThrough;
+    private final Hearing hearing;
     private final TreeMap<String, TrioMember> members = new TreeMap<>();
     private final Forwarding forwarding;
     private final Alarms alarms;
@@ -56,27 +57,16 @@ public final class TrioIngest implements Ingest {
         this.messenger = messenger;
         calls = new Calls(platform.loop(), messenger);
         readThrough = new ReadThrough(platform.loop());
+        hearing = new Hearing(platform.loop(), readThrough);
         forwarding = new Forwarding(platform.loop(), calls, readThrough);
         alarms = new Alarms(platform.loop());
         formerLogs = new FormerLogs(platform.disk());
         messenger.listen(Messenger.Channel.INGEST, this::receive);
     }
 
-    /**
-     * Tells this node's peers that sources may hang here for a moment. On an empty disk the catalog comes too late for
-     * that, so call it with the cluster file's sites too.
-     */
-    public void announceStart(Topology topology) {
-        for (Trio trio : topology.trios())
-            for (NodeId peer : trio.members())
-                if (trio.members().contains(self) && !peer.equals(self))
-                    messenger.send(peer, Messenger.Channel.INGEST, Messenger.Priority.LIVE, Envelope.STARTED.alone());
-    }
-
     /** Follows a new version: trios joined and left, members replaced, streams, graces and retention. */
     public void catalog(Catalog next) {
         if (catalog == null) {
-            announceStart(next.topology());
             formerLogs.load(next.topology().trios().stream()
                     .filter(trio -> trio.members().contains(self))
                     .map(Trio::name)
@@ -96,7 +86,8 @@ public final class TrioIngest implements Ingest {
             if (member != null) member.configure(trio, next);
             else {
                 formerLogs.joined(trio.name());
-                member = new TrioMember(platform, self, messenger, calls, readThrough, trio, next, firstWindow);
+                member =
+                        new TrioMember(platform, self, messenger, calls, readThrough, hearing, trio, next, firstWindow);
                 members.put(trio.name(), member);
                 member.start();
             }
@@ -114,6 +105,7 @@ public final class TrioIngest implements Ingest {
 
     @Override
     public void save(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
+        hearing.heard(batch.until() - batch.from());
         List<Trio> trios = trios(site);
         if (trios.isEmpty()) {
             reply.accept(new SaveOutcome.Unavailable("this node doesn't know the site's trio yet"));
@@ -211,13 +203,19 @@ public final class TrioIngest implements Ingest {
 
     @Override
     public void turnedAway(String stream, String source) {
-        for (TrioMember member : members.values()) member.availability.refused();
-        glimpsed(stream, source);
+        for (TrioMember member : members.values()) member.witness.refused(new SourceId(stream, source));
     }
 
     @Override
-    public void glimpsed(String stream, String source) {
-        for (TrioMember member : members.values()) member.witness.glimpsed(new SourceId(stream, source));
+    public void brokenOff(String stream, String source) {
+        for (TrioMember member : members.values()) member.witness.brokenOff(new SourceId(stream, source));
+    }
+
+    @Override
+    public boolean isCatchingUp(String stream, String source) {
+        var id = new SourceId(stream, source);
+        for (TrioMember member : members.values()) if (member.roster.isCatchingUp(id)) return true;
+        return false;
     }
 
     @Override
@@ -294,7 +292,6 @@ public final class TrioIngest implements Ingest {
                 if (member != null) member.receive(from, in);
             }
             case REQUEST -> calls.receiveRequest(from, in, this::serve);
-            case STARTED -> members.values().forEach(member -> member.started(from));
             case REPLY -> calls.receiveReply(from, in);
         }
     }
@@ -308,8 +305,8 @@ public final class TrioIngest implements Ingest {
             case COMPARE -> reply.accept(member.compare(in));
             case LIST -> reply.accept(member.pages.list(in));
             case PULL -> member.pages.pull(in, reply);
-            case SAVE -> forwarding.serveSave(member, from, in, reply);
-            case READ_THROUGH -> readThrough.refresh(() -> reply.accept(forwarding.testify(trio, member.failedAt())));
+            case SAVE -> forwarding.serveSave(member, in, reply);
+            case READ_THROUGH -> readThrough.refresh(() -> reply.accept(forwarding.testify(trio, member.soundness())));
             case FENCE -> member.fencing.answer(from, reply);
             case EXPORT -> forwarding.serveExport(member, in, reply);
             case EXPORT_PAGE -> forwarding.servePage(in, reply);

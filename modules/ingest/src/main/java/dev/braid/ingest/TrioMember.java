@@ -13,12 +13,14 @@ import dev.braid.ingest.closing.Closer;
 import dev.braid.ingest.closing.Forwarded;
 import dev.braid.ingest.closing.Forwarders;
 import dev.braid.ingest.closing.GracePeriod;
+import dev.braid.ingest.closing.Hearing;
 import dev.braid.ingest.closing.OutageDetector;
 import dev.braid.ingest.closing.PeerWatch;
 import dev.braid.ingest.closing.Polls;
 import dev.braid.ingest.closing.ReadThrough;
 import dev.braid.ingest.closing.RequestWitness;
 import dev.braid.ingest.closing.Roster;
+import dev.braid.ingest.closing.Soundness;
 import dev.braid.ingest.copy.Admission;
 import dev.braid.ingest.copy.Copies;
 import dev.braid.ingest.copy.CopyReconciler;
@@ -61,7 +63,6 @@ import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -83,6 +84,7 @@ final class TrioMember implements Peer.Handler {
     final Recovery recovery;
     final Refill refill;
     final Availability availability;
+    final Roster roster;
     final GracePeriod grace;
     final RequestWitness witness;
     private final Forwarders forwarders;
@@ -96,7 +98,6 @@ final class TrioMember implements Peer.Handler {
     private final Messenger messenger;
     private final Pulse pulse;
     private final ReadThrough readThrough;
-    private final Roster roster;
     private final PeerWatch peerWatch;
     private final Polls polls;
     private final Closer closer;
@@ -130,6 +131,7 @@ final class TrioMember implements Peer.Handler {
             Messenger messenger,
             Calls calls,
             ReadThrough readThrough,
+            Hearing hearing,
             Trio trio,
             Catalog catalog,
             long firstWindow) {
@@ -142,7 +144,7 @@ final class TrioMember implements Peer.Handler {
         loop = platform.loop();
         pulse = new Pulse(loop);
         peers = new Peers(loop);
-        availability = new Availability(readThrough);
+        availability = new Availability(readThrough, hearing);
         store = new Store(platform, name, pulse::wake);
         parsedBodies = new ParsedBodies(store, peers);
         ledger = new Ledger(store, firstWindow);
@@ -154,13 +156,13 @@ final class TrioMember implements Peer.Handler {
         fetcher = new Fetcher(loop, pulse, peers, store, reconciler);
         refill = new Refill(peers, store, ledger);
         history = new HistoryMerge(loop, peers, ledger, reconciler, refill);
-        peerWatch = new PeerWatch(loop, peers, roster, availability, failed -> history.due(peers.other(failed)));
+        peerWatch = new PeerWatch(loop, peers, availability, failed -> history.due(peers.other(failed)));
         agreement = new Agreement(loop, pulse, self, store, ledger, peers, disputes, new Sealing());
         fencing = new Fencing(loop, self, name, calls, peers, store, ledger, reconciler);
         recovery = new Recovery(loop, peers, store, ledger, roster, agreement, reconciler, history, fencing, refill);
         forwarders = new Forwarders(calls, name, readThrough);
-        witness = new RequestWitness(peers, ledger, roster, availability, forwarders, peerWatch);
-        polls = new Polls(peers, pulse, roster, witness, readThrough, admission::supply);
+        witness = new RequestWitness(peers, ledger, roster, peerWatch);
+        polls = new Polls(peers, pulse, roster, witness, forwarders, admission::supply);
         var outages = new OutageDetector(roster, this::isIndexNearlyFull);
         grace = new GracePeriod(loop, pulse, peers, ledger, roster, peerWatch, witness, polls, outages);
         closer = new Closer(loop, pulse, peers, ledger, roster, agreement, peerWatch, polls, grace);
@@ -223,7 +225,7 @@ final class TrioMember implements Peer.Handler {
                 .distinct()
                 .toList();
         forwarders.configure(outsiders);
-        roster.configure(catalog::findStream, trio.members().size() + outsiders.size());
+        roster.configure(catalog::findStream);
         intake.configure(catalog::findStream);
         sealed.configure(catalog::findStream);
         agreement.configure(trio.members());
@@ -261,7 +263,7 @@ final class TrioMember implements Peer.Handler {
             int failoverMillis,
             @Nullable Forwarded forwarded,
             Consumer<SaveOutcome> reply) {
-        peerWatch.heard();
+        peerWatch.wake();
         if (batch.isStamped() && recovery.isReady())
             stamper.save(stream, batch, (stamped, outcome) -> saveTimed(stream, stamped, outcome), reply);
         else if (recovery.isReady())
@@ -307,10 +309,9 @@ final class TrioMember implements Peer.Handler {
         });
     }
 
-    /** The last moment at which a request may have been refused or lost here. */
-    long failedAt() {
+    Soundness soundness() {
         peerWatch.wake();
-        return availability.failedAt();
+        return availability.soundness();
     }
 
     /** Whether no two members have been able to save a batch since this one started. */
@@ -341,13 +342,8 @@ final class TrioMember implements Peer.Handler {
             pulse.wake();
             return;
         }
-        peerWatch.heardFrom(peer);
+        peerWatch.heardFromPeer();
         peer.receive(envelope);
-    }
-
-    void started(NodeId node) {
-        Peer peer = peers.find(node);
-        if (peer != null) peerWatch.started(peer);
     }
 
     WireWriter compare(WireReader request) {
@@ -409,7 +405,7 @@ final class TrioMember implements Peer.Handler {
             case ENDORSED -> receipts.receiveEndorsed(peer, in);
             case EVIDENCE -> polls.receiveEvidence(peer, in);
             case JUDGED -> closer.receiveJudged(peer, in);
-            case SOURCE -> witness.receiveSource(peer, in);
+            case SOURCE -> witness.receiveSource(in);
             case RELEASE -> releaseHere();
             case RELEASE_GONE -> releaseGoneHere();
             case PING -> peer.send(Item.STATUS);
@@ -461,7 +457,6 @@ final class TrioMember implements Peer.Handler {
         if (retired) return;
         loop.schedule(PeerWatch.TICK_NANOS, this::tick);
         peerWatch.wake();
-        peerWatch.sendHeartbeats(nextPeer().slot(), grace.isRunning());
         for (Peer peer : peers) if (!fencing.shutsOut(peer)) peer.tick();
         fencing.tick(recovery.isReady() && isWhole());
         fencing.askForLaterFence();
@@ -505,11 +500,6 @@ final class TrioMember implements Peer.Handler {
     private int releaseHere() {
         grace.reconsider();
         return roster.releaseSilent(peers.siteMillis());
-    }
-
-    private Peer nextPeer() {
-        List<NodeId> members = trio.members();
-        return Objects.requireNonNull(peers.find(members.get((members.indexOf(self) + 1) % members.size())));
     }
 
     private boolean isIndexNearlyFull() {
@@ -603,7 +593,11 @@ final class TrioMember implements Peer.Handler {
             if (!recovery.isReady()) return;
             long now = peers.siteMillis();
             if (!seal.missing().isEmpty()) LOG.debug("Window {} is sealed without {}", window, seal.missing());
-            roster.sealed(window, seal.missing(), now);
+            roster.sealed(
+                    window,
+                    seal.missing(),
+                    () -> seal.batches().keys().stream().allMatch(key -> store.holds(window, key)),
+                    now);
             closer.sealed();
             givenUp.add(seal.missing().size());
             sealDelay.record(Math.max(0, now - Windows.endMillis(window)) * 1_000_000);

@@ -8,7 +8,6 @@ import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Trouble at the site makes no source late, and holds no window for a source that it didn't touch. */
 class AvailabilityTest {
@@ -27,9 +26,9 @@ class AvailabilityTest {
     }
 
     @Test
-    void aSlowClockHoldsNoWindowPastItsDeadlineWhileMembersTurnRequestsAway() {
+    void aSlowClockThatDeclaresHoldsNoWindowPastItsDeadlineWhileMembersTurnRequestsAway() {
         site.addProbes(9, false);
-        Probe slow = site.run(3000).addProbe(0, false);
+        Probe slow = site.run(3000).addProbe(0, false).declare(500);
         slow.clockMillis = -2700;
         slow.atFault = true;
         long window = site.window();
@@ -137,21 +136,34 @@ class AvailabilityTest {
         assertThat(SavingTest.late(site.run(2100).save(1, backlog))).isEmpty();
     }
 
+    /** While a member loses requests, a lag that a failover could explain is waited for. */
     @Test
-    void aClockThatStepsBackHoldsWindowsOnlyForTheFailoverGrace() {
-        Probe probe = site.addProbes(9, false).getFirst();
-        probe.atFault = true;
-        long window = site.run(3000).window();
-        probe.clockMillis = -2700;
-        for (int refusal = 0; refusal < 60; refusal++)
-            site.run(500).machine(0).run(() -> site.ingest(0).turnedAway());
-        assertThat(site.worstDelayMillis(window)).isGreaterThan(2700);
+    void aClockThatStepsBackFurtherThanAnyFailoverHoldsWindowsOnlyForTheFailoverGrace() {
+        long window = stepBackAmidRefusals(6000);
+        assertThat(site.worstDelayMillis(window)).isGreaterThan(6000);
         assertThat(site.worstDelayMillis(window + 14)).isLessThan(8);
         Promises.check(site);
     }
 
     @Test
-    @ExpectedToFail("The live members can't tell it from a source that has died, which may cost only the grace")
+    void aClockThatStepsBackLessHoldsThemUntilEveryMemberHasBeenSoundForThatLong() {
+        long window = stepBackAmidRefusals(2700);
+        assertThat(site.run(20_000).worstDelayMillis(window)).isBetween(2700L, 2720L);
+        assertThat(site.worstDelayMillis(window + 30 + 11)).isLessThan(8);
+        Promises.check(site);
+    }
+
+    private long stepBackAmidRefusals(long millis) {
+        Probe probe = site.addProbes(9, false).getFirst();
+        probe.atFault = true;
+        long window = site.run(3000).window();
+        probe.clockMillis = -millis;
+        for (int refusal = 0; refusal < 60; refusal++)
+            site.run(500).machine(0).run(() -> site.ingest(0).turnedAway());
+        return window;
+    }
+
+    @Test
     void aSourceThatDeclaresNothingAndMovesToAFrozenMemberIsNotLate() {
         Probe probe = site.addProbe(1, true);
         site.addProbes(9, false);
@@ -214,13 +226,18 @@ class AvailabilityTest {
     }
 
     @Test
-    void aSourceThatDiesAfterItsMemberIsBackCostsOnlyTheGrace() {
-        site.addProbes(12, false);
-        site.run(3000).machine(2).kill();
-        site.run(3000).machine(2).start();
-        long window = site.run(3000).window();
-        site.probes.get(2).die();
-        assertThat(site.run(12_000).worstDelayMillis(window)).isBetween(500L, 520L);
+    void aSourceThatDiesAfterItsMemberIsBackGetsTheLongWaitUntilThatHasBeenSoundForAsLong() {
+        for (long soundMillis : new long[] {3000, 11_000}) {
+            var other = new TestSite(1).start();
+            other.addProbes(12, false).forEach(probe -> probe.returnsHome = true);
+            other.run(3000).machine(2).kill();
+            other.run(3000).machine(2).start();
+            long window = other.run(soundMillis).window();
+            other.probes.get(2).die();
+            long delayMillis = other.run(12_000).worstDelayMillis(window);
+            if (soundMillis > 10_000) assertThat(delayMillis).isBetween(500L, 520L);
+            else assertThat(delayMillis).isBetween(6000L, 7000L);
+        }
     }
 
     @Test
@@ -310,11 +327,11 @@ class AvailabilityTest {
     }
 
     @Test
-    void aSourceThatDiesLongAfterItsMemberCostsOnlyTheGrace() {
+    void aSourceThatDiesLongAfterItsMemberGetsTheLongWait() {
         site.addProbes(12, false);
         site.run(15_000).machine(2).kill();
         long window = site.run(3000).window();
         site.probes.get(2).die();
-        assertThat(site.run(12_000).worstDelayMillis(window)).isBetween(500L, 520L);
+        assertThat(site.run(12_000).worstDelayMillis(window)).isBetween(10_000L, 10_020L);
     }
 }

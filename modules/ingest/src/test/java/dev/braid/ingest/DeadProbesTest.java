@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.wire.Windows;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A probe that fell silent by itself is no sign of a later outage, and hides none. */
 class DeadProbesTest {
@@ -78,7 +77,6 @@ class DeadProbesTest {
     }
 
     @Test
-    @ExpectedToFail("Jobs that finish as the probes fall silent pass for proof that the site can be reached")
     void jobsThatFinishAsAnOutageBeginsDoNotHideIt() {
         for (Probe probe : cutOffAfterJobs(0)) assertThat(probe.lateWindows()).isEmpty();
     }

@@ -32,18 +32,22 @@ class FallingBehindTest {
     }
 
     @Test
-    void aSourceThatIsBackAndAheadOfASiteWhichIsBehindIsAwaitedAgain() {
+    void aSourceThatWasGivenUpOnHoldsNoWindowUntilItHasReachedThePresent() {
         TestSite site = steady(1);
-        site.probes.forEach(probe -> probe.lanes = 1);
         Probe back = oneAtATime(site);
-        site.run(3000).probes.getLast().fallSilent(3000);
-        site.run(2000).probes.forEach(probe -> probe.queueMillis = 500);
+        site.run(3000).probes.getLast().fallSilent(5000);
         back.queueMillis = 200;
-        long window = site.run(10_000).windows().lastKey() + 1;
-        assertThat(back.lateWindows()).isNotEmpty();
-        site.probes.forEach(probe -> probe.queueMillis = 0);
-        back.queueMillis = 200;
-        assertThat(site.run(15_000).probes.getLast().lateWindows()).allMatch(late -> late < window);
+        // The site falls further behind than the source is, and then catches up with the present.
+        site.run(2000).probes.subList(0, 9).forEach(probe -> probe.fallSilent(8000));
+        long window = site.run(9000).window();
+        assertThat(site.run(10_000).worstDelayMillis(window)).isLessThan(8);
+        assertThat(back.lateWindows()).contains(window);
+
+        back.queueMillis = 0;
+        window = site.run(2000).runToPhase(700).window();
+        back.fallSilent(600);
+        assertThat(site.run(3000).worstDelayMillis(window)).isBetween(300L, 500L);
+        assertThat(back.lateWindows().tailSet(window)).isEmpty();
     }
 
     @Test
@@ -124,6 +128,7 @@ class FallingBehindTest {
         var site = new TestSite(syncMillis).start();
         List<Probe> right = site.addProbes(30, false), slow = site.addProbes(9, false);
         slow.forEach(probe -> probe.clockMillis = -4000);
+        right.forEach(probe -> probe.returnsHome = true);
         for (Probe probe : site.probes) {
             probe.lanes = 1;
             probe.batchMillis = 200;
@@ -217,7 +222,8 @@ class FallingBehindTest {
 
     private static TestSite steady(long seed) {
         var site = new TestSite(seed).start();
-        site.addProbes(9, false);
+        // Or their hedges could leave a node with no senders, which makes every wait a long one.
+        site.addProbes(9, false).forEach(probe -> probe.returnsHome = true);
         return site.run(3000);
     }
 

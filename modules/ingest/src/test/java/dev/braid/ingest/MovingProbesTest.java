@@ -8,7 +8,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Probes that keep coming back to a failed node, as behind a balancer, and try another after a second. */
 class MovingProbesTest {
@@ -65,7 +64,6 @@ class MovingProbesTest {
     }
 
     @Test
-    @ExpectedToFail("Waiting for a probe that can't keep up would hold the site for as long as the node is out")
     void aProbeThatLosesGroundByGoingBackToAFrozenNodeIsNeverLate() {
         TestSite site = new TestSite(1).start();
         Probe probe = site.addProbe(0, false).declare(500);
@@ -78,7 +76,6 @@ class MovingProbesTest {
     }
 
     @Test
-    @ExpectedToFail("Quick turns at a dead node leave no trace, so the probe passes for one that has moved away")
     void aProbeWhoseTurnsAtADeadNodeBecomeSlowIsNeverLate() {
         TestSite site = new TestSite(1).start();
         Probe probe = site.addProbe(0, false);

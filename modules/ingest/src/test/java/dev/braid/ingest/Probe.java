@@ -51,6 +51,12 @@ final class Probe {
     /** Whether it sends each batch to the next of the site's nodes. */
     boolean takesTurns;
 
+    /** Whether it offers each batch first to any node, as behind a balancer. */
+    boolean wanders;
+
+    /** Where in their period its batches end. */
+    long phaseMillis;
+
     /** Whether it has done anything for which the site may give up on it. */
     boolean atFault;
 
@@ -129,7 +135,7 @@ final class Probe {
     }
 
     private void announce() {
-        until = Math.floorDiv(site.world.millis() + clockMillis, batchMillis) * batchMillis;
+        until = Math.floorDiv(site.world.millis() + clockMillis - phaseMillis, batchMillis) * batchMillis + phaseMillis;
         emit(TestSite.batch(name, Windows.startMillis(Windows.of(until - 1)), until, false, 0));
     }
 
@@ -190,6 +196,7 @@ final class Probe {
         one.receipt = receipt;
         one.receiptMillis = site.world.millis();
         if (takesTurns) node = (target + 1) % site.ids.size();
+        else if (wanders) node = Math.floorMod(one.batch.digest().low(), site.ids.size());
         else if (!returnsHome) node = target;
         inFlight--;
         pump();

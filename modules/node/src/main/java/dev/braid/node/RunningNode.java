@@ -40,9 +40,6 @@ import org.slf4j.LoggerFactory;
 public final class RunningNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RunningNode.class);
 
-    /** Three times the longest round trip within a trio. */
-    private static final long GREETING_NANOS = 150_000_000;
-
     /** What a node takes from its process. {@code fatal} gets any exception that escapes on the node's threads. */
     public record Shell(Sockets sockets, HttpLimits limits, WarmUp warmUp, Consumer<Throwable> fatal) {
         public static Shell ofThisProcess(Consumer<Throwable> fatal) throws IOException {
@@ -85,7 +82,6 @@ public final class RunningNode implements AutoCloseable {
             var server = new HttpServer(shell.limits(), certificate, metrics);
             listen(peerAddress, () -> network.bind(peerAddress));
             loop.execute(() -> start(boot.apply(new Platform(loop, network, disk, metrics)), server, certificate));
-            awaitGreetings();
             // Only now, since a probe that is refused moves on sooner than one that is kept waiting.
             listen(
                     httpAddress,
@@ -177,13 +173,6 @@ public final class RunningNode implements AutoCloseable {
         if (alerts != null) warnings.addAll(alerts.warnings());
         watches.forEach(watch -> warnings.addAll(watch.warnings()));
         return warnings;
-    }
-
-    /** The trio must have heard of this start before a probe can hang on the port, or it would blame the probe. */
-    private void awaitGreetings() {
-        var over = new CompletableFuture<Void>();
-        loop.execute(() -> loop.schedule(GREETING_NANOS, () -> over.complete(null)));
-        over.join();
     }
 
     /** A cluster file may give HTTP the same port number, and the node works without these connections. */

@@ -61,7 +61,7 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
     volatile boolean current = true;
     volatile boolean turnedAway;
     final List<String> refusedSources = new CopyOnWriteArrayList<>();
-    final List<String> glimpsedSources = new CopyOnWriteArrayList<>();
+    final List<String> brokenOffSources = new CopyOnWriteArrayList<>();
     volatile int failoverMillis;
     volatile int windowsRead;
     volatile long oldestReadable;
@@ -155,8 +155,8 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
     }
 
     @Override
-    public void glimpsed(String stream, String source) {
-        glimpsedSources.add(source);
+    public void brokenOff(String stream, String source) {
+        brokenOffSources.add(source);
     }
 
     @Override

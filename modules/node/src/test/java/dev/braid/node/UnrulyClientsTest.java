@@ -199,7 +199,7 @@ class UnrulyClientsTest {
         connect()
                 .send(Wire.head("POST", BATCHES, INGEST, "Content-Length: 50000") + batch(10))
                 .close();
-        TestNode.await("ingest told", () -> node.member.glimpsedSources.contains("p"));
+        TestNode.await("ingest told", () -> node.member.brokenOffSources.contains("p"));
     }
 
     @Test

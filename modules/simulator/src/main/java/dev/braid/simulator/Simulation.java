@@ -213,11 +213,11 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
         if (settings.storms() == 0
                 || prelude == Prelude.ROLLING_RESTART
                 || prelude == Prelude.ORDINARY_DAY
-                || random.nextInt(3) > 0)
+                || random.nextBoolean())
             return number % 2 == 0 ? SimulatedSource.Manner.DECLARING : SimulatedSource.Manner.HEDGING;
         return number == PROBES_PER_SITE - 1 && prelude == Prelude.NONE
                 ? SimulatedSource.Manner.FLAKY
-                : SimulatedSource.Manner.NAIVE;
+                : new Dice(random).one(SimulatedSource.Manner.PLAIN);
     }
 
     private void followNewQueries() {

@@ -144,7 +144,9 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, kind VARCHAR);
             switch (step == 15 ? 3 : random.nextInt(4)) {
                 case 0 -> cluster.apply(slow(random.nextInt(3)));
                 case 1 -> cluster.apply(OUTER);
-                case 2 -> cluster.apply("ALTER STREAM measurements ADD COLUMN c" + step + " BIGINT;");
+                case 2 ->
+                    cluster.apply("ALTER STREAM measurements ADD COLUMN c" + step + " BIGINT;"
+                            + " ALTER STREAM measurements SET (failover = '" + (100 + step) + " ms');");
                 default -> {
                     names.add("q" + step);
                     cluster.createAndCompare(names.getLast());

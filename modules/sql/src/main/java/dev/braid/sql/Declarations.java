@@ -56,7 +56,7 @@ final class Declarations {
         if (statement.body() instanceof Statement.Query) {
             if (!queries.add(statement.name()))
                 throw statement.at().refuse("this script already has a query " + statement.name());
-        } else if (!(statement.body() instanceof Statement.AddedColumn)
+        } else if (!(statement.body() instanceof Statement.Alteration)
                 && byName.get(statement.name()) instanceof Statement old) {
             checkReplacement(old, statement);
             // Declaring a stream again leaves it the columns that it has gained since, and a view what it was bound to.
@@ -69,7 +69,7 @@ final class Declarations {
 
     /** A stored definition that can't be bound keeps its name, lest an older one be used in its place. */
     void hide(Statement statement) {
-        if (statement.body() instanceof Statement.Stream || statement.body() instanceof Statement.AddedColumn) return;
+        if (statement.body() instanceof Statement.Stream || statement.body() instanceof Statement.Alteration) return;
         names.relations().remove(statement.name());
         names.functions().remove(statement.name());
         byName.put(statement.name(), statement);
@@ -84,7 +84,7 @@ final class Declarations {
             throw next.at()
                     .refuse("the stream " + old.name()
                             + " exists, and its saved rows fix its definition; to add a column, write ALTER STREAM "
-                            + old.name() + " ADD COLUMN");
+                            + old.name() + " ADD COLUMN, and to change an option, SET");
         if (!next.replace()) throw next.at().refuse(old.name() + " exists; to change it, write CREATE OR REPLACE");
     }
 
@@ -92,7 +92,7 @@ final class Declarations {
     Planner.Declaration restore(Statement statement) {
         try {
             Planner.Declaration declaration = budget.statement(() -> declare(statement));
-            if (!(declaration instanceof Planner.DeclaredQuery || statement.body() instanceof Statement.AddedColumn))
+            if (!(declaration instanceof Planner.DeclaredQuery || statement.body() instanceof Statement.Alteration))
                 byName.put(statement.name(), statement);
             return declaration;
         } catch (SqlException e) {
@@ -119,6 +119,9 @@ final class Declarations {
             }
             case Statement.AddedColumn(var field) -> {
                 return declareStream(statement, widened(statement, field));
+            }
+            case Statement.Waits waits -> {
+                return declareStream(statement, waits.applyTo(altered(statement)));
             }
             case Statement.Query(var options, RankingMode rankingMode, var select) -> {
                 Relation query = bind(select);
@@ -162,9 +165,14 @@ final class Declarations {
         return new Planner.DeclaredStream(name, statement.sql(), stream);
     }
 
-    private StreamDefinition widened(Statement statement, Field added) {
+    private StreamDefinition altered(Statement statement) {
         StreamDefinition stream = streams.get(statement.name());
         if (stream == null) throw statement.at().refuse("no stream is named " + statement.name());
+        return stream;
+    }
+
+    private StreamDefinition widened(Statement statement, Field added) {
+        StreamDefinition stream = altered(statement);
         List<Field> fields = stream.schema().fields();
         if (fields.contains(added)) return stream;
         if (fields.stream().anyMatch(field -> field.name().equalsIgnoreCase(added.name())))

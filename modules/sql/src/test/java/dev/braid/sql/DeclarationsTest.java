@@ -1,6 +1,7 @@
 package dev.braid.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
@@ -23,8 +24,22 @@ class DeclarationsTest {
                 new Field("Name", Type.VARCHAR, false),
                 new Field("a b", Type.decimal(2), true));
         assertThat(planner.plan(List.of(), "/* ; */ " + sql + " -- the end\n;;"))
+                .containsExactly(new Planner.DeclaredStream(
+                        "s", sql, new StreamDefinition("s", schema, 2000, 10_000, 60_000, 0)));
+    }
+
+    @Test
+    void aStreamsOptionsCanBeSetLater() {
+        var earlier = List.of("CREATE STREAM s (ts TIMESTAMP) WITH (grace = '2 s', failover = '500 ms')");
+        var schema = Schema.of(new Field("ts", Type.TIMESTAMP, false));
+        assertThat(planner.plan(
+                        earlier, "ALTER STREAM s SET (outage_grace = '1 min'); ALTER STREAM s SET (failover = 'none')"))
+                .extracting(declared -> ((Planner.DeclaredStream) declared).stream())
                 .containsExactly(
-                        new Planner.DeclaredStream("s", sql, new StreamDefinition("s", schema, 2000, 10_000, 60_000)));
+                        new StreamDefinition("s", schema, 2000, 10_000, 60_000, 500),
+                        new StreamDefinition("s", schema, 2000, 10_000, 60_000, 0));
+        assertThatThrownBy(() -> planner.plan(earlier, "ALTER STREAM s SET (failover = '6 s')"))
+                .hasMessageContaining("at most 5 s");
     }
 
     @Test

@@ -116,15 +116,9 @@ final class BackupSql {
     private void compareStream(int place) {
         String name = saved.all().get(place).name();
         BitSet texts = saved.reached(List.of(name), place + 1, outliner);
-        StreamDefinition theirs = ((Planner.DeclaredStream) planner.plan(
-                                saved.texts(texts.get(0, place)),
-                                saved.all().get(place).sql())
-                        .getFirst())
-                .stream();
+        StreamDefinition theirs = streamAt(place, texts);
         StreamDefinition ours = state.catalog().findStream(name);
-        if (ours == null
-                ? standing(name) < 0
-                : theirs.equals(ours.with(theirs.schema())) && extendsColumns(theirs, ours)) {
+        if (ours == null ? standing(name) < 0 : extendsColumns(theirs, ours) && hasHadOptionsOf(ours, texts)) {
             if (theirs.equals(ours)) return;
             (ours == null ? needed : widening).or(texts);
             streams.add(theirs);
@@ -135,6 +129,20 @@ final class BackupSql {
             problems.add(
                     "The stream " + name + " was not restored, since the cluster has that name with other columns");
         }
+    }
+
+    /** The backup's stream, as it was after one of the texts that made it. */
+    private StreamDefinition streamAt(int place, BitSet texts) {
+        List<Planner.Declaration> declared = planner.plan(
+                saved.texts(texts.get(0, place)), saved.all().get(place).sql());
+        return ((Planner.DeclaredStream) declared.getFirst()).stream();
+    }
+
+    /** If so, any other options that the backup's stream has were set later. */
+    private boolean hasHadOptionsOf(StreamDefinition ours, BitSet texts) {
+        return texts.stream()
+                .mapToObj(place -> streamAt(place, texts))
+                .anyMatch(theirs -> theirs.equals(ours.with(theirs.schema())));
     }
 
     private static boolean extendsColumns(StreamDefinition wider, StreamDefinition stream) {

@@ -201,7 +201,8 @@ final class CatalogPages {
     private static ObjectNode describe(StreamDefinition stream) {
         ObjectNode page = ApiJson.object().put("name", stream.name());
         putColumns(page, stream.schema());
-        return page.put("grace_ms", stream.graceMillis())
+        return page.put("failover_ms", stream.failoverMillis() == 0 ? null : Integer.valueOf(stream.failoverMillis()))
+                .put("grace_ms", stream.graceMillis())
                 .put("failover_grace_ms", stream.failoverGraceMillis())
                 .put("outage_grace_ms", stream.outageGraceMillis());
     }

@@ -40,7 +40,7 @@ public final class QueryCodec {
     }
 
     static StreamDefinition readStream(WireReader in) {
-        return new StreamDefinition(in.text(), readSchema(in), in.varint(), in.varint(), in.varint());
+        return new StreamDefinition(in.text(), readSchema(in), in.varint(), in.varint(), in.varint(), 0);
     }
 
     /** All of a query but its plan, which never changes and is kept apart. */

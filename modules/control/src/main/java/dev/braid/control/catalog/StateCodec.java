@@ -43,6 +43,7 @@ final class StateCodec {
     private static final String LEVEL = "level";
     private static final String BINDINGS = "bindings";
     private static final String HELD_FEEDS = "held-feeds";
+    private static final String FAILOVERS = "failovers";
     private static final String GAINS = "gains";
     private static final String REQUESTS = "requests";
     private static final String SILENCES = "silences";
@@ -122,6 +123,9 @@ final class StateCodec {
                 .list(
                         state.definitions().all(),
                         (out, definition) -> out.text(definition.name()).text(definition.sql()));
+        if (catalog.streams().stream().anyMatch(stream -> stream.failoverMillis() > 0))
+            for (StreamDefinition stream : catalog.streams())
+                section.apply(FAILOVERS).varint(stream.failoverMillis());
         section.apply(BINDINGS)
                 .list(
                         state.definitions().bindings().entrySet(),
@@ -186,7 +190,7 @@ final class StateCodec {
                 version,
                 sections.read(SITES, TopologyCodec::read),
                 sections.read(MEMBERS, in -> Fields.readList(in, Fields::readNode)),
-                streams.streams(),
+                sections.readOr(FAILOVERS, in -> readFailovers(in, streams.streams()), streams.streams()),
                 List.copyOf(queries),
                 readFeeds(sections),
                 new Placement(replicas),
@@ -229,6 +233,12 @@ final class StateCodec {
                 REPLICAS + id,
                 in -> new Placement.Group(in.list(_ -> readCopy(in).serving(in.bool())))));
         return sections.read(QUERY + id, in -> QueryCodec.readQuery(in, plan));
+    }
+
+    private static List<StreamDefinition> readFailovers(WireReader in, List<StreamDefinition> streams) {
+        return streams.stream()
+                .map(stream -> stream.withFailover(in.bounded(StreamDefinition.MOST_FAILOVER_MILLIS)))
+                .toList();
     }
 
     private static List<Feed> readFeeds(Sections sections) {

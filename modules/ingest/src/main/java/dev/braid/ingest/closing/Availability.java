@@ -8,58 +8,44 @@ public final class Availability {
     /** What the gateway tells a source that it refuses. */
     static final long RETRY_AFTER_MILLIS = 1000;
 
-    /** With heartbeats, a member that hears from nobody for this long is cut off, and TCP's first retry is lost too. */
-    private static final long CUT_MILLIS = 180;
-    /** After a cut this long a request may be left to its source's timeout. */
-    private static final long LONG_CUT_MILLIS = 400;
+    /** So many failures start the long wait again. Any more only stop it, or a dead source could be waited for without end. */
+    private static final int MOST_RESTARTS = 2;
 
     /** Less than a source's timeout, so a request that is abandoned within it came before the member woke. */
     private static final long WAKING_MILLIS = 2000;
 
     final ReadThrough readThrough;
+    final Hearing hearing;
 
+    /** The time in which it could save nothing. */
     private final Gaps downtime;
-    /** The downtime, and the time in which requests were refused or long kept from this member. */
+
+    /** The downtime, and the time in which requests were shut out. */
     private final Gaps failures;
-    /** The failures, and the moments in which a request may have been held up briefly. */
-    private final Gaps gaps;
 
-    /** The downtime, and the time in which a request may have been lost without this member's learning whose it was. */
-    private final Gaps blindness;
-
-    private long heardAt;
-    private long requestAt;
+    private long shutOutAt;
     private long refusedAt = ReadThrough.NEVER;
     private long stoppedAt = ReadThrough.NEVER;
-    private long downAt = ReadThrough.NEVER;
-    private long shutOutAt;
-    private int shutOuts;
+    private long doubtedAt;
     private long troubledAt;
 
-    public Availability(ReadThrough readThrough) {
+    public Availability(ReadThrough readThrough, Hearing hearing) {
         this.readThrough = readThrough;
-        heardAt = shutOutAt = troubledAt = readThrough.nowAt();
-        downtime = new Gaps(heardAt);
-        failures = new Gaps(heardAt);
-        gaps = new Gaps(heardAt);
-        blindness = new Gaps(heardAt);
+        this.hearing = hearing;
+        shutOutAt = doubtedAt = troubledAt = readThrough.nowAt();
+        downtime = new Gaps(shutOutAt, 0);
+        failures = new Gaps(shutOutAt, PeerWatch.FAILURE_MILLIS);
     }
 
-    /** The gateway has refused a request without learning its source. */
+    /** The gateway has refused a request without learning its source, which may be any, and will be back in a second. */
     public void refusedUnknownSource() {
         refused();
-        wasBlind(readThrough.at(), refusedDueAt());
+        shutOut(readThrough.at(), nowAt() + RETRY_AFTER_MILLIS);
     }
 
-    /** The gateway has refused a request unparsed. That slows every source that sends here, whoever sent this one. */
-    public void refused() {
-        refusedAt = troubledAt = nowAt();
-        skip(readThrough.at(), refusedAt + RETRY_AFTER_MILLIS);
-    }
-
-    /** The last moment at which a request may have been refused or lost here. */
-    public long failedAt() {
-        return Math.max(Math.max(refusedAt, stoppedAt), shutOutAt);
+    public Soundness soundness() {
+        long failedAt = Math.min(nowAt(), Math.max(failures.lastUntilAt(), refusedAt));
+        return new Soundness(readThrough.at(), failedAt, hearing.deafUntilAt(), hearing.requestAt());
     }
 
     /** Whether the member is still reading what came while its process stood still. */
@@ -67,58 +53,23 @@ public final class Availability {
         return nowAt() - stoppedAt < WAKING_MILLIS;
     }
 
-    /** The last moment at which it could save nothing. It then misses copies, so it can't tell which requests matter. */
-    long downAt() {
-        return downAt;
-    }
-
-    long stoppedAt() {
-        return stoppedAt;
-    }
-
     long nowAt() {
         return readThrough.nowAt();
     }
 
-    /** A peer's message or a source's request has been read. */
-    void heard(boolean expected) {
-        if (expected) checkLink();
-        heardAt = nowAt();
+    /** The gateway has had no room for a live request. So loaded a node may also be leaving connections unaccepted. */
+    void refused() {
+        refusedAt = troubledAt = nowAt();
     }
 
-    long heardAt() {
-        return heardAt;
-    }
-
-    void heardRequest() {
-        requestAt = nowAt();
-    }
-
-    long requestAt() {
-        return requestAt;
-    }
-
-    /** When the sources that were refused unnamed are due back. */
-    long refusedDueAt() {
-        return refusedAt + RETRY_AFTER_MILLIS;
-    }
-
-    /** Call only while the peers send heartbeats. */
-    void checkLink() {
-        if (readThrough.at() - heardAt <= CUT_MILLIS) return;
-        doubt(heardAt, nowAt());
-        if (nowAt() - heardAt < LONG_CUT_MILLIS) return;
-        skip(heardAt, nowAt());
-        shutOut(nowAt());
+    long refusedAt() {
+        return refusedAt;
     }
 
     /** This member has been unable to save anything since then. */
     void wasDown(long sinceAt) {
-        downAt = nowAt();
         downtime.add(sinceAt, nowAt());
-        wasBlind(sinceAt, nowAt());
-        skip(sinceAt, nowAt());
-        noteTrouble();
+        fail(sinceAt, nowAt());
     }
 
     /** The process has stood still since then, for so long that sources may have abandoned their requests. */
@@ -127,38 +78,27 @@ public final class Availability {
         stoppedAt = nowAt();
     }
 
-    void wasBlind(long fromAt, long untilAt) {
-        blindness.add(fromAt, untilAt);
-    }
-
-    void skip(long fromAt, long untilAt) {
-        failures.add(fromAt, untilAt);
-        doubt(fromAt, untilAt);
-    }
-
-    /**
-     * A request may have been held up meanwhile, but only briefly. That can use up a source's grace. It can't use up
-     * failover_grace, which would only be drawn out by every false alarm.
-     */
-    void doubt(long fromAt, long untilAt) {
-        gaps.add(fromAt, untilAt);
-    }
-
-    /** Requests were kept from this member until then, for so long that their sources may be backing off. */
-    void shutOut(long untilAt) {
-        if (untilAt - shutOutAt > PeerWatch.FAILURE_MILLIS) shutOuts++;
-        else skip(shutOutAt, untilAt);
+    /** Requests were lost meanwhile, and perhaps those to the other members too, so their sources may be backing off. */
+    void shutOut(long fromAt, long untilAt) {
         shutOutAt = Math.max(shutOutAt, untilAt);
-        noteTrouble();
-    }
-
-    /** How many separate times that has happened. */
-    int shutOuts() {
-        return shutOuts;
+        fail(fromAt, untilAt);
     }
 
     long shutOutAt() {
         return shutOutAt;
+    }
+
+    /**
+     * Many sources were held up until then, though none need have lost a request. That starts the short waits again. It
+     * leaves failover_grace alone, which every false alarm would draw out.
+     */
+    void doubt(long untilAt) {
+        doubtedAt = Math.max(doubtedAt, untilAt);
+    }
+
+    /** The end of the last doubt or failure. */
+    long doubtedAt() {
+        return doubtedAt;
     }
 
     /** Something has happened to the trio that may have held up a source's first batch. */
@@ -167,24 +107,20 @@ public final class Availability {
     }
 
     boolean wasTroubledWithin(long millis) {
-        return countedMillis(troubledAt, nowAt()) < millis;
+        return nowAt() - Math.max(troubledAt, doubtedAt) < millis;
     }
 
-    long countedMillis(long fromAt, long untilAt) {
-        return gaps.countedMillis(fromAt, untilAt);
-    }
-
-    /** The same with the doubtful moments counted. */
+    /** How much of the long wait has run between two moments. */
     long soundMillis(long fromAt, long untilAt) {
-        return failures.countedMillis(fromAt, untilAt);
-    }
-
-    /** The time in which this member would have seen any request of a source, since requests were last kept from it. */
-    long watchedMillis(long fromAt, long untilAt) {
-        return blindness.countedMillis(Math.max(fromAt, shutOutAt), untilAt);
+        return failures.countedMillis(failures.after(MOST_RESTARTS, fromAt), untilAt);
     }
 
     long uptimeMillisSince(long fromAt) {
         return downtime.countedMillis(fromAt, nowAt());
+    }
+
+    private void fail(long fromAt, long untilAt) {
+        failures.add(fromAt, untilAt);
+        doubt(Math.min(untilAt, nowAt()));
     }
 }

@@ -153,10 +153,7 @@ public final class Closer {
             }
             askedStalled = true;
             askedForAll = hasAll;
-            List<Source> sources = roster.uncovered(window);
-            int silent = 1 - slot;
-            if (!hasAll) sources.removeIf(source -> !source.reliesOn(silent));
-            polls.askForSpares(peer, window, sources);
+            polls.askForSpares(peer, window, roster.uncovered(window));
         }
     }
 

@@ -6,27 +6,38 @@ import dev.braid.wire.WireWriter;
 /**
  * What one member can testify about a source that hasn't covered a window.
  *
- * @param idleMillis the source's {@link IdleTime}, with the moments of {@link Availability#doubt} counted
- * @param silentMillis how long the source has kept this window waiting, beyond doubt
- * @param fault what the member may have done to the source's requests since that was last up to date
- * @param used whether the source has lately sent its batches there
+ * @param waitedMillis how long the wait has run here, since it started or was last in doubt
+ * @param idleMillis the source's {@link IdleTime}
+ * @param silentMillis how much of the wait has passed since the source last did anything towards the window
+ * @param absentMillis the same over all the time in which this member could have saved its batch, doubtful moments too
  */
-record Evidence(long idleMillis, long silentMillis, Fault fault, boolean used) {
-    enum Fault {
-        NONE,
-        /** A request may have been refused, or answered after the source had stopped waiting. */
-        DROPPED,
-        /** The source was refused by name, or the member was down or cut off. */
-        SHUT_OUT
+record Evidence(Standing standing, long waitedMillis, long idleMillis, long silentMillis, long absentMillis) {
+    /** What the member may have done to the batch that is owed. */
+    enum Standing {
+        /** Nothing: it would have taken it. */
+        SOUND,
+        /** It has stalled or heard nobody, so the batch may have had to go to another node. */
+        UNSURE,
+        /** It has refused the source, or all were shut out. The source's offer to a second node may have been lost too. */
+        FAILED
     }
 
-    private static final Fault[] FAULTS = Fault.values();
+    private static final Standing[] STANDINGS = Standing.values();
 
     static Evidence read(WireReader in) {
-        return new Evidence(in.varint(), in.varint(), in.oneOf(FAULTS), in.bool());
+        return new Evidence(in.oneOf(STANDINGS), in.varint(), in.varint(), in.varint(), in.varint());
     }
 
     void write(WireWriter out) {
-        out.varint(idleMillis).varint(silentMillis).u8(fault.ordinal()).bool(used);
+        out.u8(standing.ordinal())
+                .varint(waitedMillis)
+                .varint(idleMillis)
+                .varint(silentMillis)
+                .varint(absentMillis);
+    }
+
+    /** How much of its grace the source has used. */
+    long usedMillis() {
+        return Math.min(waitedMillis, idleMillis);
     }
 }

@@ -1,10 +1,8 @@
 package dev.braid.ingest.closing;
 
-import dev.braid.cluster.NodeId;
-
 /**
  * How a request came from a node outside the trio.
  *
  * @param delayMillis how long that keeps the source waiting: at that node, and on the way here and back
  */
-public record Forwarded(NodeId by, long delayMillis) {}
+public record Forwarded(long delayMillis) {}

@@ -1,29 +1,34 @@
 package dev.braid.ingest.closing;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.ingest.closing.Evidence.Standing;
 import dev.braid.ingest.link.Calls;
 import dev.braid.overlay.Messenger;
 import dev.braid.wire.WireWriter;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** The read-through times of the nodes outside the trio that pass batches on to this member. */
+/** The {@link Soundness} of the site's ingest nodes outside this trio, any of which may be holding a source's batch. */
 public final class Forwarders {
-    /** A node that takes longer to answer has stalled, which counts as a failure in a member too. */
     private static final long TIMEOUT_NANOS = PeerWatch.FAILURE_MILLIS * 1_000_000;
 
-    static final class Forwarder {
-        long throughAt = ReadThrough.NEVER;
-        long failedAt = ReadThrough.NEVER;
-        private boolean asking;
+    private static final class Forwarder {
+        final NodeId id;
+
+        @Nullable
+        Soundness said;
+
+        boolean asking;
+
+        Forwarder(NodeId id) {
+            this.id = id;
+        }
     }
 
     private final Calls calls;
     private final String trio;
     private final ReadThrough readThrough;
-    private final Map<NodeId, Forwarder> known = new HashMap<>();
-    private List<NodeId> outsiders = List.of();
+    private List<Forwarder> all = List.of();
 
     public Forwarders(Calls calls, String trio, ReadThrough readThrough) {
         this.calls = calls;
@@ -31,39 +36,48 @@ public final class Forwarders {
         this.readThrough = readThrough;
     }
 
-    /** Names the site's ingest nodes that are not in this trio. */
     public void configure(List<NodeId> outsiders) {
-        this.outsiders = outsiders;
+        if (!outsiders.equals(all.stream().map(forwarder -> forwarder.id).toList()))
+            all = outsiders.stream().map(Forwarder::new).toList();
     }
 
-    List<NodeId> all() {
-        return outsiders;
+    int count() {
+        return all.size();
     }
 
-    /** A forwarder's answer. It gives ages, since the two nodes' clocks have nothing in common. */
-    public static WireWriter answer(long nowAt, long throughAt, long failedAt) {
-        return new WireWriter().varint(nowAt - throughAt).varint(nowAt - failedAt);
-    }
-
-    /** Returns what a node last said, and asks it again. */
-    Forwarder ask(NodeId node) {
-        Forwarder forwarder = known.computeIfAbsent(node, _ -> new Forwarder());
-        if (forwarder.asking) return forwarder;
-        forwarder.asking = true;
+    /** Asks each that has answered the last time. */
+    void ask(Runnable answered) {
         long askedAt = readThrough.nowAt();
-        calls.call(
-                new Calls.Target(node, trio, Messenger.Priority.LIVE, TIMEOUT_NANOS),
-                Calls.Request.READ_THROUGH,
-                new WireWriter(),
-                in -> {
-                    forwarder.asking = false;
-                    forwarder.throughAt = askedAt - in.varint();
-                    forwarder.failedAt = Math.max(forwarder.failedAt, readThrough.nowAt() - in.varint());
-                },
-                () -> {
-                    forwarder.asking = false;
-                    forwarder.failedAt = readThrough.nowAt();
-                });
-        return forwarder;
+        for (Forwarder forwarder : all) {
+            if (forwarder.asking) continue;
+            forwarder.asking = true;
+            calls.call(
+                    new Calls.Target(forwarder.id, trio, Messenger.Priority.LIVE, TIMEOUT_NANOS),
+                    Calls.Request.READ_THROUGH,
+                    new WireWriter(),
+                    in -> {
+                        forwarder.asking = false;
+                        forwarder.said = Soundness.read(in, askedAt, readThrough.nowAt());
+                        answered.run();
+                    },
+                    () -> forwarder.asking = false);
+        }
+    }
+
+    /** A forwarder knows no sources, so this member's own evidence stands for it, as far as the forwarder has read. */
+    @Nullable
+    Evidence evidence(int index, Owed batch, Evidence own) {
+        Soundness said = all.get(index).said;
+        if (said == null) return null;
+        Standing standing = said.vouchesFor(batch)
+                ? Standing.SOUND
+                : said.failedAt() < batch.madeFromAt() ? Standing.UNSURE : Standing.FAILED;
+        long unreadMillis = Math.max(0, readThrough.at() - said.throughAt());
+        return new Evidence(
+                standing,
+                own.waitedMillis() - unreadMillis,
+                own.idleMillis() - unreadMillis,
+                own.silentMillis() - unreadMillis,
+                0);
     }
 }

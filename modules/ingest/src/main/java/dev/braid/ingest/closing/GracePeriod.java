@@ -20,7 +20,7 @@ public final class GracePeriod {
     /** The sources that a window waits for, and the rule under which the longest wait runs. */
     public record Wait(List<SourceId> sources, Rule rule) {}
 
-    /** Most windows are covered well within this time, and then cost nothing here. */
+    /** Most batches come well within this time of when they are due, and their windows then cost nothing here. */
     static final long STALL_MILLIS = 80;
 
     private static final Logger LOG = LoggerFactory.getLogger(GracePeriod.class);
@@ -29,6 +29,7 @@ public final class GracePeriod {
     private static final long MARKER_MILLIS = 10, LOOK_MILLIS = 50;
 
     private static final long NOTABLE_WAIT_MILLIS = 1500;
+    private static final long NOT_CHECKING = Long.MAX_VALUE;
 
     private final Loop loop;
     private final Pulse pulse;
@@ -48,6 +49,10 @@ public final class GracePeriod {
     private Rule rule = Rule.GRACE;
     private final Set<Rule> loggedRules = EnumSet.noneOf(Rule.class);
     private long beganAt;
+    private long askedPastAt = ReadThrough.NEVER;
+
+    /** Since when a source has been overdue for this window. */
+    private long checkingSinceAt = NOT_CHECKING;
 
     public GracePeriod(
             Loop loop,
@@ -80,11 +85,12 @@ public final class GracePeriod {
         return new Wait(ids(roster.uncovered(ledger.judgedBefore())), rule);
     }
 
+    /** An outage that no window is waiting in can still make a source back off until one does. */
     public void tick() {
-        if (roster.awaitedCount() == 0 && !peerWatch.hasJustWoken()) return;
+        boolean mayBeCutOff = roster.awaitedCount() > 0 && availability.hearing.isDeaf();
+        if (!mayBeCutOff && !peerWatch.hasJustWoken()) return;
         availability.readThrough.refresh(() -> {
             survey();
-            askPastQuietPeer();
             if (!isRunning() && Windows.endMillis(ledger.judgedBefore()) <= peers.siteMillis()) pulse.wake();
         });
     }
@@ -104,6 +110,7 @@ public final class GracePeriod {
         rule = Rule.GRACE;
         loggedRules.clear();
         beganAt = availability.nowAt();
+        checkingSinceAt = NOT_CHECKING;
         if (!measuring) measureIn(lookAt - availability.nowAt());
     }
 
@@ -116,9 +123,8 @@ public final class GracePeriod {
         List<Source> uncovered = roster.uncovered(window);
         var pending = new ArrayList<>(uncovered);
         pending.removeIf(source -> source.releasedThroughWindow >= window);
-        GraceVerdict verdict = pending.isEmpty()
-                ? new GraceVerdict(Rule.RELEASED, 0)
-                : weigh(pending, roster.at(Windows.endMillis(window), nowMillis), timed);
+        GraceVerdict verdict =
+                pending.isEmpty() ? new GraceVerdict(Rule.RELEASED, 0) : weigh(pending, nowMillis, timed);
         String example = (pending.isEmpty() ? uncovered : pending).getFirst().id.name();
         if (verdict.remainingMillis() <= 0) {
             if (uncovered.stream().anyMatch(this::mayBeMissingFromAnEarlierSeal)) {
@@ -145,11 +151,7 @@ public final class GracePeriod {
                     example,
                     rule.allowance());
         }
-        // A forwarder's word is one look old, so the last looks come close together.
-        long nextAt = availability.nowAt()
-                + (pending.stream().anyMatch(Source::wasLatelyForwarded)
-                        ? Math.clamp(verdict.remainingMillis() - LOOK_MILLIS, MARKER_MILLIS, LOOK_MILLIS)
-                        : Math.min(verdict.remainingMillis(), LOOK_MILLIS));
+        long nextAt = availability.nowAt() + Math.min(verdict.remainingMillis(), LOOK_MILLIS);
         lookAt = timed ? nextAt : Math.min(lookAt, nextAt);
         return null;
     }
@@ -160,38 +162,47 @@ public final class GracePeriod {
     }
 
     /** The verdict on the source that has the longest to go. */
-    private GraceVerdict weigh(List<Source> pending, long endedAt, boolean mayPoll) {
+    private GraceVerdict weigh(List<Source> pending, long nowMillis, boolean mayPoll) {
+        long now = availability.nowAt();
+        long heldMillis = availability.uptimeMillisSince(roster.at(Windows.endMillis(window), nowMillis));
+        var batches = new ArrayList<Owed>(pending.size());
         var own = new ArrayList<Evidence>(pending.size());
         long ownRemainingMillis = 0;
-        long waitedMillis = availability.uptimeMillisSince(endedAt);
         for (Source source : pending) {
-            Evidence evidence = witness.evidence(source, window);
+            Owed batch = witness.owed(source, window);
+            Evidence evidence = witness.evidence(source, batch);
+            batches.add(batch);
             own.add(evidence);
-            if (waitedMillis < longestMillis(source))
-                ownRemainingMillis =
-                        Math.max(ownRemainingMillis, source.stream.graceMillis() - evidence.silentMillis());
+            if (now - batch.dueAt() >= STALL_MILLIS) checkingSinceAt = Math.min(checkingSinceAt, now);
+            if (heldMillis >= longestMillis(source, now)) continue;
+            long remainingMillis = Math.min(
+                    source.stream.graceMillis() - evidence.usedMillis(),
+                    source.longWaitMillis(now) - evidence.absentMillis());
+            ownRemainingMillis = Math.max(ownRemainingMillis, remainingMillis);
         }
         // Polls would only add to the load while sources that are still arriving keep the window open.
         if (ownRemainingMillis > 0)
             return new GraceVerdict(outages.isHalfMissing() ? Rule.OUTAGE_GRACE : Rule.GRACE, ownRemainingMillis);
         if (mayPoll) polls.askForEvidence(window, pending);
+        int inTouch = 1;
+        for (Peer peer : peers) if (peer.isStoring()) inTouch++;
+        boolean isPastDeadline = nowMillis > Windows.deadlineMillis(window);
         var longest = new GraceVerdict(Rule.GRACE, Long.MIN_VALUE);
         for (int i = 0; i < pending.size(); i++) {
             Source source = pending.get(i);
-            @Nullable
-            Evidence[] evidence = {polls.evidence(0, source, window), polls.evidence(1, source, window), own.get(i)};
-            int started = peerWatch.startedSince(source.upToDateAt - source.stream.failoverGraceMillis());
-            GraceVerdict verdict = waitedMillis >= longestMillis(source) && polls.anyAnswered(window)
+            @Nullable Evidence[] nodes = polls.evidence(source, window, batches.get(i), own.get(i));
+            GraceVerdict verdict = heldMillis >= longestMillis(source, now) && polls.anyAnswered(window)
                     ? new GraceVerdict(Rule.OUTAGE_GRACE, 0)
-                    : GraceVerdict.of(source, evidence, source.latelyUsed() | started);
+                    : GraceVerdict.of(source, nodes, inTouch, nowMillis - source.progress(window), now);
+            if (isPastDeadline && verdict.rule() == Rule.FAILOVER_GRACE) source.habits.heldWindow(now);
             if (verdict.remainingMillis() > longest.remainingMillis()) longest = verdict;
         }
         return longest;
     }
 
     /** No window waits longer than this while the member is up, whatever the evidence. */
-    static long longestMillis(Source source) {
-        return Math.max(source.mostIdleMillis(), source.stream.outageGraceMillis()) + Windows.LENGTH_MILLIS;
+    static long longestMillis(Source source, long nowAt) {
+        return Math.max(source.longWaitMillis(nowAt), source.stream.outageGraceMillis()) + Windows.LENGTH_MILLIS;
     }
 
     private void measureIn(long millis) {
@@ -207,26 +218,27 @@ public final class GracePeriod {
         boolean due = now >= lookAt;
         if (due) {
             lookAt = now + LOOK_MILLIS;
+            if (checkingSinceAt != NOT_CHECKING) peerWatch.checkLink(checkingSinceAt);
             survey();
             reconsider();
         }
-        measureIn(due ? MARKER_MILLIS : Math.min(MARKER_MILLIS, lookAt - now));
+        measureIn(checkingSinceAt == NOT_CHECKING ? lookAt - now : Math.min(MARKER_MILLIS, lookAt - now));
     }
 
     private void survey() {
         peerWatch.wake();
-        if (roster.awaitedCount() > 0) availability.checkLink();
-        long first = ledger.judgedBefore();
-        outages.survey(first, roster.at(Windows.endMillis(first), peers.siteMillis()));
+        outages.survey(ledger.judgedBefore(), peers.siteMillis());
+        askPastQuietPeer();
     }
 
     /** Sources that use a peer which is cut off from this member alone look like an outage. The third member hears them. */
     private void askPastQuietPeer() {
+        if (peers.bothPrompt() || availability.nowAt() - askedPastAt < 2 * LOOK_MILLIS) return;
+        askedPastAt = availability.nowAt();
+        List<Source> sources = outages.overdue();
+        long present = Windows.of(peers.siteMillis());
         for (Peer peer : peers) {
-            if (!peer.isPrompt() || !peerWatch.isQuiet(peers.other(peer))) continue;
-            List<Source> sources = outages.fallingSilent();
-            if (sources.isEmpty()) return;
-            long present = Windows.of(peers.siteMillis());
+            if (!peer.isPrompt() || 2 * sources.size() < roster.awaitedCount() || sources.isEmpty()) continue;
             polls.askForSpares(peer, present - 1, sources);
             polls.askForSpares(peer, present, sources);
             pulse.wake();

@@ -1,6 +1,7 @@
 package dev.braid.ingest.closing;
 
-import dev.braid.ingest.closing.Evidence.Fault;
+import dev.braid.ingest.Ingest;
+import dev.braid.ingest.closing.Evidence.Standing;
 import java.util.Arrays;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -8,64 +9,86 @@ import org.jspecify.annotations.Nullable;
 /** The rule that will first let the trio give up on a source, and the least time until then. */
 record GraceVerdict(Rule rule, long remainingMillis) {
     private static final long UNMET = Long.MAX_VALUE;
+    private static final int MEMBERS = 3;
 
     /**
-     * Weighs the members' evidence.
+     * The rule of closing.
      *
-     * @param evidence by member, and null from one that hasn't answered
-     * @param usedMembers those that the source may have sent its next batch to, as the asker knows, one bit each
+     * @param nodes the evidence of the trio's members and then of the site's other ingest nodes, or null from one that
+     *     hasn't answered
+     * @param inTouch how many members are answering, this one too
+     * @param lagMillis how far the source is behind the present
      */
-    static GraceVerdict of(Source source, @Nullable Evidence[] evidence, int usedMembers) {
+    static GraceVerdict of(Source source, @Nullable Evidence[] nodes, int inTouch, long lagMillis, long nowAt) {
         long grace = source.stream.graceMillis();
-        long failover = grace + source.bindingFailoverMillis();
-        boolean declared = source.failoverMillis > 0;
+        long declaredWait = source.declaredWaitMillis(nowAt);
+        long longWait = source.longWaitMillis(nowAt);
+        boolean declares = source.declaration.millis() > 0;
+        @Nullable Evidence[] members = Arrays.copyOf(nodes, MEMBERS);
 
-        // What two members were shut out by has most likely struck the third too, even if it was too slow to notice.
-        long byGrace = anyTwo(evidence, each -> each.fault() == Fault.SHUT_OUT ? UNMET : grace - each.silentMillis());
-        for (int member = 0; member < evidence.length; member++) {
-            Evidence each = evidence[member];
-            if (declared || (usedMembers & 1 << member) != 0 || (each != null && each.used()))
-                byGrace = each == null || each.fault() != Fault.NONE
-                        ? UNMET
-                        : Math.max(byGrace, grace - each.silentMillis());
+        // It may have sent its batch to any node, so all of them must vouch that none came.
+        long byGrace = until(
+                nodes.length, nodes, node -> node.standing() == Standing.SOUND ? grace - node.usedMillis() : UNMET);
+
+        // No node can have lost a batch that is not due, as that of a source which sends every few seconds.
+        if (lagMillis < source.spans.habitualPauseMillis())
+            byGrace = until(2, members, member -> grace - member.usedMillis());
+
+        // It has offered its batch to two nodes, so one of all but one has seen it.
+        @Nullable Evidence[] offered = source.declaration.wasForwardedSince(nowAt - longWait) ? nodes : members;
+        long byDeclaration = declares
+                ? until(
+                        offered.length - 1,
+                        offered,
+                        node -> node.standing() == Standing.FAILED ? UNMET : declaredWait - node.silentMillis())
+                : UNMET;
+
+        // By now it has tried any two members.
+        long byFailoverGrace = until(2, members, member -> longWait - member.absentMillis());
+
+        // One that keeps sending is never silent. Any member may be what holds it back, so all that are working must
+        // agree.
+        if (nowAt - source.triedAt <= source.spans.expectedMillis() + grace) {
+            long idleLimit = idleLimitMillis(source, lagMillis, nowAt);
+            long byIdleTime = until(
+                    Math.max(2, inTouch - countFailed(members)),
+                    members,
+                    member -> Math.max(idleLimit - member.idleMillis(), grace - member.waitedMillis()));
+            if (declares && idleLimit == declaredWait) byDeclaration = Math.min(byDeclaration, byIdleTime);
+            else byFailoverGrace = Math.min(byFailoverGrace, byIdleTime);
         }
-        long byDeclaration = declared ? byDeclaration(evidence, failover, source.roams()) : UNMET;
-        long byFailoverGrace = anyTwo(
-                evidence,
-                each -> Math.max(
-                        source.stream.failoverGraceMillis() - each.idleMillis(), failover - each.silentMillis()));
 
-        long least = Math.min(byGrace, Math.min(byDeclaration, byFailoverGrace));
-        Rule rule =
-                least == byGrace ? Rule.GRACE : least == byDeclaration ? Rule.DECLARED_FAILOVER : Rule.FAILOVER_GRACE;
-        return new GraceVerdict(rule, least);
+        if (byGrace <= Math.min(byDeclaration, byFailoverGrace)) return new GraceVerdict(Rule.GRACE, byGrace);
+        if (byDeclaration <= byFailoverGrace) return new GraceVerdict(Rule.DECLARED_FAILOVER, byDeclaration);
+        return new GraceVerdict(Rule.FAILOVER_GRACE, byFailoverGrace);
     }
 
-    /**
-     * A batch that was offered to two members has been seen by one of any two. If it may have been offered to forwarders,
-     * each member speaks for those too, and the one node that may have failed is a member or a forwarder, not one of each.
-     */
-    private static long byDeclaration(@Nullable Evidence[] evidence, long failoverMillis, boolean roams) {
-        long[] remaining =
-                sorted(evidence, each -> each.fault() == Fault.SHUT_OUT ? UNMET : failoverMillis - each.silentMillis());
-        if (!roams) return remaining[1];
-        return Math.min(
-                remaining[2],
-                anyTwo(evidence, each -> each.fault() == Fault.NONE ? failoverMillis - each.silentMillis() : UNMET));
+    /** How long a source may go on sending without catching up, while some node can't vouch for it. */
+    private static long idleLimitMillis(Source source, long lagMillis, long nowAt) {
+        boolean declares = source.declaration.millis() > 0;
+        long grace = source.stream.graceMillis();
+        long declaredWait = source.declaredWaitMillis(nowAt);
+        // It has never been near the present, so its clock is slow.
+        if (declares && source.idle.leastLagMillis() > declaredWait) return declaredWait;
+        if (!declares && source.idle.leastLagMillis() > grace) return source.longWaitMillis(nowAt);
+        // It may be losing its failover time with every batch, at a failed node that it goes back to.
+        long failoverLag = declares ? declaredWait : grace + Ingest.MOST_FAILOVER_MILLIS;
+        if (lagMillis <= failoverLag + source.spans.expectedMillis()) return GracePeriod.longestMillis(source, nowAt);
+        return source.longWaitMillis(nowAt);
     }
 
-    /** The time that remains until two members have none left. */
-    private static long anyTwo(@Nullable Evidence[] evidence, ToLongFunction<Evidence> remainingMillis) {
-        return sorted(evidence, remainingMillis)[1];
+    private static int countFailed(@Nullable Evidence[] members) {
+        int failed = 0;
+        for (Evidence member : members) if (member != null && member.standing() == Standing.FAILED) failed++;
+        return failed;
     }
 
-    private static long[] sorted(@Nullable Evidence[] evidence, ToLongFunction<Evidence> remainingMillis) {
-        long[] remaining = new long[evidence.length];
-        for (int member = 0; member < evidence.length; member++) {
-            Evidence each = evidence[member];
-            remaining[member] = each == null ? UNMET : remainingMillis.applyAsLong(each);
-        }
+    /** The time that remains until so many of the nodes have none left. */
+    private static long until(int count, @Nullable Evidence[] nodes, ToLongFunction<Evidence> remainingMillis) {
+        long[] remaining = new long[nodes.length];
+        for (int node = 0; node < nodes.length; node++)
+            remaining[node] = nodes[node] instanceof Evidence evidence ? remainingMillis.applyAsLong(evidence) : UNMET;
         Arrays.sort(remaining);
-        return remaining;
+        return remaining[count - 1];
     }
 }

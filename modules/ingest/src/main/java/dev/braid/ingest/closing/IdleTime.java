@@ -1,39 +1,42 @@
 package dev.braid.ingest.closing;
 
 /**
- * How long one source has kept the site waiting, as one member sees it. It runs from the end of the first window that the
- * source hasn't covered, stands still while the member holds the source's next batch, and starts again when the source
- * gains on the present, or is kept from that by the site. So a source with a backlog is waited for, and a slow clock uses up
- * its grace.
+ * How long a source has kept the site waiting since it last made headway, as one member sees it. Headway is gaining on the
+ * present, or being kept from that by the site. Time in which a member holds its request is not idle. So a backlog is
+ * waited for, and a slow clock, whose lag stays the same, uses up its grace.
  */
 final class IdleTime {
-    /** So many failures start the count again. Any more only stop it, or a dead source could be waited for without end. */
-    private static final int MOST_RESTARTS = 2;
+    /** A source that takes the members in turn is back at this one after so many batches. */
+    private static final int PEERS_TURNS = 2;
 
     private final Availability availability;
     private long idleMillis;
     private long countedUntilAt;
     private long restartedAt;
+
+    /** When it last showed that it is working on the batch that is owed. */
+    private long activeAt;
+
+    /** The lag at the first advance since the count started, and when that was. */
+    private long markLagMillis, markAt = ReadThrough.NEVER;
+
     private long worstLagMillis;
-    /** The greatest lag that has been put down to the site since the source's lag began to waver. */
+
+    /** The least that its coverage has lagged behind the present, which is mostly its clock's error. */
+    private long leastLagMillis;
+
+    private boolean lagIsMeasured;
+
+    /** The greatest lag that has been put down to the site, while the source may be a slow clock. */
     private long excusedLagMillis = Long.MIN_VALUE;
 
-    private long idleAtAdvanceMillis;
-    private long lagAtStartMillis;
-    private long startedAt;
     private long overtakenMillis;
-    private int failovers;
-    private int shutOutsAtRestart;
-    private boolean gained;
-
-    /** Whether the source has never been near the present, and is about as far behind as ever. It may be a slow clock. */
-    private boolean wavers;
-
-    /** The latest stretch in which the source is known to have waited for a member. */
-    private long waitedFromAt = ReadThrough.NEVER, waitedUntilAt = ReadThrough.NEVER;
-
-    private long heldSinceAt;
     private int heldRequests;
+
+    /** How long this member last kept it waiting. It can't see how long its peers do, and assumes the same. */
+    private long lastHoldMillis;
+
+    private long batchesSinceHold;
 
     IdleTime(Availability availability) {
         this.availability = availability;
@@ -42,72 +45,88 @@ final class IdleTime {
 
     /** As of a moment that has been read through. */
     long millis(long throughAt) {
-        followShutOuts();
-        return idleMillis + (heldRequests > 0 ? 0 : availability.countedMillis(countedUntilAt, throughAt));
-    }
-
-    /** The same, with the moments of {@link Availability#doubt} counted since the source was last heard. */
-    long millisDespiteDoubts(long throughAt) {
-        followShutOuts();
-        return idleMillis + (heldRequests > 0 ? 0 : availability.soundMillis(countedUntilAt, throughAt));
+        if (isHeld()) return idleMillis;
+        return idleMillis + Math.max(0, throughAt - Math.max(countedUntilAt, availability.doubtedAt()));
     }
 
     long restartedAt() {
         return restartedAt;
     }
 
-    /** Whether its latest advance left the source behind, and no nearer to the present. */
-    boolean isLagging() {
-        return !gained;
+    long activeAt() {
+        return isHeld() ? availability.nowAt() : activeAt;
+    }
+
+    long leastLagMillis() {
+        return leastLagMillis;
     }
 
     boolean isHeld() {
         return heldRequests > 0;
     }
 
-    void hold() {
-        count();
-        if (heldRequests++ == 0) heldSinceAt = availability.nowAt();
+    /** @param forwardingMillis how long a forwarder keeps the source waiting for this request */
+    void hold(long forwardingMillis) {
+        count(forwardingMillis);
+        heldRequests++;
     }
 
-    void release() {
+    void release(long heldMillis) {
         heldRequests--;
-        noteWait(heldSinceAt, availability.nowAt());
+        lastHoldMillis = heldMillis;
+        batchesSinceHold = 0;
         countedUntilAt = Math.max(countedUntilAt, availability.nowAt());
+    }
+
+    /** The source is at work on the batch that it owes. It is not silent, but that is no headway. */
+    void noteTried() {
+        activeAt = availability.nowAt();
+    }
+
+    /** Notes how far behind the present a batch ended as it came. Until one has, the source's clock passes for right. */
+    void measure(long lagMillis) {
+        leastLagMillis = lagIsMeasured ? Math.min(leastLagMillis, lagMillis) : lagMillis;
+        lagIsMeasured = true;
+    }
+
+    /** The source was known before this member started. Its next batches may be the backlog of an outage. */
+    void presumeRightClock() {
+        measure(0);
     }
 
     /**
      * The source's gapless coverage has grown.
      *
      * @param lagMillis how far that now ends before the present
-     * @param usualLagMillis the least that it has ever done so
-     * @param dueAt when the first window that it hasn't covered ends
+     * @param endsAt when the first window that it hasn't covered ends
+     * @param elsewhere whether a peer took the batch
      */
-    void advance(long lagMillis, long usualLagMillis, long dueAt, long graceMillis) {
-        count();
+    void advance(long lagMillis, long endsAt, long graceMillis, boolean elsewhere) {
+        count(0);
         long now = availability.nowAt();
-        gained = dueAt > now || lagMillis <= worstLagMillis - jitterMillis(graceMillis);
-        // A lag that wavers counts for new ground only, won or lost, or uneven receipts would keep a slow clock
-        // awaited.
-        wavers = usualLagMillis > graceMillis
-                && lagMillis - usualLagMillis <= Math.min(usualLagMillis - graceMillis, graceMillis);
-        worstLagMillis = gained ? lagMillis : Math.max(worstLagMillis, wavers ? usualLagMillis : lagMillis);
-        if (!wavers) excusedLagMillis = Long.MIN_VALUE;
-        boolean isFurtherBehind = lagMillis - Math.max(usualLagMillis, excusedLagMillis) > jitterMillis(graceMillis);
-        if (gained) {
-            restart(now);
-            countedUntilAt = Math.max(now, dueAt);
-        } else if (isFurtherBehind && wasHeldBack(lagMillis, graceMillis)) {
-            if (wavers) excusedLagMillis = lagMillis;
+        long stepMillis = graceMillis / 5;
+        // Uneven receipts make a slow clock seem to gain and lose, so near its least lag only new ground counts.
+        boolean mayBeSlowClock = leastLagMillis > graceMillis && lagMillis - leastLagMillis <= graceMillis;
+        if (!mayBeSlowClock) excusedLagMillis = Long.MIN_VALUE;
+        boolean caughtUp = endsAt > now;
+        boolean gained = lagMillis <= worstLagMillis - stepMillis;
+        boolean furtherBehind = lagMillis - Math.max(leastLagMillis, excusedLagMillis) > stepMillis;
+        activeAt = now;
+        if (caughtUp || gained) {
             countFrom(now);
-        } else if (idleMillis - idleAtAdvanceMillis > graceMillis && failovers++ < MOST_RESTARTS) {
-            // Only a member's failure lets a source outlast its grace, and the source has now found another.
+            countedUntilAt = Math.max(countedUntilAt, endsAt);
+            worstLagMillis = lagMillis;
+        } else if (furtherBehind && wasHeldBack(lagMillis - markLagMillis, stepMillis)) {
+            if (mayBeSlowClock) excusedLagMillis = lagMillis;
             countFrom(now);
         }
-        idleAtAdvanceMillis = idleMillis;
-        if (restartedAt < now) return;
-        startedAt = now;
-        lagAtStartMillis = lagMillis;
+        if (elsewhere && batchesSinceHold++ < PEERS_TURNS)
+            countedUntilAt = Math.max(countedUntilAt, now + lastHoldMillis);
+        worstLagMillis = Math.max(worstLagMillis, mayBeSlowClock ? leastLagMillis : lagMillis);
+        if (markAt < restartedAt) {
+            markAt = now;
+            markLagMillis = lagMillis;
+        }
     }
 
     /**
@@ -117,67 +136,33 @@ final class IdleTime {
     void overtaken(long progressMillis) {
         if (progressMillis == overtakenMillis) return;
         overtakenMillis = progressMillis;
-        countFrom(availability.nowAt());
-    }
-
-    /** A smaller change in a source's lag is neither a gain nor a loss. */
-    static long jitterMillis(long graceMillis) {
-        return graceMillis / 5;
-    }
-
-    /** The source has waited so long for a peer, which this member couldn't see. Its silence since then is its own. */
-    void credit(long millis, long untilAt) {
-        idleMillis = millis(Math.min(untilAt, availability.readThrough.at()));
-        countedUntilAt = Math.max(countedUntilAt, Math.min(untilAt, availability.nowAt()));
-        if (heldRequests > 0) noteWait(heldSinceAt, availability.nowAt());
-        long newMillis = noteWait(untilAt - millis, untilAt);
-        // A hedged batch waits at two members at once. Counted twice, that would cancel all of a slow clock's idle
-        // time.
-        idleMillis = Math.max(0, idleMillis - (wavers ? newMillis : millis));
-    }
-
-    /** Returns how much of the wait was not known yet. */
-    private long noteWait(long fromAt, long untilAt) {
-        long knownMillis = Math.min(untilAt, waitedUntilAt) - Math.max(fromAt, waitedFromAt);
-        if (untilAt >= waitedFromAt) {
-            waitedFromAt = fromAt > waitedUntilAt ? fromAt : Math.min(fromAt, waitedFromAt);
-            waitedUntilAt = Math.max(untilAt, waitedUntilAt);
-        }
-        return untilAt - fromAt - Math.max(0, knownMillis);
+        restart(availability.nowAt());
     }
 
     void restart(long at) {
-        shutOutsAtRestart = availability.shutOuts();
-        failovers = 0;
         countFrom(at);
+        activeAt = at;
     }
 
     /**
-     * Whether the site is why the source has not gained since the count started. A source that waits for each receipt is
-     * idle for a moment between its batches, and those moments must not add up to a grace. A slow clock loses no ground, and
-     * is idle for most of its time.
+     * Whether the site is why the source has not gained. One that waits for each receipt is idle for a moment between its
+     * batches, and those moments must not add up to a grace. A slow clock loses no ground, and is idle for most of its time.
      */
-    private boolean wasHeldBack(long lagMillis, long graceMillis) {
-        long elapsedMillis = availability.nowAt() - startedAt;
-        long lostMillis = lagMillis - lagAtStartMillis;
+    private boolean wasHeldBack(long lostMillis, long stepMillis) {
+        long elapsedMillis = availability.nowAt() - markAt;
         boolean wouldHaveKeptUp = idleMillis <= elapsedMillis - lostMillis;
-        return wouldHaveKeptUp && (lostMillis >= jitterMillis(graceMillis) || 2 * idleMillis <= elapsedMillis);
-    }
-
-    private void followShutOuts() {
-        if (availability.shutOutAt() > restartedAt && availability.shutOuts() - shutOutsAtRestart <= MOST_RESTARTS)
-            countFrom(availability.shutOutAt());
+        return wouldHaveKeptUp && (lostMillis >= stepMillis || 2 * idleMillis <= elapsedMillis);
     }
 
     private void countFrom(long at) {
-        idleMillis = idleAtAdvanceMillis = 0;
+        idleMillis = 0;
         restartedAt = at;
         countedUntilAt = Math.max(countedUntilAt, at);
     }
 
-    /** What is being handled now may have been waiting here ever since the read-through time. */
-    private void count() {
-        idleMillis = millis(availability.readThrough.at());
+    /** What is being handled now may have been waiting here since the read-through time, and elsewhere before that. */
+    private void count(long waitedElsewhereMillis) {
+        idleMillis = millis(availability.readThrough.at() - waitedElsewhereMillis);
         countedUntilAt = Math.max(countedUntilAt, availability.nowAt());
     }
 }

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sends heartbeats, follows the peers as they come and go, and records when this member was stopped or alone. */
+/** Follows the peers as they come and go, and records when this member was stopped or alone. */
 public final class PeerWatch {
     public static final long TICK_NANOS = 100_000_000;
 
@@ -24,34 +24,27 @@ public final class PeerWatch {
     /** Time for the members to pass on what came during a pause, which may be the first batches of new sources. */
     private static final long SETTLING_MILLIS = 50;
 
-    /** A heartbeat follows a silent tick, so one comes at least every second tick. */
-    private static final long MISSED_HEARTBEAT_MILLIS = 210;
-
     private static final class Side {
         boolean open;
         boolean ready;
         boolean storing;
         int session = 1;
-        long startedAt = ReadThrough.NEVER;
-        long heardAt = ReadThrough.NEVER;
     }
 
     private final StallClock stalls;
     private final Peers peers;
-    private final Roster roster;
     private final Availability availability;
     private final Consumer<Peer> onPeerLost;
     private final Side[] sides = {new Side(), new Side()};
     private long seenAt;
     private long settledAt = ReadThrough.NEVER;
-    private long aloneUntilAt = ReadThrough.NEVER;
+    private long peerHeardAt = ReadThrough.NEVER;
     private boolean able;
     private boolean merged;
 
-    public PeerWatch(Loop loop, Peers peers, Roster roster, Availability availability, Consumer<Peer> onPeerLost) {
+    public PeerWatch(Loop loop, Peers peers, Availability availability, Consumer<Peer> onPeerLost) {
         stalls = new StallClock(loop, STALL_NANOS);
         this.peers = peers;
-        this.roster = roster;
         this.availability = availability;
         this.onPeerLost = onPeerLost;
         seenAt = availability.nowAt();
@@ -63,7 +56,7 @@ public final class PeerWatch {
         seenAt = availability.nowAt();
         long stallNanos = stalls.tick();
         if (!able) availability.wasDown(beforeAt);
-        if (!merged) availability.shutOut(seenAt);
+        if (!merged) availability.shutOut(beforeAt, seenAt);
         if (stallNanos == 0) return;
         for (Peer peer : peers) {
             peer.stalled(stallNanos);
@@ -75,32 +68,23 @@ public final class PeerWatch {
         LOG.warn("This node stood still for {} ms", seenAt - beforeAt);
     }
 
-    /** Call in place of {@link #wake} when the event is a peer's message or a source's request. */
-    public void heard() {
+    /** Call in place of {@link #wake} when the event is a peer's message. */
+    public void heardFromPeer() {
         wake();
-        availability.heard(roster.awaitedCount() > 0);
-    }
-
-    public void heardFrom(Peer peer) {
-        heard();
-        if (seenAt - Math.max(sides[0].heardAt, sides[1].heardAt) > MISSED_HEARTBEAT_MILLIS) aloneUntilAt = seenAt;
-        sides[peer.slot()].heardAt = availability.nowAt();
+        peerHeardAt = seenAt;
     }
 
     /**
-     * Heartbeats let a member tell silent sources from a cut of its own link. They go round the trio, so a member that
-     * misses one asks both peers, or its predecessor's failure would look like such a cut.
+     * Asks both peers for a word, while a window waits. A member that then hears neither them nor any source is cut off,
+     * even if it expected too few requests for its {@link Hearing} to notice.
      *
-     * @param next the slot of the peer that follows this member in the trio
-     * @param waiting whether a window is waiting for sources, when even a brief cut matters
+     * @param sinceAt since when it has been asking
      */
-    public void sendHeartbeats(int next, boolean waiting) {
-        Peer listener = peers.get(sides[next].storing ? next : 1 - next);
-        boolean hasSources = roster.awaitedCount() > 0;
-        if (hasSources && seenAt - availability.heardAt() > MISSED_HEARTBEAT_MILLIS)
-            for (Peer peer : peers) peer.send(Item.PING);
-        else if (waiting) for (Peer peer : peers) peer.send(Item.STATUS);
-        else if (hasSources && listener.wasLeftAlone()) listener.send(Item.STATUS);
+    void checkLink(long sinceAt) {
+        long heardAt = Math.max(sinceAt, Math.max(peerHeardAt, availability.hearing.requestAt()));
+        long quietMillis = availability.readThrough.at() - heardAt;
+        if (quietMillis > Hearing.LEAST_CUT_MILLIS / 4) for (Peer peer : peers) peer.send(Item.PING);
+        if (quietMillis > Hearing.LEAST_CUT_MILLIS) availability.hearing.wasCutOff();
     }
 
     public void step(boolean storing) {
@@ -120,30 +104,9 @@ public final class PeerWatch {
         able = storing && (sides[0].storing || sides[1].storing);
     }
 
-    public void started(Peer peer) {
-        LOG.info("{} has started", peer.id());
-        sides[peer.slot()].startedAt = availability.nowAt();
-    }
-
     /** Changes whenever a peer may have forgotten what it was told about the sources. */
     int session(int slot) {
         return sides[slot].session;
-    }
-
-    /** The peers that have started since then, one bit each. They accept connections before they can answer them. */
-    int startedSince(long at) {
-        return (sides[0].startedAt > at ? 1 : 0) | (sides[1].startedAt > at ? 2 : 0);
-    }
-
-    /** Whether both peers have been out of reach since then. */
-    boolean wasAloneSince(long at) {
-        return Math.max(aloneUntilAt - at, seenAt - Math.max(sides[0].heardAt, sides[1].heardAt))
-                > MISSED_HEARTBEAT_MILLIS;
-    }
-
-    /** Whether nothing has come from a peer for a whole tick. */
-    boolean isQuiet(Peer peer) {
-        return seenAt - sides[peer.slot()].heardAt > TICK_NANOS / 1_000_000;
     }
 
     boolean hasJustWoken() {

@@ -40,16 +40,18 @@ public final class Polls {
     private final RequestWitness witness;
     private final ReadThrough readThrough;
     private final Spares spares;
+    private final Forwarders forwarders;
     private final Side[] sides = {new Side(), new Side()};
     private boolean news;
 
     public Polls(
-            Peers peers, Pulse pulse, Roster roster, RequestWitness witness, ReadThrough readThrough, Spares spares) {
+            Peers peers, Pulse pulse, Roster roster, RequestWitness witness, Forwarders forwarders, Spares spares) {
         this.peers = peers;
         this.pulse = pulse;
         this.roster = roster;
         this.witness = witness;
-        this.readThrough = readThrough;
+        this.forwarders = forwarders;
+        readThrough = roster.availability.readThrough;
         this.spares = spares;
     }
 
@@ -91,8 +93,12 @@ public final class Polls {
         ask(peer, false, window, sources);
     }
 
-    /** Asks each peer that has answered the last time. */
+    /** Asks each of the site's other ingest nodes that has answered the last time. */
     void askForEvidence(long window, List<Source> sources) {
+        forwarders.ask(() -> {
+            news = true;
+            pulse.wake();
+        });
         for (Peer peer : peers) {
             Side side = sides[peer.slot()];
             if (side.unanswered != null || !peer.status().ready() || !peer.isCaughtUp()) continue;
@@ -108,13 +114,25 @@ public final class Polls {
         return had;
     }
 
-    /** What a peer has said about a source since that last made headway, if anything. */
+    /** What the members and then the site's other ingest nodes can say about a source, and null where one hasn't. */
     @Nullable
-    Evidence evidence(int slot, Source source, long window) {
+    Evidence[] evidence(Source source, long window, Owed batch, Evidence own) {
+        @Nullable Evidence[] nodes = new Evidence[3 + forwarders.count()];
+        for (int slot = 0; slot < 2; slot++) nodes[slot] = evidence(slot, source, window);
+        nodes[2] = own;
+        for (int index = 0; index < forwarders.count(); index++)
+            nodes[3 + index] = forwarders.evidence(index, batch, own);
+        return nodes;
+    }
+
+    /** What a peer has said since the source last made headway. Its word on silence ends where the source has been heard since. */
+    private @Nullable Evidence evidence(int slot, Source source, long window) {
         Answer answer = sides[slot].answer;
-        return answer == null || answer.question.window != window || answer.question.askedAt < source.idle.restartedAt()
-                ? null
-                : answer.evidence.get(source.id);
+        if (answer == null || answer.question.window != window) return null;
+        Evidence said = answer.evidence.get(source.id);
+        if (said == null || answer.question.askedAt < source.idle.restartedAt()) return null;
+        if (answer.question.askedAt >= source.triedAt) return said;
+        return new Evidence(said.standing(), said.waitedMillis(), said.idleMillis(), 0, 0);
     }
 
     /** Whether a peer has lately sent all that it has for a window. */

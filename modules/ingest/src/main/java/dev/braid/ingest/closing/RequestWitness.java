@@ -1,10 +1,9 @@
 package dev.braid.ingest.closing;
 
-import dev.braid.cluster.NodeId;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SaveOutcome;
-import dev.braid.ingest.closing.Evidence.Fault;
+import dev.braid.ingest.closing.Evidence.Standing;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
@@ -18,31 +17,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Records how this member treats each source's requests, and gives its {@link Evidence} about a source. */
 public final class RequestWitness {
-    private static final long NOTABLE_HOLD_MILLIS = 20;
-
-    /** Added to the declaration of a source whose batch was forwarded. */
-    private static final int FORWARDED = Ingest.MOST_FAILOVER_MILLIS + 1;
-
     private final Peers peers;
     private final Ledger ledger;
     private final Roster roster;
     private final Availability availability;
-    private final Forwarders forwarders;
     private final PeerWatch peerWatch;
 
-    public RequestWitness(
-            Peers peers,
-            Ledger ledger,
-            Roster roster,
-            Availability availability,
-            Forwarders forwarders,
-            PeerWatch peerWatch) {
+    public RequestWitness(Peers peers, Ledger ledger, Roster roster, PeerWatch peerWatch) {
         this.peers = peers;
         this.ledger = ledger;
         this.roster = roster;
-        this.availability = availability;
-        this.forwarders = forwarders;
         this.peerWatch = peerWatch;
+        availability = roster.availability;
     }
 
     /**
@@ -58,137 +44,106 @@ public final class RequestWitness {
             int failoverMillis,
             @Nullable Forwarded forwarded,
             Consumer<SaveOutcome> reply) {
-        availability.heardRequest();
         var id = new SourceId(stream, batch.source());
         if (batch.oneOff() != null || !roster.hasRoomFor(id)) return reply;
         Source source = roster.source(id);
-        if (batch.until() >= source.newestUntil) declare(source, failoverMillis, forwarded != null);
-        source.heardAt = Math.max(source.heardAt, availability.nowAt());
+        long now = availability.nowAt();
+        if (batch.until() >= source.newestUntil)
+            declare(source, failoverMillis > 0 ? failoverMillis : source.stream.failoverMillis(), forwarded != null);
+        source.heardAt = Math.max(source.heardAt, now);
         if (!source.isNext(batch.from(), batch.until(), ledger.judgedBefore())) return reply;
-        boolean isNew = batch.until() > source.progress(ledger.judgedBefore());
-        NodeId forwarder = forwarded == null ? null : forwarded.by();
         long forwardingMillis = forwarded == null ? 0 : forwarded.delayMillis();
-        source.idle.hold();
-        if (isNew) source.idle.credit(forwardingMillis, availability.nowAt());
-        if (forwarder != null) source.forwarders.put(forwarder, availability.nowAt());
-        long arrivedAt = availability.nowAt() - availability.readThrough.lagNanos() / 1_000_000;
-        // A source that declares has offered others whatever it made while this member stood still.
-        boolean wasOfferedElsewhere = failoverMillis > 0
-                && roster.at(batch.until(), peers.siteMillis()) + failoverMillis < availability.stoppedAt();
+        long arrivedAt = now - availability.readThrough.lagNanos() / 1_000_000;
+        source.idle.hold(forwardingMillis);
         return outcome -> {
-            answered(source, outcome, availability.nowAt() - arrivedAt, forwarder);
-            // The peers can't see how long the source waited here, and would take that for its own delay.
-            long heldMillis = forwardingMillis + availability.uptimeMillisSince(arrivedAt);
-            boolean hasFailedOver = (failoverMillis > 0 || forwarded != null) && peerWatch.wasAloneSince(arrivedAt);
-            if (isNew
-                    && !wasOfferedElsewhere
-                    && !hasFailedOver
-                    && heldMillis > NOTABLE_HOLD_MILLIS
-                    && source.awaited
-                    && source.idle.isLagging()) for (Peer peer : peers) share(source, peer, heldMillis);
+            answered(source, outcome, forwardingMillis + availability.nowAt() - arrivedAt);
             reply.accept(outcome);
         };
     }
 
-    /** Notes a request that named its source, and never became a batch. */
-    public void glimpsed(SourceId id) {
-        if (roster.find(id) instanceof Source source) source.glimpsedAt = availability.nowAt();
+    /** The gateway has refused a source's request unparsed. */
+    public void refused(SourceId id) {
+        Source source = roster.find(id);
+        if (source == null || source.awaited) availability.refused();
+        if (source != null) refused(source);
     }
 
-    public void receiveSource(Peer peer, WireReader in) {
+    /** A source has hung up in the middle of a request, so it is alive. */
+    public void brokenOff(SourceId id) {
+        if (roster.find(id) instanceof Source source) {
+            source.heardAt = Math.max(source.heardAt, availability.nowAt());
+            source.idle.noteTried();
+        }
+    }
+
+    public void receiveSource(WireReader in) {
         SourceId id = SourceId.read(in);
-        int declaration = in.bounded(FORWARDED + Ingest.MOST_FAILOVER_MILLIS);
-        long heldMillis = in.varint();
-        long untilAt = heldMillis > 0 ? roster.at(in.varint(), peers.siteMillis()) : ReadThrough.NEVER;
-        if (!roster.hasRoomFor(id)) return;
-        Source source = roster.source(id);
-        source.declare(declaration % FORWARDED, declaration >= FORWARDED);
-        // If another member has taken this batch or a later one since, the source was no longer waiting for that peer.
-        if (source.advancedBy != peer.slot()) untilAt = Math.min(untilAt, source.advancedAt);
-        if (heldMillis > 0) source.idle.credit(heldMillis, untilAt);
+        int failoverMillis = in.bounded(Ingest.MOST_FAILOVER_MILLIS);
+        boolean forwarded = in.bool();
+        if (roster.hasRoomFor(id)) roster.source(id).declaration.set(failoverMillis, forwarded, availability.nowAt());
+    }
+
+    Owed owed(Source source, long window) {
+        return Owed.by(source, window, roster.at(0, peers.siteMillis()), availability.nowAt());
     }
 
     /** The source is null if this member has never heard of it. */
     Evidence evidence(@Nullable Source source, long window) {
+        if (source != null) return evidence(source, owed(source, window));
         long endedAt = roster.at(Windows.endMillis(window), peers.siteMillis());
         long throughAt = availability.readThrough.at();
-        if (source == null)
-            return new Evidence(
-                    availability.soundMillis(endedAt, throughAt),
-                    availability.countedMillis(endedAt, throughAt),
-                    faultSince(endedAt - Windows.LENGTH_MILLIS),
-                    false);
-        long sinceAt = source.upToDateAt;
-        Fault fault = source.refusedAt > sinceAt ? Fault.SHUT_OUT : faultSince(sinceAt);
-        boolean dropped = source.answeredLateAt > sinceAt;
-        int failedForwarders = 0;
-        // A source that declares its time may take its next batch to any node, and costs little to wait for.
-        for (NodeId node : source.failoverMillis > 0 ? forwarders.all() : source.forwarders.keySet()) {
-            Forwarders.Forwarder forwarder = forwarders.ask(node);
-            if (forwarder.failedAt > sinceAt) failedForwarders++;
-            else throughAt = Math.min(throughAt, forwarder.throughAt);
-        }
-        // Both of its offers may have been lost.
-        if (source.roams() && failedForwarders > 1) fault = Fault.SHUT_OUT;
-        dropped |= failedForwarders > 0;
-        long waited = availability.countedMillis(endedAt, throughAt);
-        boolean covers = source.covers(window);
-        long idle = covers ? availability.soundMillis(endedAt, throughAt) : source.idle.millisDespiteDoubts(throughAt);
-        long silent = covers ? waited : Math.min(waited, source.idle.millis(throughAt));
-        long gone = goneMillis(source, endedAt, throughAt);
+        long waited = Math.max(0, throughAt - Math.max(endedAt, availability.doubtedAt()));
+        Standing standing =
+                availability.shutOutAt() < endedAt - Windows.LENGTH_MILLIS ? Standing.UNSURE : Standing.FAILED;
+        return new Evidence(standing, waited, waited, waited, availability.soundMillis(endedAt, throughAt));
+    }
+
+    Evidence evidence(Source source, Owed batch) {
+        long throughAt = availability.readThrough.at();
+        long startAt = Math.max(batch.waitFromAt(), availability.doubtedAt());
+        long activeAt = source.idle.activeAt();
         return new Evidence(
-                Math.max(idle, gone),
-                Math.max(silent, gone),
-                dropped && fault == Fault.NONE ? Fault.DROPPED : fault,
-                (source.latelyUsed() & 1 << Roster.SELF) != 0);
+                standing(source, batch),
+                Math.max(0, throughAt - startAt),
+                source.idle.millis(throughAt),
+                Math.max(0, throughAt - Math.max(startAt, activeAt)),
+                availability.soundMillis(Math.max(batch.waitFromAt(), activeAt), throughAt));
     }
 
-    /**
-     * How long nothing at all has been seen of a source, once that exceeds failover_grace, and otherwise 0. Refusals stop
-     * every source's idle time, but a source that keeps trying has by then shown itself to one of any two members.
-     */
-    private long goneMillis(Source source, long endedAt, long throughAt) {
-        // A forwarder doesn't say whom it has refused.
-        if (!source.forwarders.isEmpty() || source.roams()) return 0;
-        long unseen = availability.watchedMillis(Math.max(endedAt, source.seenAt() + source.periodMillis), throughAt);
-        return unseen >= source.stream.failoverGraceMillis() ? unseen : 0;
-    }
-
-    private Fault faultSince(long at) {
-        return availability.shutOutAt() > at
-                ? Fault.SHUT_OUT
-                : Math.max(availability.failedAt(), availability.downAt()) > at ? Fault.DROPPED : Fault.NONE;
+    private Standing standing(Source source, Owed batch) {
+        if (Math.max(availability.shutOutAt(), source.refusedAt) >= batch.madeFromAt()) return Standing.FAILED;
+        if (source.answeredLateAt >= batch.madeFromAt()) return Standing.UNSURE;
+        return availability.soundness().vouchesFor(batch) ? Standing.SOUND : Standing.UNSURE;
     }
 
     private void declare(Source source, int failoverMillis, boolean forwarded) {
-        boolean changed = source.failoverMillis != failoverMillis || source.isForwarded != forwarded;
-        source.declare(failoverMillis, forwarded);
-        for (int slot = 0; slot < 2; slot++) {
-            int session = peerWatch.session(slot);
-            if (changed || source.sharedInSession[slot] != session) share(source, peers.get(slot), 0);
-            source.sharedInSession[slot] = session;
+        Declaration declaration = source.declaration;
+        boolean changed = declaration.set(failoverMillis, forwarded, availability.nowAt());
+        for (Peer peer : peers) {
+            int session = peerWatch.session(peer.slot());
+            if (!changed && declaration.sharedInSession[peer.slot()] == session) continue;
+            declaration.sharedInSession[peer.slot()] = session;
+            WireWriter out = peer.send(Item.SOURCE);
+            source.id.write(out);
+            out.varint(failoverMillis).bool(forwarded);
         }
     }
 
-    private void answered(Source source, SaveOutcome outcome, long heldMillis, @Nullable NodeId forwarder) {
-        long now = availability.nowAt();
-        source.idle.release();
-        source.heardAt = now;
-        if (forwarder != null) source.forwarders.put(forwarder, availability.nowAt());
+    private void answered(Source source, SaveOutcome outcome, long heldMillis) {
+        source.idle.release(heldMillis);
+        // A stray resend of its newest batch, which is answered at once, says nothing about the next.
+        boolean isRetry = availability.nowAt() - source.triedAt <= source.declaredWaitMillis(availability.nowAt());
+        if (isRetry || heldMillis > source.stream.graceMillis() / 5) source.idle.noteTried();
+        source.heardAt = Math.max(source.heardAt, availability.nowAt());
         if (outcome instanceof SaveOutcome.Overloaded || outcome instanceof SaveOutcome.Unavailable) {
-            source.refusedAt = now;
-            source.heardAt = now + Availability.RETRY_AFTER_MILLIS;
-            source.use(1 << Roster.SELF, now);
-            source.idle.restart(now);
+            refused(source);
             availability.noteTrouble();
-        } else if (heldMillis > PeerWatch.FAILURE_MILLIS) source.answeredLateAt = now;
+        } else if (heldMillis > PeerWatch.FAILURE_MILLIS) source.answeredLateAt = availability.nowAt();
     }
 
-    private void share(Source source, Peer peer, long heldMillis) {
-        WireWriter out = peer.send(Item.SOURCE);
-        source.id.write(out);
-        out.varint(source.failoverMillis + (source.isForwarded ? FORWARDED : 0)).varint(heldMillis);
-        // Until when, since the message may itself be held up by a cut.
-        if (heldMillis > 0) out.varint(peers.siteMillis());
+    private void refused(Source source) {
+        source.triedAt = source.refusedAt = availability.nowAt();
+        source.heardAt = source.refusedAt + Availability.RETRY_AFTER_MILLIS;
+        source.idle.restart(source.refusedAt);
     }
 }

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -31,8 +32,6 @@ import org.slf4j.LoggerFactory;
 public final class Roster {
     /** Who took a batch from its source, besides the peers in slots 0 and 1. */
     public static final int SELF = 2, UNKNOWN = 3;
-
-    static final int EVERY_MEMBER = 7;
 
     private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
     private static final int MAX_SOURCES = 100_000;
@@ -55,7 +54,6 @@ public final class Roster {
     private long nameBytes;
     private final ArrayList<Source> awaited = new ArrayList<>();
     private Function<String, @Nullable StreamDefinition> streams = _ -> null;
-    private int siteNodes = 3;
     private final long[] peersJudgedBefore = new long[2];
 
     /** Shared by nearly all the batches of a window. */
@@ -75,13 +73,9 @@ public final class Roster {
         sealedWithout = new SealedWithout(ledger);
     }
 
-    public void configure(Function<String, @Nullable StreamDefinition> definitions, int siteNodes) {
+    public void configure(Function<String, @Nullable StreamDefinition> definitions) {
         streams = definitions;
-        this.siteNodes = siteNodes;
-        for (Source source : sources.values()) {
-            source.stream = definition(source.id);
-            source.siteNodes = siteNodes;
-        }
+        for (Source source : sources.values()) source.stream = definition(source.id);
     }
 
     public boolean hasRoomFor(SourceId id) {
@@ -102,13 +96,13 @@ public final class Roster {
      * The first window that a batch's receipt can promise to wait in: its source is awaited here since, and no peer had
      * judged that.
      */
-    public long promise(Label batch, long onTimeFrom, long nowMillis) {
+    public long promise(Label batch, long onTimeFrom) {
         Source source = sources.get(batch.source());
         long window = Math.max(onTimeFrom, peersJudgedBefore());
         if (source == null) return Math.max(window, ledger.judgedBefore());
-        boolean isFirst = batch.marks().awaitedFrom() != Marks.NEVER && source.hasSentOnly(batch);
+        boolean isFirst = batch.marks().awaitedFrom() != Marks.NEVER && source.hasSentOnly(batch.from(), batch.until());
         // A member that was cut off drops, as it skips ahead, a source that came to it meanwhile.
-        if (isFirst && source.mayBeAnnounced() && mayAnnounce(source, batch)) await(source, batch, nowMillis);
+        if (isFirst && source.mayBeAnnounced() && mayAnnounce(source, batch)) await(source, batch);
         window = Math.max(window, source.awaited ? source.awaitedFromWindow : ledger.judgedBefore());
         if (isFirst) source.markedFromWindow = Math.max(source.markedFromWindow, window);
         return window;
@@ -118,9 +112,9 @@ public final class Roster {
     public Label take(Label batch, long nowMillis) {
         Source source = source(batch.source());
         boolean isNew = source.newestUntil == 0 || batch.until() > source.stopsUntil;
-        boolean joins = batch.until() >= nowMillis - source.stream.graceMillis()
-                || hasCaughtUpWithTheSite(source, batch, nowMillis)
-                || (isNew && mayAnnounce(source, batch));
+        long arrivedMillis = nowMillis - availability.readThrough.lagNanos() / 1_000_000;
+        boolean isCurrent = batch.until() >= arrivedMillis - source.stream.graceMillis();
+        boolean joins = isCurrent || (isNew && mayAnnounce(source, batch));
         return hear(source, batch, SELF, joins, nowMillis);
     }
 
@@ -142,15 +136,15 @@ public final class Roster {
      * @param sent as the taker has labelled it
      * @return its label, with a new mark if only now is its source awaited
      */
-    public Label repeat(Label held, Label sent, int taker, long nowMillis) {
+    public Label repeat(Label held, Label sent, int taker) {
         Source source = sources.get(held.source());
         if (source == null || held.until() != source.newestUntil) return held;
-        source.use(1 << taker, availability.nowAt());
+        source.sendsHere |= taker == SELF;
         boolean announces = source.mayBeAnnounced()
                 && (taker == SELF
                         ? mayAnnounce(source, held)
                         : sent.marks().awaitedFrom() >= ledger.sealedBefore() - Ledger.LOOKBACK_WINDOWS);
-        if (announces) await(source, held, nowMillis);
+        if (announces) await(source, held);
         Marks marks = held.marks();
         if (!source.awaited || marks.awaitedFrom() >= source.awaitedFromWindow) return held;
         return held.with(source.id, new Marks(marks.countsFrom(), marks.ownFrom(), ledger.judgedBefore()));
@@ -182,7 +176,7 @@ public final class Roster {
         labels.sort(Comparator.comparingLong(Label::from));
         for (Label label : labels) copy(label, UNKNOWN, nowMillis);
         // Their next batches may be the backlog of an outage, which must not pass for slow clocks.
-        for (Source source : sources.values()) source.lagIsUnmeasured = false;
+        for (Source source : sources.values()) source.idle.presumeRightClock();
         // The seals of closed windows are still to come, and may give up on a source that nothing later has vouched
         // for.
         for (Source source : awaited)
@@ -204,14 +198,19 @@ public final class Roster {
         return sources.get(id) instanceof Source source && source.firstFrom < Windows.startMillis(window);
     }
 
-    /** Follows a seal. Silent sources that several seals in a row have done without are awaited here alone. */
-    public void sealed(long window, List<SourceId> missing, long nowMillis) {
+    /**
+     * Follows a seal. Silent sources that several seals in a row have done without are awaited here alone.
+     *
+     * @param holdsItsBatches a member that has only heard of the seal can't tell whom it does without
+     */
+    public void sealed(long window, List<SourceId> missing, BooleanSupplier holdsItsBatches, long nowMillis) {
         gaveUp(window, missing, nowMillis);
         if (window == ledger.judgedBefore() - 1) awaitThoseJustInTime(window, missing);
-        for (int index = awaited.size() - 1; index >= 0; index--) {
-            Source source = awaited.get(index);
-            if (isLeftBehind(source, window) && !source.covers(window)) lapse(source, window);
-        }
+        var leftBehind = new ArrayList<Source>();
+        for (Source source : awaited)
+            if (isLeftBehind(source, window) && !source.covers(window)) leftBehind.add(source);
+        if (!leftBehind.isEmpty() && holdsItsBatches.getAsBoolean())
+            for (Source source : leftBehind) lapse(source, window);
     }
 
     /** Follows this member's own judgement of a window. */
@@ -252,7 +251,6 @@ public final class Roster {
                 source.awaitedFromWindow = window + 1;
                 source.since = Math.max(source.since, source.coverage.latestStart());
                 source.idle.restart(availability.nowAt());
-                source.upToDateAt = Math.min(availability.nowAt(), at(source.newestUntil, nowMillis));
             } else lapse(source, window);
         }
     }
@@ -278,7 +276,8 @@ public final class Roster {
      * a member with a full disk still sees requests. One that tries two members is spared by one of any two.
      */
     public void releaseGone(long nowMillis) {
-        release(source -> availability.nowAt() - source.seenAt() <= GracePeriod.longestMillis(source), nowMillis);
+        long now = availability.nowAt();
+        release(source -> source.overdueMillis(now) <= GracePeriod.longestMillis(source, now), nowMillis);
     }
 
     private int release(Predicate<Source> spared, long nowMillis) {
@@ -290,6 +289,15 @@ public final class Roster {
             released++;
         }
         return released;
+    }
+
+    /** Whether a source was given up on, and has yet to reach the present. */
+    public boolean isCatchingUp(SourceId id) {
+        return sources.get(id) instanceof Source source && source.wasGivenUpOn && !source.awaited;
+    }
+
+    public Culprits culprits() {
+        return Culprits.among(sources.values(), availability.nowAt());
     }
 
     /** Forgets sources that stopped long ago. */
@@ -344,7 +352,7 @@ public final class Roster {
     boolean coveredHere(long window) {
         for (checkedHere = Math.max(checkedHere, checked); checkedHere < awaited.size(); checkedHere++) {
             Source source = awaited.get(checkedHere);
-            if (source.reliesOn(SELF) && !source.covers(window)) return false;
+            if (source.sendsHere && !source.covers(window)) return false;
         }
         return true;
     }
@@ -357,7 +365,7 @@ public final class Roster {
     Source source(SourceId id) {
         Source source = sources.get(id);
         if (source != null) return source;
-        source = new Source(id, definition(id), siteNodes, availability);
+        source = new Source(id, definition(id), availability);
         sources.put(id, source);
         nameBytes += id.bytes();
         return source;
@@ -378,29 +386,18 @@ public final class Roster {
         }
         source.firstFrom = Math.min(source.firstFrom, batch.from());
         long progress = source.progress(ledger.judgedBefore());
-        if (source.newestUntil == 0) {
-            source.lagIsUnmeasured = taker == UNKNOWN;
-            if (taker != UNKNOWN) source.usualLagMillis = nowMillis - batch.until();
-        }
-        if (batch.until() >= source.newestUntil) {
-            source.newestUntil = batch.until();
-            source.periodMillis = Math.max(batch.until() - batch.from(), source.periodMillis * 7 / 8);
-            source.members = 0;
-            if (batch.last()) source.stopsUntil = batch.until();
-        }
-        if (batch.until() >= progress) source.use(taker == UNKNOWN ? EVERY_MEMBER : 1 << taker, availability.nowAt());
+        boolean isLive = taker != UNKNOWN;
+        if (batch.until() > source.newestUntil) noteNewest(source, batch, taker, nowMillis);
+        if (batch.last() && batch.until() == source.newestUntil) source.stopsUntil = batch.until();
         // A source owes nothing between its last batch and its next run, whichever of the two arrives first.
         long coveredUntil = batch.last() ? source.coverage.nextStart(batch.until()) : batch.until();
         source.coverage.add(batch.from(), coveredUntil, openMillis());
         source.heardAt = availability.nowAt();
-        if (taker != UNKNOWN) source.sentAt = source.heardAt;
+        if (isLive) source.triedAt = source.heardAt;
         if (source.progress(ledger.judgedBefore()) > progress) advance(source, taker, nowMillis);
-        else if (taker != UNKNOWN && leavesShortGap(source, batch, progress)) source.idle.overtaken(progress);
-        if (source.lagIsUnmeasured && taker != UNKNOWN) {
-            source.lagIsUnmeasured = false;
-            source.usualLagMillis = nowMillis - source.newestUntil;
-        }
-        if (joins && !source.awaited && source.stopsUntil > openMillis()) await(source, batch, nowMillis);
+        else if (isLive && leavesShortGap(source, batch, progress)) source.idle.overtaken(progress);
+        if (isLive) source.idle.measure(nowMillis - source.newestUntil);
+        if (joins && !source.awaited && source.stopsUntil > openMillis()) await(source, batch);
         if (!source.awaited) return batch.with(source.id, new Marks(countsFrom, open, Marks.NEVER));
         // A member that is behind must remember the window that the taker will promise. A batch that was fetched, or is
         // long overtaken, promises nothing new, and a start would take a new mark on it for a sign of life.
@@ -414,29 +411,29 @@ public final class Roster {
         return batch.with(source.id, awaitedMarks);
     }
 
+    private void noteNewest(Source source, Label batch, int taker, long nowMillis) {
+        long lagMillis = nowMillis - batch.until();
+        boolean prompt = lagMillis <= source.stream.graceMillis();
+        if (taker != UNKNOWN && !source.awaited && source.wasGivenUpOn) {
+            if (!prompt) source.habits.lagged(lagMillis, availability.nowAt());
+            if (Windows.of(batch.from()) == source.lapsedInWindow && Windows.of(batch.until()) > source.lapsedInWindow)
+                source.habits.lapsed(availability.nowAt());
+        }
+        source.newestUntil = batch.until();
+        source.spans.add(batch.from(), batch.until(), prompt);
+        source.sendsHere = taker == SELF;
+    }
+
     /** Notes that a source's gapless coverage has grown. */
     private void advance(Source source, int taker, long nowMillis) {
-        source.advancedAt = availability.nowAt();
-        source.advancedBy = taker;
         long progress = source.progress(ledger.judgedBefore());
-        long lag = nowMillis - progress;
-        long due = Windows.endMillis(Windows.of(progress));
-        long grace = source.stream.graceMillis();
-        source.idle.advance(lag, source.usualLagMillis, at(due, nowMillis), grace);
-        if (lag - source.usualLagMillis > grace - IdleTime.jitterMillis(grace)) source.renewUses(availability.nowAt());
-        // Whatever was lost so long ago has been sent again since.
-        source.upToDateAt = Math.max(source.upToDateAt, availability.nowAt() - source.stream.failoverGraceMillis());
-        boolean asUsual = Math.abs(lag - source.usualLagMillis) < IdleTime.jitterMillis(grace);
-        source.usualLagMillis = Math.min(source.usualLagMillis, lag);
-        if (due <= nowMillis && !asUsual) return;
-        source.upToDateAt =
-                availability.nowAt() - lag + (asUsual ? source.usualLagMillis : Math.min(0, source.usualLagMillis));
-        source.forgetOldForwarders();
+        long endsAt = at(Windows.endMillis(Windows.of(progress)), nowMillis);
+        source.idle.advance(nowMillis - progress, endsAt, source.stream.graceMillis(), taker != SELF);
     }
 
     private static boolean leavesShortGap(Source source, Label batch, long progress) {
         long gapMillis = batch.from() - progress;
-        return gapMillis > 0 && gapMillis <= source.stream.graceMillis() + source.periodMillis;
+        return gapMillis > 0 && gapMillis <= source.stream.graceMillis() + source.spans.expectedMillis();
     }
 
     /**
@@ -445,11 +442,10 @@ public final class Roster {
      */
     private boolean isSending(Source source, long nowMillis) {
         if (source.idle.isHeld()) return true;
-        long triedAt = Math.max(source.sentAt, source.refusedAt);
-        if (triedAt == ReadThrough.NEVER) return false;
-        long silentMillis = availability.uptimeMillisSince(triedAt);
+        if (source.triedAt == ReadThrough.NEVER) return false;
+        long silentMillis = availability.uptimeMillisSince(source.triedAt);
         long behindMillis = nowMillis - source.progress(ledger.judgedBefore()) - silentMillis;
-        long pauseMillis = Math.min(LONGEST_PAUSE_MILLIS, Math.max(source.periodMillis, behindMillis));
+        long pauseMillis = Math.min(LONGEST_PAUSE_MILLIS, Math.max(source.spans.longestMillis(), behindMillis));
         return silentMillis <= pauseMillis + source.stream.graceMillis();
     }
 
@@ -477,19 +473,6 @@ public final class Roster {
         return true;
     }
 
-    /**
-     * At a slow site, a source that is back can't reach the present any sooner than the others. Unless it is awaited with
-     * them, the windows overtake it as they catch up. A slow clock must not come back this way, or several would
-     * take turns at keeping the site behind. So the site's part in the source's lag must exceed what may be its clock's.
-     */
-    private boolean hasCaughtUpWithTheSite(Source source, Label batch, long nowMillis) {
-        long grace = source.stream.graceMillis();
-        return source.wasGivenUpOn
-                && batch.from() >= Math.max(source.newestUntil, openMillis())
-                && nowMillis - batch.until() - source.usualLagMillis
-                        > Math.max(IdleTime.jitterMillis(grace), source.usualLagMillis - grace);
-    }
-
     /** An old first batch is a backfill, unless trouble here may have held it up. */
     private boolean mayAnnounce(Source source, Label batch) {
         StreamDefinition stream = source.stream;
@@ -508,13 +491,13 @@ public final class Roster {
         return true;
     }
 
-    private void await(Source source, Label batch, long nowMillis) {
+    private void await(Source source, Label batch) {
         if (source.id.isOneOff()) return;
         source.awaited = true;
         source.awaitedFromWindow = ledger.judgedBefore();
         source.since = batch.from();
-        source.idle.restart(availability.nowAt());
-        source.upToDateAt = Math.min(availability.nowAt(), at(source.newestUntil, nowMillis));
+        // If this member alone has given up on it, the others still need its evidence.
+        if (source.lapsedInWindow < ledger.sealedBefore()) source.idle.restart(availability.nowAt());
         awaited.add(source);
         LOG.debug(
                 "{} is awaited from window {}, on its batch until {}",

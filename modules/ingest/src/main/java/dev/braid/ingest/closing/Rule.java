@@ -2,9 +2,9 @@ package dev.braid.ingest.closing;
 
 /** Why a window waits for a source, or has given up on it. The log and {@code why-stale} print these. */
 public enum Rule {
-    GRACE("grace, until the members that it may have used have read through that"),
-    DECLARED_FAILOVER("grace and its declared failover time, because a member is out or has dropped requests"),
-    FAILOVER_GRACE("failover_grace, because a member that it may have used has failed or refused it"),
+    GRACE("grace, because every ingest node is sound"),
+    DECLARED_FAILOVER("grace and its declared failover time, because a node has failed or hears no source"),
+    FAILOVER_GRACE("failover_grace, because it was refused, or a node has failed or hears no source"),
     OUTAGE_GRACE("outage_grace, because half of the sources are missing"),
     RELEASED("no more time, because the site is released, by an operator or by its full disks");
 

@@ -173,7 +173,7 @@ public final class Admission {
                 && (own == null
                         || (couldInherit(own)
                                 && batch.marks().countsFrom() < own.marks().countsFrom()));
-        if (own != null && taker != Roster.UNKNOWN) own = roster.repeat(own, batch, taker, peers.siteMillis());
+        if (own != null && taker != Roster.UNKNOWN) own = roster.repeat(own, batch, taker);
         if (held != null && held.label().equals(own) && !inherits && !store.isDamaged(batch.key())) return own;
         if (isStuck()) return null;
         int needed = bytes.length + OVERHEAD_BYTES;

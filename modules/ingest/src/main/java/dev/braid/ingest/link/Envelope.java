@@ -9,8 +9,6 @@ public enum Envelope {
     SESSION,
     REQUEST,
     REPLY,
-    /** The sender has just started. It needs no session. */
-    STARTED,
     /** A message of a session that only shows that its sender is there, so nothing waits for it. */
     HEARTBEAT;
 

@@ -22,7 +22,7 @@ public enum Item {
     EVIDENCE(false),
     /** How far the sender has judged, and whether the last of those windows is plain. */
     JUDGED(false),
-    /** A source's declared failover time, and how long its request has just waited at the sender. */
+    /** A source's declared failover time. */
     SOURCE(false),
     /** An operator has said not to wait for silent sources. */
     RELEASE(false),

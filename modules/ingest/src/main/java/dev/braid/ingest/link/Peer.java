@@ -38,7 +38,6 @@ public final class Peer {
     private boolean onlyCopies = true;
     private Status status = Status.UNKNOWN;
     private boolean caughtUp;
-    private boolean sentSinceTick;
 
     public Peer(NodeId id, int slot, String trio, Loop loop, Messenger messenger, Pulse pulse, Handler handler) {
         this.id = id;
@@ -111,10 +110,7 @@ public final class Peer {
     /** Sends the items of this pass as one message. */
     public void flush() {
         if (items.size() == 0) return;
-        if (link.isOpen()) {
-            sentSinceTick = true;
-            link.send(clock, handler.status(), items, demandsAnswer);
-        }
+        if (link.isOpen()) link.send(clock, handler.status(), items, demandsAnswer);
         dropItems();
     }
 
@@ -122,14 +118,8 @@ public final class Peer {
         link.receive(envelope);
     }
 
-    /** Whether nothing has been sent to it since the last {@link #tick}. */
-    public boolean wasLeftAlone() {
-        return !sentSinceTick;
-    }
-
     public void tick() {
         link.tick();
-        sentSinceTick = false;
     }
 
     public void stalled(long forNanos) {

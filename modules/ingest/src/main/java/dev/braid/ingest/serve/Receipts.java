@@ -252,7 +252,7 @@ public final class Receipts {
                 if (!late.isEmpty()) lateBatches.add(1);
             }
             // A batch that was first stored long ago promises nothing about the windows that closed since.
-            long openFrom = roster.promise(batch.label, onTimeFrom, peers.siteMillis());
+            long openFrom = roster.promise(batch.label, onTimeFrom);
             answer(batch, new SaveOutcome.Saved(late, Windows.startMillis(openFrom)));
         }
         endorse();

@@ -103,6 +103,7 @@ public final class WaitCheck {
             LongSupplier heldUntilMillis) {
         long slackMillis = SLACK_MILLIS + SLACK_TRIPS * longestTripMillis(trio);
         long sealedBefore = 0;
+        boolean unsound = memberFails;
         for (long end = world.millis() + 16_000; world.millis() < end; world.runFor(STEP)) {
             for (NodeId member : trio.members()) {
                 SimulatedCluster.Running running = cluster.running(member);
@@ -110,11 +111,12 @@ public final class WaitCheck {
                         running == null ? null : running.member().ingest().sealedLog(trio.name());
                 if (log != null) sealedBefore = Math.max(sealedBefore, log.sealedBefore());
             }
-            boolean byIdleTime = memberFails && !isDeclared(probe);
+            unsound |= churn.hasUnusedNode(probe.site);
+            boolean byIdleTime = unsound && !isDeclared(probe);
             long allowedMillis = slackMillis
                     + (byIdleTime
                             ? stream.failoverGraceMillis()
-                            : stream.graceMillis() + (memberFails ? probe.failoverMillis : 0));
+                            : stream.graceMillis() + (unsound ? probe.failoverMillis : 0));
             // A member that holds the probe's request stops its idle time, which is what failover_grace is measured in.
             long sinceMillis = Math.max(
                     Windows.endMillis(sealedBefore), byIdleTime ? heldUntilMillis.getAsLong() + RECONNECT_MILLIS : 0);

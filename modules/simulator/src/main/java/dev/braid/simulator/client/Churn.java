@@ -55,7 +55,7 @@ public final class Churn {
                         dice.one(List.of(
                                 SimulatedSource.Manner.DECLARING,
                                 SimulatedSource.Manner.HEDGING,
-                                SimulatedSource.Manner.NAIVE)));
+                                dice.one(SimulatedSource.Manner.PLAIN))));
                 if (isBeingReleased(others)) endAfterRelease(visitor.pardon(), others);
                 cluster.world.after(stay, () -> depart(visitor));
             });
@@ -98,6 +98,14 @@ public final class Churn {
                 .filter(source -> source.number < FIRST_NUMBER && source.manner != SimulatedSource.Manner.FLAKY)
                 .filter(source -> trioOf(source).name().equals(trio.name()))
                 .count();
+    }
+
+    /** Whether a node of the site has no steady source. It may then be cut off from its senders, for all that it knows. */
+    public boolean hasUnusedNode(Site site) {
+        return cluster.ingestNodes(site).stream()
+                .anyMatch(node -> sources.stream()
+                        .noneMatch(source -> source.number < FIRST_NUMBER
+                                && source.preferredNode().equals(node)));
     }
 
     /** The steady sources must run until then: in a new trio's first window, a lone death would be an outage. */

@@ -44,7 +44,16 @@ public final class SimulatedSource {
         /** Sends one batch at a time to one node, until that fails or takes 3 s. */
         NAIVE,
         /** Hedges, and falls silent now and then. */
-        FLAKY
+        FLAKY,
+        /** Hedges, and sends once a second, at a moment of its own. */
+        ONCE_A_SECOND,
+        /** Takes the nodes in turn, and tries the next only after a second. */
+        TURN_TAKING,
+        /** Offers every batch to its first node, and tries the next only after a second. */
+        RETURNING;
+
+        /** Those that are no fault of their own to run, and declare nothing. */
+        public static final List<Manner> PLAIN = List.of(NAIVE, ONCE_A_SECOND, TURN_TAKING, RETURNING);
     }
 
     public final String name;
@@ -71,6 +80,7 @@ public final class SimulatedSource {
     private final Deque<SentBatch> backlog = new ArrayDeque<>();
     private final int nodes;
     private final Traffic traffic;
+    private final long batchMillis;
     private int preferred;
     private int inFlight;
     private int silences;
@@ -98,6 +108,7 @@ public final class SimulatedSource {
         name = site.name() + "-" + stream.name() + "-" + number;
         random = world.forkRandom();
         this.traffic = traffic;
+        batchMillis = manner == Manner.ONCE_A_SECOND ? Windows.LENGTH_MILLIS : traffic.batchMillis();
         nodes = cluster.ingestNodes(site).size();
         this.number = preferred = number;
         // It takes every node of the site in turn, so with several trios it needs longer to reach two of its own.
@@ -105,7 +116,7 @@ public final class SimulatedSource {
     }
 
     public void start() {
-        long now = world.millis() / traffic.batchMillis() * traffic.batchMillis();
+        long now = manner == Manner.ONCE_A_SECOND ? world.millis() : world.millis() / batchMillis * batchMillis;
         enqueue(Batch.of(name, now - traffic.batchMillis(), now, false, new Rows(stream.schema())));
         coverFrom(now);
     }
@@ -172,6 +183,11 @@ public final class SimulatedSource {
         return pardons > 0;
     }
 
+    /** Where its next batch goes first. */
+    public NodeId preferredNode() {
+        return node(preferred);
+    }
+
     public boolean isStopping() {
         return stopping;
     }
@@ -203,7 +219,7 @@ public final class SimulatedSource {
     }
 
     private void coverFrom(long from) {
-        long until = from + traffic.batchMillis();
+        long until = from + batchMillis;
         world.afterNanos((until - world.millis()) * 1_000_000 + random.nextLong(3_000_000), () -> {
             if (dead) return;
             stopped = stopping;
@@ -283,7 +299,7 @@ public final class SimulatedSource {
     private final class Delivery {
         private final SentBatch sent;
         private final boolean[] busy = new boolean[nodes];
-        private long waitMillis = 50;
+        private long waitMillis = manner == Manner.TURN_TAKING || manner == Manner.RETURNING ? 1000 : 50;
         private boolean done;
 
         Delivery(SentBatch sent) {
@@ -310,7 +326,7 @@ public final class SimulatedSource {
                 }
                 if (settled && !done) {
                     done = true;
-                    preferred = member;
+                    if (manner != Manner.RETURNING) preferred = manner == Manner.TURN_TAKING ? member + 1 : member;
                     saved(sent, Objects.requireNonNull(sent.receipt));
                 } else if (manner == Manner.NAIVE) world.after(Duration.ofMillis(100), () -> attempt(member + 1));
             });

@@ -90,8 +90,9 @@ public final class Nemesis {
 
     /** Makes one node fail in any way, outside a storm. */
     public void strikeOnly(NodeId node, List<NodeId> peers, Duration length) {
-        Fault fault = switch (random.nextInt(8)) {
+        Fault fault = switch (random.nextInt(9)) {
             case 0, 1 -> networkFaults.isolate(node);
+            case 3 -> networkFaults.cutFromSenders(node);
             case 2 -> networkFaults.cut(node, dice.one(peers));
             default -> nodeFaults.harm(node);
         };

@@ -49,6 +49,7 @@ final class NetworkFaults {
         return List.of(
                 () -> cut(place(), place()),
                 () -> isolate(place()),
+                () -> cutFromSenders(dice.one(cluster.topology.nodes()).id()),
                 this::lose,
                 this::garble,
                 this::slow,
@@ -103,6 +104,10 @@ final class NetworkFaults {
                 });
             }
         };
+    }
+
+    Fault cutFromSenders(NodeId node) {
+        return new Fault("cut from clients alone", node.name(), cluster.shutClientsOut(List.of(node)));
     }
 
     private Fault lose() {

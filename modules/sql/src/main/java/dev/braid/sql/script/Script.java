@@ -77,9 +77,12 @@ public final class Script {
     private Statement alteration() {
         in.expect("STREAM");
         SqlToken name = in.name("a stream's name");
-        in.expect("ADD");
-        in.skip("COLUMN");
-        var body = new Statement.AddedColumn(StreamSyntax.addedColumn(in));
+        Statement.Alteration body;
+        if (in.skip("SET")) body = StreamSyntax.waits(in);
+        else if (in.skip("ADD")) {
+            in.skip("COLUMN");
+            body = new Statement.AddedColumn(StreamSyntax.addedColumn(in));
+        } else throw in.expected("ADD COLUMN or SET");
         return new Statement(name.text(), name.at(), textFrom(all.getFirst()), false, body);
     }
 

@@ -4,6 +4,7 @@ import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.QueryOptions;
+import java.util.Map;
 
 /**
  * One {@code CREATE} or {@code ALTER} statement.
@@ -24,8 +25,24 @@ public record Statement(String name, Position at, String sql, boolean replace, B
     /** A {@code SELECT} that runs once a window. */
     public record Query(QueryOptions options, RankingMode ranking, Select select) implements Body {}
 
+    /** A change to a stream that exists. */
+    public sealed interface Alteration extends Body {}
+
     /** {@code ALTER STREAM … ADD COLUMN}. */
-    public record AddedColumn(Field field) implements Body {}
+    public record AddedColumn(Field field) implements Alteration {}
+
+    /** {@code ALTER STREAM … SET}, or a new stream's options: how long sites wait for its sources, by the options' names. */
+    public record Waits(Map<String, Long> millis) implements Alteration {
+        public StreamDefinition applyTo(StreamDefinition stream) {
+            return new StreamDefinition(
+                    stream.name(),
+                    stream.schema(),
+                    millis.getOrDefault("grace", stream.graceMillis()),
+                    millis.getOrDefault("failover_grace", stream.failoverGraceMillis()),
+                    millis.getOrDefault("outage_grace", stream.outageGraceMillis()),
+                    Math.toIntExact(millis.getOrDefault("failover", (long) stream.failoverMillis())));
+        }
+    }
 
     /** Fixed rows. */
     public record Table(Schema schema, Select values) implements Body {}

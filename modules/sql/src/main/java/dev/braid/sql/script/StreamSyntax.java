@@ -19,7 +19,7 @@ public final class StreamSyntax {
     public static final int MAX_COLUMNS = 64;
     private static final int MAX_PRECISION = 18;
     private static final long MAX_GRACE_MILLIS = 24 * 3_600_000L;
-    private static final List<String> OPTIONS = List.of("grace", "failover_grace", "outage_grace");
+    private static final List<String> OPTIONS = List.of("grace", "failover", "failover_grace", "outage_grace");
     private static final Pattern DURATION =
             Pattern.compile("([0-9]{1,9}) *(?:(ms|milliseconds?)|(s|seconds?)|(m|min|minutes?)|(h|hours?))");
     private static final long[] UNIT_MILLIS = {1, 1000, 60_000, 3_600_000};
@@ -34,16 +34,17 @@ public final class StreamSyntax {
             throw at.refuse("a stream needs the column ts TIMESTAMP");
         fields.addFirst(new Field("ts", Type.TIMESTAMP, false));
         var schema = new Schema(List.copyOf(fields));
-        var graces = new HashMap<String, Long>();
-        if (in.skip("WITH")) in.list(() -> option(in, graces));
+        var stream = StreamDefinition.withDefaultGraces(name, schema);
+        if (in.skip("WITH")) return waits(in).applyTo(stream);
         in.expectEnd();
-        var defaults = StreamDefinition.withDefaultGraces(name, schema);
-        return new StreamDefinition(
-                name,
-                schema,
-                graces.getOrDefault("grace", defaults.graceMillis()),
-                graces.getOrDefault("failover_grace", defaults.failoverGraceMillis()),
-                graces.getOrDefault("outage_grace", defaults.outageGraceMillis()));
+        return stream;
+    }
+
+    static Statement.Waits waits(SqlTokens in) {
+        var millis = new HashMap<String, Long>();
+        in.list(() -> option(in, millis));
+        in.expectEnd();
+        return new Statement.Waits(Map.copyOf(millis));
     }
 
     static Field addedColumn(SqlTokens in) {
@@ -124,8 +125,22 @@ public final class StreamSyntax {
         if (!OPTIONS.contains(name))
             throw key.at().refuse("unknown option " + key.describe() + "; there are " + String.join(", ", OPTIONS));
         in.expect("=");
-        if (graces.put(name, millis(in)) != null) throw key.at().refuse(name + " is given twice");
+        long millis = name.equals("failover") ? failoverMillis(in) : millis(in);
+        if (graces.put(name, millis) != null) throw key.at().refuse(name + " is given twice");
         return name;
+    }
+
+    /** A stream has 0 if it declares none. One that declares 0 offers each batch to two nodes at once, as with the header. */
+    private static long failoverMillis(SqlTokens in) {
+        SqlToken value = in.peek();
+        if (value.kind() == SqlToken.Kind.STRING && value.text().equalsIgnoreCase("none")) {
+            in.take();
+            return 0;
+        }
+        long millis = millis(in);
+        if (millis > StreamDefinition.MOST_FAILOVER_MILLIS)
+            throw value.at().refuse("a failover time may be at most 5 s");
+        return Math.max(1, millis);
     }
 
     static long millis(SqlTokens in) {

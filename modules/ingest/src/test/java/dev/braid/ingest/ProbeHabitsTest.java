@@ -1,0 +1,155 @@
+package dev.braid.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.platform.Warning;
+import dev.braid.wire.Windows;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+
+/**
+ * A probe that sends at least once a second, tries another node within 5 s and keeps up is never late through one fault,
+ * however it picks its nodes. Choose seeds as for {@link RandomFaultsTest}.
+ */
+class ProbeHabitsTest {
+    private static final long[] BATCH_MILLIS = {100, 250, 300, 500, 1000, 1000};
+
+    @TestFactory
+    Stream<DynamicTest> noProbeIsLateThroughOneFault() {
+        long first = Long.getLong("ingest.firstSeed", 1);
+        return LongStream.range(first, first + Long.getLong("ingest.seeds", 200))
+                .mapToObj(seed -> DynamicTest.dynamicTest("habits, seed " + seed, () -> run(seed)));
+    }
+
+    @Test
+    void aProbeThatSendsOnceASecondIsOnTimeAtEveryPhaseAndCostsLittleIfItDies() {
+        for (long phase = 50; phase < 1000; phase += 100) {
+            TestSite site = new TestSite(phase).start().run(1000);
+            site.addProbes(9, false);
+            Probe probe = site.addProbe(0, true);
+            probe.batchMillis = 1000;
+            probe.phaseMillis = phase;
+            assertThat(site.run(8000).probes.getLast().lateWindows()).isEmpty();
+            probe.die();
+            assertThat(site.run(4000).worstDelayMillis(TestSite.FIRST_WINDOW) - Math.max(500, phase + 250))
+                    .isBetween(0L, 20L);
+            Promises.check(site);
+        }
+    }
+
+    @Test
+    void besideADeadNodeAnOddProbeHoldsWindowsOnlyUntilItsHabitShows() {
+        TestSite site = new TestSite(1).start();
+        site.addProbes(9, false);
+        site.run(3000).machine(0).kill();
+        site.addProbe(1, false).clockMillis = -4000;
+        site.addProbe(1, false).batchMillis = 6000;
+        long window = site.run(20_000).window();
+        assertThat(site.run(40_000).worstDelayMillis(window)).isLessThan(520);
+    }
+
+    @Test
+    void aStreamDeclaresAFailoverTimeForSourcesThatDoNot() {
+        var site = new TestSite(1);
+        site.streams = List.of(site.streams.getFirst().withFailover(500));
+        site.start().addProbes(12, false);
+        long window = site.run(13_000).runToPhase(300).window();
+        site.machine(0).kill();
+        site.probes.getFirst().die();
+        assertThat(site.run(6000).worstDelayMillis(window)).isBetween(1000L, 1030L);
+        assertThat(site.warnings(1)).doesNotContain("ingest-failover-undeclared");
+    }
+
+    @Test
+    void aSourceThatHoldsAWindowByDeclaringNothingIsNamedForTenMinutes() {
+        TestSite site = new TestSite(1).start();
+        site.addProbes(9, false);
+        Probe plain = site.addProbe(0, true);
+        site.run(3000).machine(0).pause();
+        site.run(5000).machine(0).resume();
+        assertThat(warnings(site.run(60_000), "ingest-failover-undeclared"))
+                .singleElement()
+                .asString()
+                .contains("[" + plain.name + "]", "Braid-Failover-Ms");
+        assertThat(site.run(550_000).warnings(1)).isEmpty();
+    }
+
+    @Test
+    void sourcesThatAreLateByHabitAreNamedWithTheirCure() {
+        TestSite site = new TestSite(1).start();
+        site.addProbes(12, false).getFirst().fallSilent(20_000);
+        site.addProbe(0, false).batchMillis = 5000;
+        site.addProbe(1, false).clockMillis = -3000;
+        Probe unsteady = site.addProbe(2, false);
+        for (int turn = 0; turn < 8; turn++) site.run(5000).probes.getLast().fallSilent(2000);
+        assertThat(warnings(site, "ingest-sources-late"))
+                .satisfiesExactly(
+                        seldom -> assertThat(seldom).contains("[probe-12]", "at least once a second"),
+                        behind -> assertThat(behind).contains("[probe-13]", "by 3 s", "clocks"),
+                        other -> assertThat(other).contains("[" + unsteady.name + "]", "network"));
+    }
+
+    private static List<String> warnings(TestSite site, String code) {
+        return site.ingest(1).warnings().stream()
+                .filter(warning -> warning.code().equals(code))
+                .map(Warning::toString)
+                .toList();
+    }
+
+    static void run(long seed) {
+        var site = new TestSite(seed).start();
+        SplittableRandom random = site.world.forkRandom();
+        boolean inStep = random.nextBoolean();
+        for (int left = random.nextInt(3, random.nextBoolean() ? 10 : 40); left > 0; left--) {
+            boolean naive = random.nextInt(4) == 0;
+            Probe probe = site.addProbe(random.nextInt(3), naive);
+            probe.batchMillis = BATCH_MILLIS[random.nextInt(BATCH_MILLIS.length)];
+            probe.phaseMillis = inStep ? 0 : random.nextLong(probe.batchMillis);
+            // One that waits 3 s at a time can't keep up if it keeps going back to a failed node.
+            if (!naive) pickHabits(probe, random);
+        }
+        int member = random.nextInt(3), way = random.nextInt(5);
+        long length = random.nextLong(random.nextBoolean() ? 1500 : 25_000);
+        site.run(3000 + random.nextLong(12_000));
+        switch (way) {
+            case 0 -> site.machine(member).kill();
+            case 1 -> site.machine(member).pause();
+            case 2 -> site.isolate(member);
+            case 3 -> site.cutFromClients(member);
+            default -> {
+                site.isolate(member);
+                site.cutFromClients(member);
+            }
+        }
+        long window = site.window();
+        site.run(length).heal();
+        site.machine(member).start().resume();
+        site.run(6000);
+        for (Probe probe : site.probes)
+            assertThat(probe.lateWindows())
+                    .as(
+                            "%s of %d, batches of %d ms: way %d at member %d for %d ms, in window %d",
+                            probe.name, site.probes.size(), probe.batchMillis, way, member, length, window)
+                    .isEmpty();
+        Promises.check(site);
+    }
+
+    private static void pickHabits(Probe probe, SplittableRandom random) {
+        switch (random.nextInt(4)) {
+            case 0 -> probe.returnsHome = true;
+            case 1 -> probe.takesTurns = true;
+            case 2 -> probe.wanders = true;
+            default -> {}
+        }
+        probe.lanes = random.nextBoolean() ? 1 : 4;
+        // It keeps up even if every batch goes to a failed node first.
+        long mostMillis = Math.min(probe.lanes * probe.batchMillis * 4 / 5, 3 * Windows.LENGTH_MILLIS - 100);
+        probe.hedgeMillis = random.nextLong(50, mostMillis);
+        if (random.nextBoolean()) probe.declare((int) probe.hedgeMillis);
+    }
+}
