@@ -5,7 +5,6 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.QueryPlan;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -145,24 +144,14 @@ public record Catalog(
                                 later -> later.id() > query.id() && later.name().equals(query.name()));
     }
 
-    /**
-     * The checkpoints that must stay for the versions that go on from them. One is of no more use once the input after it has surely
-     * expired, unless it is all that remains of a region that is left out.
-     */
-    public List<TableOrigin.Checkpoint> keptCheckpoints() {
-        var kept = new ArrayList<TableOrigin.Checkpoint>();
-        for (Query query : queries)
-            for (TableOrigin origin : new TableOrigin[] {query.tableOrigin(), query.savedTables()}) {
-                if (origin == null || !keepsTables(query)) continue;
-                boolean canReplay = origin.inputFromWindow() >= safeBeforeWindow(query.trios()) - keepWindows;
-                for (TableOrigin.Table table : origin.sources())
-                    for (TableOrigin.Checkpoint checkpoint : table.checkpoints())
-                        if (canReplay
-                                || (table.regional()
-                                        && !Zones.of(topology, query, table.stage())
-                                                .contains(checkpoint.partition().zone()))) kept.add(checkpoint);
-            }
-        return kept;
+    /** The checkpoints that are part of some baseline. They outlive the replicas that wrote them. */
+    public List<Baseline.Checkpoint> keptCheckpoints() {
+        return queries.stream()
+                .filter(query -> query.hasUnboundedHistory() && keepsTables(query))
+                .flatMap(query -> query.tables().stream())
+                .flatMap(use -> use.checkpoints().stream())
+                .distinct()
+                .toList();
     }
 
     /** The versions, and then the shared jobs' queries. */

@@ -2,14 +2,10 @@ package dev.braid.catalog;
 
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.LookBack;
 import dev.braid.operators.plan.QueryPlan;
-import dev.braid.operators.plan.Stage;
-import java.util.Collections;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param inputFromWindow earlier input counts as empty. It lies before {@code firstWindow} if the version goes on with an earlier one's past.
  * @param trios those whose rows count, sorted
  * @param leftOutSites the suspended or silent sites whose rows would otherwise count, sorted
- * @param inheritedTables the first window of each table, by {@link #fileIdOf}. One that is missing began with this version's input.
  * @param pausedBecause why nodes have paused it, while that keeps its windows from coming
- * @param tableOrigin where its stages with unbounded history find the rows of their tables, unless those start empty
- * @param savedTables the same for the version that will mend it, once it has stopped. Until then, the checkpoints that are being copied for a next version.
+ * @param tables one for each LATEST in its plan
  */
 public record Query(
         long id,
@@ -39,10 +33,8 @@ public record Query(
         List<String> trios,
         List<String> leftOutSites,
         Priority priority,
-        SortedMap<String, Long> inheritedTables,
         @Nullable String pausedBecause,
-        @Nullable TableOrigin tableOrigin,
-        @Nullable TableOrigin savedTables) {
+        List<TableUse> tables) {
     /** Stands for a window that has not been set. */
     public static final long OPEN = Long.MAX_VALUE;
     /** Stands for the id of a version that is still to be made. */
@@ -50,7 +42,7 @@ public record Query(
     /** Stands between a query's name and a region's in the name of a regional feed. No name in SQL can have it. */
     private static final char FEED_SEPARATOR = '.';
 
-    /** A version of normal priority that inherits no table. */
+    /** A version of normal priority that has not been given its tables. */
     public Query(
             long id,
             String name,
@@ -76,10 +68,8 @@ public record Query(
                 trios,
                 leftOutSites,
                 Priority.NORMAL,
-                Collections.emptySortedMap(),
                 null,
-                null,
-                null);
+                List.of());
     }
 
     /** A query with no past and no end, over every trio that it can need. */
@@ -105,17 +95,9 @@ public record Query(
     /** This version with its end fixed, and nothing held any more. */
     public Query endingAt(long window, @Nullable String stoppedBecause) {
         return changed(copy -> {
-            if (window != endWindow) copy.savedTables = null;
             copy.endWindow = window;
             copy.stoppedBecause = stoppedBecause;
             copy.holdWindow = OPEN;
-        });
-    }
-
-    public Query with(Priority given, SortedMap<String, Long> tables) {
-        return changed(copy -> {
-            copy.priority = given;
-            copy.inheritedTables = tables;
         });
     }
 
@@ -123,77 +105,49 @@ public record Query(
         return changed(copy -> copy.pausedBecause = reason);
     }
 
-    public Query withTables(@Nullable TableOrigin origin, @Nullable TableOrigin saved) {
-        return changed(copy -> {
-            copy.tableOrigin = origin;
-            copy.savedTables = saved;
-        });
+    public Query withTables(List<TableUse> uses) {
+        return changed(copy -> copy.tables = uses);
     }
 
     public Query with(Priority given) {
-        return with(given, inheritedTables);
+        return changed(copy -> copy.priority = given);
     }
 
-    /** This version with the priority of the one that it follows, and with the trios' tables that both read, unless those were lost. */
-    public Query following(Query earlier) {
-        if (StopReasons.isStateLost(earlier.stoppedBecause)) return with(earlier.priority);
-        var known = new TreeMap<String, LatestTable>();
-        for (LatestTable table : LatestTable.of(earlier.plan)) known.put(table.id(), table);
-
-        var tables = new TreeMap<String, Long>();
-        for (LatestTable table : LatestTable.of(plan))
-            if (known.get(table.id()) instanceof LatestTable same)
-                tables.put(earlier.fileIdOf(same), Math.min(inputFromWindow, earlier.firstWindowOf(same)));
-            else tables.put(fileIdOf(table), inputFromWindow);
-        return with(earlier.priority, tables);
-    }
-
-    /** This version with these tables stored under their exact ids. */
-    public Query namingExactly(List<LatestTable> renamed) {
-        var tables = new TreeMap<>(inheritedTables);
-        for (LatestTable table : renamed)
-            if (!table.id().equals(table.formerId())) tables.put(table.id(), firstWindowOf(table));
-        return with(priority, tables);
-    }
-
-    /** The id in the names of a table's files. One that began under 0.3 keeps what it had. */
-    public String fileIdOf(LatestTable table) {
-        return inheritedTables.containsKey(table.id()) ? table.id() : table.formerId();
-    }
-
-    /** The table holds the changes from this window on. */
-    public long firstWindowOf(LatestTable table) {
-        return inheritedTables.getOrDefault(fileIdOf(table), inputFromWindow);
+    public TableUse tableAt(int stage, int operator) {
+        return tables.stream()
+                .filter(use -> use.isAt(stage, operator))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** The first window whose whole look-back this version has. Earlier ones are partial. It may decode the plan. */
     public long wholeFromWindow() {
-        long past = inputFromWindow;
-        if (tableOrigin != null)
-            for (TableOrigin.Table table : tableOrigin.tables()) past = Math.max(past, table.endWindow());
-        return past + LookBack.of(plan);
+        return inputFromWindow + LookBack.of(plan);
     }
 
     public boolean hasUnboundedHistory() {
-        return plan.stages().stream().anyMatch(stage -> stage.historyWindows() == Stage.UNBOUNDED);
+        return plan.hasUnboundedHistory();
     }
 
-    /** The sites that it leaves out, but whose earlier rows may be in the checkpoints that it began with. */
+    /** The sites that it leaves out, but whose earlier rows may be in its baselines. */
     public List<String> sitesKeptInTables(Topology topology) {
         return leftOutSites.stream()
-                .filter(name -> tableOrigin != null
-                        && topology.findSite(name) instanceof Site site
-                        && tableOrigin.mayHaveRowsOf(site, topology, plan, trios))
+                .filter(name -> topology.findSite(name) instanceof Site site
+                        && tables.stream()
+                                .anyMatch(use -> use.mayHaveRowsOf(site, plan, Zones.regions(topology, trios))))
                 .toList();
     }
 
     /** The sites that it counts, though its tables lack some of their earlier rows. */
     public List<String> sitesLackingInTables() {
-        return tableOrigin == null
-                ? List.of()
-                : tableOrigin.lackingSites().stream()
-                        .filter(site -> !leftOutSites.contains(site))
-                        .toList();
+        return tables.stream()
+                .map(TableUse::baseline)
+                .filter(Objects::nonNull)
+                .flatMap(baseline -> baseline.lackingSites().stream())
+                .filter(site -> !leftOutSites.contains(site))
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** For a version that is still to be added: with these trios, whose sites are then not left out. */
@@ -261,16 +215,11 @@ public record Query(
         List<String> trios = trios();
         List<String> leftOutSites = leftOutSites();
         Priority priority = priority();
-        SortedMap<String, Long> inheritedTables = inheritedTables();
 
         @Nullable
         String pausedBecause = pausedBecause();
 
-        @Nullable
-        TableOrigin tableOrigin = tableOrigin();
-
-        @Nullable
-        TableOrigin savedTables = savedTables();
+        List<TableUse> tables = tables();
 
         Query toQuery() {
             return new Query(
@@ -286,10 +235,8 @@ public record Query(
                     trios,
                     leftOutSites,
                     priority,
-                    inheritedTables,
                     pausedBecause,
-                    tableOrigin,
-                    savedTables);
+                    tables);
         }
     }
 }

@@ -7,7 +7,9 @@ import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Where the stages of a query have partitions, and which of them feed which. The placer and the replicas share it. */
 public final class Zones {
@@ -73,5 +75,12 @@ public final class Zones {
         return stage.stream() instanceof String stream
                 && site.feeds(stream, queryId)
                 && stage.reach().includes(site.region(), site.name());
+    }
+
+    /** The regions of these trios. */
+    public static Set<String> regions(Topology topology, List<String> trios) {
+        return trios.stream()
+                .map(trio -> topology.site(topology.trio(trio).site()).region())
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 }

@@ -1,6 +1,11 @@
 package dev.braid.frame;
 
+import dev.braid.wire.Windows;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * The rows of a batch that missed their own windows.
@@ -16,5 +21,24 @@ public record LateRows(Batch batch, List<Long> windows) {
     /** The same rows, by {@link Batch#parts source}. */
     public List<LateRows> parts() {
         return batch.parts().stream().map(part -> new LateRows(part, windows)).toList();
+    }
+
+    /** The rows in batches of one window each, so that a long batch is decoded once and not for each of its windows. */
+    public static SortedMap<Long, List<Batch>> byWindow(List<LateRows> all, Schema schema) {
+        var batches = new TreeMap<Long, List<Batch>>();
+        for (LateRows late : all)
+            for (Batch part : late.batch.parts()) {
+                var rows = new Rows(schema);
+                part.appendTo(rows);
+                var divided = new TreeMap<Long, Rows>();
+                for (int row = 0; row < rows.size(); row++) {
+                    long own = Windows.of(rows.longs(0).get(row));
+                    if (Collections.binarySearch(late.windows, own) >= 0)
+                        divided.computeIfAbsent(own, _ -> new Rows(schema)).addFrom(rows, row);
+                }
+                divided.forEach((own, its) -> batches.computeIfAbsent(own, _ -> new ArrayList<>())
+                        .add(Batch.of(part.source(), Windows.startMillis(own), Windows.endMillis(own), false, its)));
+            }
+        return batches;
     }
 }

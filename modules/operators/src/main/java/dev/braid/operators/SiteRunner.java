@@ -1,6 +1,7 @@
 package dev.braid.operators;
 
 import dev.braid.frame.Batch;
+import dev.braid.frame.LateRows;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
@@ -16,6 +17,11 @@ public interface SiteRunner {
     /** The same, with the parts too if the runner can make them more cheaply than from the frame. */
     default Divided run(long window, List<Batch> batches, List<Integer> sliceCounts) {
         return new Divided(run(window, batches), Map.of());
+    }
+
+    /** For tables: a frame for each window that has late rows, in order, as it would have been with those rows alone. */
+    default List<byte[]> runLate(List<LateRows> arrivals) {
+        throw new UnsupportedOperationException("this stage feeds no table");
     }
 
     /** See {@link StageRunner#meter}. A runner that holds next to nothing may ignore it. */

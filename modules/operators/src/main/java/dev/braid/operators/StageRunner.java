@@ -23,6 +23,9 @@ public interface StageRunner {
     /** Takes in one producer's frame, in any order. A producer that is left out counts as empty. */
     void accept(int input, byte[] frame);
 
+    /** Takes late rows that came with an input's frame, before that input is complete. Only a LATEST that reads the input directly sees them. */
+    void acceptLate(int input, byte[] rows);
+
     /** Says that an input has no more frames for this window, so that work on it can start. It changes no result. */
     default void complete(int input) {}
 

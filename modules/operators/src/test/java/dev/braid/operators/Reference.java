@@ -139,12 +139,12 @@ final class Reference {
             }
             case Operator.Latest latest -> {
                 var seen = new HashSet<List<Object>>();
-                for (int w = at; w >= 0; w--)
-                    for (List<Object> row : rows(stage, site, latest.input(), w).stream()
-                            .sorted(total(latest.order()))
-                            .toList())
-                        if (seen.add(pick(row, latest.keys()))
-                                && (latest.deleted() == null || !holds(latest.deleted(), row))) out.add(row);
+                var changes = new ArrayList<List<Object>>();
+                for (int w = at; w >= 0; w--) changes.addAll(rows(stage, site, latest.input(), w));
+                for (List<Object> row :
+                        changes.stream().sorted(total(latest.order())).toList())
+                    if (seen.add(pick(row, latest.keys()))
+                            && (latest.deleted() == null || !holds(latest.deleted(), row))) out.add(row);
             }
             case Operator.TopN top -> top(top, now.apply(top.input()), out);
             case Operator.Union union -> union.inputs().forEach(operator -> out.addAll(now.apply(operator)));

@@ -1,10 +1,10 @@
 package dev.braid.replica;
 
+import dev.braid.catalog.Baseline;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
-import dev.braid.catalog.TableOrigin;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
@@ -288,8 +288,8 @@ public final class ReplicaHost implements Replicas {
                 kept.add(StageReplica.directory(query, replica.partition()));
                 if (usable(replica.partition()) != null) assigned.put(replica.partition(), query);
             }
-        var named = new LinkedHashMap<TableOrigin.Checkpoint, String>();
-        for (TableOrigin.Checkpoint checkpoint : flow.catalog().keptCheckpoints())
+        var named = new LinkedHashMap<Baseline.Checkpoint, String>();
+        for (Baseline.Checkpoint checkpoint : flow.catalog().keptCheckpoints())
             if (checkpoint.holders().contains(self)
                     && flow.query(checkpoint.partition().query()) instanceof Query former)
                 named.put(checkpoint, StageReplica.directory(former, checkpoint.partition()));
@@ -445,7 +445,7 @@ public final class ReplicaHost implements Replicas {
 
     private void stopReadersOfLostTables() {
         for (Query query : Objects.requireNonNull(dataflow).catalog().queries())
-            if (running(query.id()) && tables.failure(query, codeOf(query).tables()) instanceof String reason)
+            if (running(query.id()) && tables.failure(query) instanceof String reason)
                 giveUp(query.finalPartition(), Failure.broken(reason));
     }
 

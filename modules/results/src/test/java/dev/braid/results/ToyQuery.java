@@ -206,6 +206,11 @@ final class ToyQuery implements CompiledQuery {
         }
 
         @Override
+        public void acceptLate(int input, byte[] rows) {
+            throw new AssertionError("it has no tables");
+        }
+
+        @Override
         public long window() {
             return window;
         }

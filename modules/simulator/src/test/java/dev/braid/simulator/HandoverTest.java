@@ -403,7 +403,9 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
             assertThat(feeds()).hasSameSizeAs(old).allSatisfy(feed -> {
                 assertThat(feed.id()).isNotIn(old);
                 assertThat(feed.inputFromWindow()).isEqualTo(first);
-                assertThat(feed.inheritedTables().values()).containsOnly(first);
+                assertThat(feed.tables())
+                        .extracting(use -> use.table().firstWindow())
+                        .containsOnly(first);
             });
         }
     }
@@ -458,7 +460,9 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
         assertThat(feeds()).anyMatch(feed -> feed.name().equals("q." + region));
         assertThat(feeds()).allSatisfy(feed -> {
             assertThat(feed.inputFromWindow()).isEqualTo(first);
-            assertThat(feed.inheritedTables().values()).containsOnly(first);
+            assertThat(feed.tables())
+                    .extracting(use -> use.table().firstWindow())
+                    .containsOnly(first);
         });
     }
 

@@ -18,7 +18,6 @@ import dev.braid.frame.Schema;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.SealedLog;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
 import dev.braid.replica.table.TableName;
 import dev.braid.results.ResultFeed;
@@ -154,8 +153,7 @@ class ReleasedDataTest {
         long next = feed(node, last + 1, 10);
         for (Query query : cluster.catalog().queries())
             if (List.of("filtered", "joined").contains(query.name())) {
-                String name = "tables/"
-                        + TableName.of(query, LatestTable.of(query.plan()).getFirst(), "ams");
+                String name = "tables/" + TableName.of(query.tables().getFirst().table(), "ams");
                 assertThat(files.keySet()).anyMatch(file -> file.startsWith(node + "/" + name));
                 assertThat(cluster.machine(node).disk().copy().keySet()).anyMatch(file -> file.startsWith(name));
             }

@@ -155,7 +155,7 @@ class SiteRepairTest extends TableScenario {
         request("POST sites/s1/suspend", "");
         keysAfter(10);
         expire();
-        List<Machine> holders = newest().tableOrigin().checkpoints().stream()
+        List<Machine> holders = baseline().checkpoints().stream()
                 .filter(checkpoint -> checkpoint.partition().zone().equals("r1"))
                 .flatMap(checkpoint -> checkpoint.holders().stream())
                 .map(cluster::machine)

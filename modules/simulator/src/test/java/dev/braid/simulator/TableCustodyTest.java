@@ -208,7 +208,7 @@ class TableCustodyTest extends TableScenario {
         assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
         keysAfter(30);
         assertThat(newest().leftOutSites()).isEmpty();
-        assertThat(newest().tableOrigin().lackingSites()).containsExactly("s2");
+        assertThat(baseline().lackingSites()).containsExactly("s2");
     }
 
     @Test
@@ -264,8 +264,7 @@ class TableCustodyTest extends TableScenario {
         cluster.onChange((before, after) -> {
             if (before.queries().getLast().id() != old
                     || after.queries().getLast().id() == old) return;
-            NodeId holder =
-                    newest().tableOrigin().checkpoints().getFirst().holders().getFirst();
+            NodeId holder = baseline().checkpoints().getFirst().holders().getFirst();
             world.afterNanos(0, () -> loseDisk(cluster.machine(holder)));
         });
         Requests.ok(cluster, new NodeId("s0-2"), "POST sites/s1/suspend?force=true", "");
@@ -278,7 +277,7 @@ class TableCustodyTest extends TableScenario {
         start(DERIVED_TABLE);
         long keys = fillAndExpire();
         stopQuery();
-        for (NodeId holder : newest().savedTables().checkpoints().getFirst().holders()) {
+        for (NodeId holder : baseline().checkpoints().getFirst().holders()) {
             loseDisk(cluster.machine(holder));
             world.runFor(Duration.ofSeconds(20));
         }

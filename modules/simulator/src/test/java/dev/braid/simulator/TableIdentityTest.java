@@ -99,14 +99,15 @@ class TableIdentityTest extends TableScenario {
     }
 
     @Test
-    void feedsAreRefusedToATableThatMustStayCheckpointed() {
+    void aTableThatStoodBesideOneWithNoSharesCanHaveFeeds() {
         String both =
                 "CREATE OR REPLACE QUERY q AS SELECT COUNT(*) AS n FROM %s a LEFT JOIN %s b ON a.target = b.target";
         startScript(both.formatted(TABLE, DERIVED_TABLE), PLANNER);
-        fillAndExpire();
+        long keys = fillAndExpire();
+
         String withFeeds = query("n", TABLE).replace(" q AS", " q WITH (regional_feeds = 'always') AS");
-        assertThat(send("POST queries", withFeeds)).isEqualTo(409);
-        assertThat(send("POST queries", query("n", TABLE))).isEqualTo(200);
+        assertThat(send("POST queries", withFeeds)).isEqualTo(200);
+        assertThat(keysAfter(8)).isEqualTo(keys);
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.catalog.Baseline;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
@@ -11,6 +12,7 @@ import dev.braid.control.Control;
 import dev.braid.operators.plan.Planner;
 import dev.braid.replica.CrashNote;
 import dev.braid.replica.flow.Dataflow;
+import dev.braid.results.ResultWindow;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.Deliveries;
 import dev.braid.simulator.client.SentBatch;
@@ -109,10 +111,18 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
     }
 
     Query newest() {
+        return newest("q");
+    }
+
+    Query newest(String name) {
         return cluster.catalog().queries().stream()
-                .filter(query -> query.name().equals("q"))
+                .filter(query -> query.name().equals(name))
                 .toList()
                 .getLast();
+    }
+
+    Baseline baseline() {
+        return newest().tables().getFirst().baseline();
     }
 
     void loseTables() {
@@ -148,7 +158,11 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
 
     /** What the query gives now if it has run without a break over every batch. */
     long keysFromAllInput() {
-        Query query = newest();
+        return keysFromAllInput("q");
+    }
+
+    long keysFromAllInput(String name) {
+        Query query = newest(name);
         var inputs = new TreeMap<Long, List<ReferenceRun.Input>>();
         for (SimulatedSource source : sources)
             for (SentBatch sent : source.batches)
@@ -174,7 +188,11 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
     long keysAfter(int seconds) {
         world.runFor(Duration.ofSeconds(seconds));
         assertThat(console.nextWindow()).as("%s", console).isGreaterThan(Windows.of(world.millis()) - 2);
-        String rows = new String(deliveries.of("q").lastEntry().getValue().rowsJson(), StandardCharsets.UTF_8);
+        return numberIn(deliveries.of("q").lastEntry().getValue());
+    }
+
+    static long numberIn(ResultWindow window) {
+        String rows = new String(window.rowsJson(), StandardCharsets.UTF_8);
         return Long.parseLong(rows.replaceAll("[^0-9]", ""));
     }
 

@@ -11,6 +11,7 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.Stage;
+import dev.braid.operators.plan.StageTable;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.simulator.check.ResultCheck;
 import dev.braid.simulator.client.Console;
@@ -71,8 +72,7 @@ class TableTest extends TableScenario {
         heal.run();
         assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
         assertThat(keysAfter(40)).isEqualTo(keysFromAllInput()).isGreaterThan(keys);
-        assertThat(cluster.catalog().queries().getLast().tableOrigin().lackingSites())
-                .isEmpty();
+        assertThat(baseline().lackingSites()).isEmpty();
     }
 
     @Test
@@ -84,8 +84,7 @@ class TableTest extends TableScenario {
         expire();
         assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
         assertThat(keysAfter(20)).isEqualTo(keys);
-        assertThat(cluster.catalog().queries().getLast().tableOrigin().lackingSites())
-                .containsExactly("s2");
+        assertThat(baseline().lackingSites()).containsExactly("s2");
     }
 
     @Test
@@ -102,8 +101,7 @@ class TableTest extends TableScenario {
         world.runFor(Duration.ofSeconds(30));
         assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
         assertThat(keysAfter(40)).isEqualTo(keys);
-        assertThat(cluster.catalog().queries().getLast().tableOrigin().lackingSites())
-                .containsExactly("s2");
+        assertThat(baseline().lackingSites()).containsExactly("s2");
     }
 
     @Test
@@ -113,8 +111,8 @@ class TableTest extends TableScenario {
         assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
         suspendByForceAlone();
         keysAfter(70);
-        assertThat(newest().tableOrigin().checkpoints()).isNotEmpty();
-        for (var checkpoint : newest().tableOrigin().checkpoints())
+        assertThat(newest().tables().getFirst().reserve().checkpoints()).isNotEmpty();
+        for (var checkpoint : newest().tables().getFirst().reserve().checkpoints())
             for (NodeId holder : checkpoint.holders()) {
                 cluster.machine(holder).losePower();
                 cluster.machine(holder).disk().wipe();
@@ -124,7 +122,7 @@ class TableTest extends TableScenario {
         assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
         assertThat(keysAfter(40)).isEqualTo(keys);
         assertThat(newest().leftOutSites()).isEmpty();
-        assertThat(newest().tableOrigin().lackingSites()).isEmpty();
+        assertThat(baseline().lackingSites()).isEmpty();
     }
 
     @Test
@@ -150,7 +148,7 @@ class TableTest extends TableScenario {
         world.runFor(Duration.ofSeconds(10));
         for (int tries = 0; tries < 60 && send("POST queries", query("m", DERIVED_TABLE)) != 200; tries++)
             world.runFor(Duration.ofSeconds(1));
-        assertThat(cluster.catalog().queries().getLast().tableOrigin().checkpoints())
+        assertThat(baseline().checkpoints())
                 .isNotEmpty()
                 .allMatch(checkpoint -> checkpoint.holders().size() > 1);
         assertThat(keysAfter(10)).isEqualTo(keys);
@@ -170,13 +168,15 @@ class TableTest extends TableScenario {
     }
 
     @Test
-    void aReplacementThatNeedsRowsWhichACheckpointedTableHasDroppedIsRefused() {
+    void aReplacementGetsTheRowsThatAnEarlierFilterHid() {
         start(DERIVED_TABLE);
         long keys = fillAndExpire();
-        String filtered = DERIVED_TABLE + " WHERE ts > TIMESTAMP '2001-01-01 00:00:00'";
+        String filtered = DERIVED_TABLE + " WHERE ts < TIMESTAMP '2001-01-01 00:00:00'";
         assertThat(send("POST queries", query("n", filtered))).isEqualTo(200);
-        assertThat(keysAfter(8)).isEqualTo(keys);
-        assertThat(send("POST queries", query("n", DERIVED_TABLE))).isEqualTo(409);
+        assertThat(keysAfter(8)).isZero();
+        expire();
+
+        assertThat(send("POST queries", query("n", DERIVED_TABLE))).isEqualTo(200);
         assertThat(keysAfter(8)).isEqualTo(keys);
     }
 
@@ -202,9 +202,12 @@ class TableTest extends TableScenario {
         var query = (Planner.DeclaredQuery)
                 PLANNER.plan(List.of(), STREAMS + query("n", TABLE)).getLast();
         assertThat(LatestTable.of(query.plan()))
-                .extracting(LatestTable::id)
+                .extracting(table -> table.nameIn04(query.plan()))
                 .containsExactly(Digest.of("measurements [] [ts:TIMESTAMP0, target:INET0] [1] [0]")
                         .toString());
+        assertThat(StageTable.all(query.plan()))
+                .extracting(StageTable::id)
+                .containsExactly("4ff9c0f3b8fd337515b92c8c5c67cc9d");
     }
 
     @Test

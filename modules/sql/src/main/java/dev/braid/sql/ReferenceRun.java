@@ -22,7 +22,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongFunction;
-import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 
 /**
  * Runs a query in one thread with no replicas and no faults, by the same stage runners as a cluster. What it gives is
@@ -42,7 +42,7 @@ public final class ReferenceRun {
     }
 
     /** What one partition of a stage gave in a window. */
-    private record Output(String region, byte[] frame) {}
+    private record Output(String region, byte[] frame, List<byte[]> late) {}
 
     private final QueryPlan plan;
     private final CompiledQuery query;
@@ -55,6 +55,7 @@ public final class ReferenceRun {
     private final List<List<List<Output>>> outputs = new ArrayList<>();
 
     private final int longestLag;
+    private final List<Integer> tableFeeders;
     private final long wholeFrom;
     private List<List<Output>> latest = List.of();
     private long window;
@@ -78,6 +79,7 @@ public final class ReferenceRun {
                 .toArray();
         this.query = query;
         window = firstWindow;
+        tableFeeders = LatestTable.of(plan).stream().map(LatestTable::siteStage).toList();
         wholeFrom = firstWindow + LookBack.of(plan);
         longestLag = plan.stages().stream()
                 .flatMap(stage -> stage.inputs().stream())
@@ -96,14 +98,21 @@ public final class ReferenceRun {
         return result < wholeFrom;
     }
 
-    /** Before the first window, fills the tables that began earlier, as a cluster's trios would. */
-    public void seed(ToLongFunction<LatestTable> firstWindow, LongFunction<List<Input>> inputs) {
+    /** Before the first window, has a table take the changes from another window on. Earlier ones must come straight from sites, whose trios would have kept them. */
+    public void startTable(int stage, int operator, long firstWindow, LongFunction<List<Input>> inputs) {
+        for (String region : plan.stages().get(stage).scope() == Stage.Scope.REGION ? regions : List.of(""))
+            for (int slice = 0; slice < slices[stage]; slice++)
+                runner(stage, region, slice).startTable(operator, firstWindow + 1);
+
         for (LatestTable table : LatestTable.of(plan)) {
+            if (table.stage() != stage || table.operator() != operator) continue;
             var shares = new TreeMap<String, Compactor>();
-            for (long past = firstWindow.applyAsLong(table); past < window; past++)
-                for (Output output : runSites(table.siteStage(), past, inputs.apply(past)))
-                    shares.computeIfAbsent(output.region(), _ -> query.compactor(table))
-                            .add(output.frame());
+            for (long past = firstWindow; past < window; past++)
+                for (Output output : runSites(table.siteStage(), past, inputs.apply(past))) {
+                    Compactor share = shares.computeIfAbsent(output.region(), _ -> query.compactor(table));
+                    share.add(output.frame());
+                    output.late().forEach(share::add);
+                }
             shares.forEach(
                     (region, share) -> seed(table, region, share.frames(1).getFirst()));
         }
@@ -184,7 +193,11 @@ public final class ReferenceRun {
             SiteRunner runner = siteRunners.computeIfAbsent(
                     List.of(index, input.region(), input.site()),
                     _ -> query.siteRunner(index, input.region(), input.site()));
-            made.add(new Output(input.region(), runner.run(window, input.batches())));
+            List<byte[]> late =
+                    tableFeeders.contains(index) && !input.arrivals().isEmpty()
+                            ? runner.runLate(input.arrivals())
+                            : List.of();
+            made.add(new Output(input.region(), runner.run(window, input.batches()), late));
         }
         return made;
     }
@@ -199,7 +212,7 @@ public final class ReferenceRun {
             for (int slice = 0; slice < count; slice++) {
                 StageRunner runner = runner(index, region, slice);
                 feed(runner, stage, region, slice, count);
-                made.add(new Output(region, runner.finish()));
+                made.add(new Output(region, runner.finish(), List.of()));
                 runner.advance();
             }
         }
@@ -212,12 +225,11 @@ public final class ReferenceRun {
             if (edge.lagWindows() >= outputs.size()) continue;
             for (Output output : outputs.get(edge.lagWindows()).get(edge.from())) {
                 if (edge.sameRegion() && !output.region().equals(region)) continue;
-                runner.accept(
-                        input,
-                        edge.sliced() && count > 1
-                                ? query.slice(edge.from(), output.frame(), count)
-                                        .get(slice)
-                                : output.frame());
+                UnaryOperator<byte[]> share = rows -> edge.sliced() && count > 1
+                        ? query.slice(edge.from(), rows, count).get(slice)
+                        : rows;
+                runner.accept(input, share.apply(output.frame()));
+                for (byte[] late : output.late()) runner.acceptLate(input, share.apply(late));
             }
         }
     }

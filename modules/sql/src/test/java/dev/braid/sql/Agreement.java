@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.frame.Rows;
 import dev.braid.operators.Engine;
+import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.PlanText;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
@@ -41,7 +42,8 @@ final class Agreement {
         var whole = new ReferenceRun(plan, TestData.REGIONS, TestData.FIRST);
         var sliced = new ReferenceRun(plan, Engine.compile(plan), TestData.REGIONS, TestData.FIRST, 3);
         var late = new ReferenceRun(plan, Engine.compile(plan), TestData.REGIONS, TestData.FIRST + 2, 2);
-        late.seed(_ -> TestData.FIRST, data::inputs);
+        for (LatestTable table : LatestTable.of(plan))
+            late.startTable(table.stage(), table.operator(), TestData.FIRST, data::inputs);
         long lateIsRight = late.window() + history(plan, plan.stages().size() - 1);
         int compared = 0;
         for (long window = TestData.FIRST; window < TestData.FIRST + TestData.WINDOWS; window++) {

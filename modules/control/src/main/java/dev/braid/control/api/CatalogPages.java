@@ -3,7 +3,6 @@ package dev.braid.control.api;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.Query;
-import dev.braid.catalog.TableOrigin;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Location;
 import dev.braid.cluster.Node;
@@ -18,7 +17,6 @@ import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.CrossRegionStreams;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.wire.Digest;
 import java.util.List;
@@ -124,18 +122,11 @@ final class CatalogPages {
         putEnd(page, query);
         page.put("input_from_window", query.inputFromWindow());
         page.put("priority", query.priority().label()).put("paused_because", query.pausedBecause());
-        LatestTable.of(query.plan()).stream()
-                .mapToLong(query::firstWindowOf)
+        query.tables().stream()
+                .mapToLong(use -> use.table().firstWindow())
                 .max()
                 .ifPresent(window -> page.put("tables_from_window", window));
-        if (query.tableOrigin() instanceof TableOrigin origin) {
-            page.put(
-                    "tables_from_window",
-                    Math.max(
-                            origin.firstWindow(),
-                            page.path("tables_from_window").asLong()));
-            ApiJson.putTexts(page, "tables_lack_sites", origin.lackingSites());
-        }
+        if (query.hasUnboundedHistory()) ApiJson.putTexts(page, "tables_lack_sites", query.sitesLackingInTables());
         ApiJson.putTexts(page, "left_out_sites", query.leftOutSites());
         long leaveOutAfter = query.plan().options().leaveOutAfterMillis();
         ApiJson.putOptional(

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.Query;
-import dev.braid.catalog.TableOrigin;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Location;
 import dev.braid.cluster.Names;
@@ -17,10 +16,10 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.health.Lag;
-import dev.braid.control.lifecycle.CheckpointHolders;
 import dev.braid.control.lifecycle.HandoverJudge;
 import dev.braid.control.lifecycle.QuerySites;
-import dev.braid.control.lifecycle.TableSuccession;
+import dev.braid.control.table.CheckpointHolders;
+import dev.braid.control.table.TableChoice;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -195,7 +194,7 @@ final class SiteChanges {
                         + lacking(sites)));
     }
 
-    /** Such a query begins again where it began at the suspension, and can't once that input has expired. */
+    /** Such a query goes back to its baselines from before the suspension, and can't once that input has expired. */
     private String lacking(List<String> sites) {
         ClusterState state = context.state();
         List<String> names = state.catalog().queries().stream()
@@ -204,11 +203,18 @@ final class SiteChanges {
                         .allMatch(site -> new CheckpointHolders(context.view(), state)
                                 .awaitedFor(query, site)
                                 .isEmpty()))
-                .filter(query -> new TableSuccession(context.view(), state, query)
-                                        .to(query.plan(), Zones.trios(state.topology(), query.plan()), context.window())
-                                instanceof TableSuccession.Start start
-                        && start.origin() instanceof TableOrigin origin
-                        && !Collections.disjoint(origin.lackingSites(), sites))
+                .filter(query -> new TableChoice(context.view(), state, new Draft(state), query)
+                                        .to(
+                                                query.plan(),
+                                                Zones.trios(state.topology(), query.plan()),
+                                                context.window(),
+                                                query.inputFromWindow())
+                                instanceof TableChoice.Start start
+                        && !Collections.disjoint(
+                                query.withTables(start.tables())
+                                        .leavingOut(List.of())
+                                        .sitesLackingInTables(),
+                                sites))
                 .map(Query::name)
                 .toList();
         return names.isEmpty()

@@ -11,7 +11,6 @@ import dev.braid.catalog.Zones;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
 import dev.braid.frame.StreamDefinition;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import java.util.ArrayList;
@@ -144,7 +143,7 @@ public final class Draft {
         for (String trio : Zones.trios(topology, plan))
             leftOut.add(topology.trio(trio).site());
         leftOut.removeIf(site -> !suspendedSites.contains(site) && !silentSites.contains(site));
-        var version = new Query(
+        return new Query(
                 takeQueryId(),
                 name,
                 sql,
@@ -156,7 +155,6 @@ public final class Draft {
                 inputFromWindow,
                 triosFor(plan, silentSites),
                 List.copyOf(leftOut));
-        return version.namingExactly(LatestTable.of(plan));
     }
 
     public void changeVersion(long id, UnaryOperator<Query> change) {

@@ -15,7 +15,7 @@ import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.Map;
 
 /** Encodes streams, plans and queries. */
 public final class QueryCodec {
@@ -52,27 +52,24 @@ public final class QueryCodec {
         Fields.writeTexts(out, query.trios());
         Fields.writeTexts(out, query.leftOutSites());
         out.varint(query.priority().ordinal());
-        out.list(
-                List.copyOf(query.inheritedTables().entrySet()),
-                (_, table) -> out.text(table.getKey()).varint(table.getValue()));
-        Fields.writeOptional(out, query.pausedBecause(), WireWriter::text);
-        Fields.writeOptional(out, query.tableOrigin(), TableOriginCodec::write);
-        Fields.writeOptional(out, query.savedTables(), TableOriginCodec::write);
+        // The empty fields around this one are those of FormerTables.
+        Fields.writeOptional(out.varint(0), query.pausedBecause(), WireWriter::text);
+        out.bool(false).bool(false).list(query.tables(), TableCodec::write);
     }
 
     /** The reader must end where the query does. Fields added since 0.2 follow the base, while bytes remain. */
     static Query readQuery(WireReader in, QueryPlan plan) {
         Query base = readBaseQuery(in, plan);
         // What ran before there were priorities must not begin to give way.
-        if (in.remaining() == 0) return base.with(Priority.PROTECTED);
+        if (in.remaining() == 0) return base.with(Priority.PROTECTED).withTables(FormerTables.NONE.of(base));
         Priority priority = in.oneOf(Priority.values());
-        var tables = new TreeMap<String, Long>();
-        for (int left = in.bounded(in.remaining()); left > 0; left--) tables.put(in.text(), in.varint());
-        return base.with(priority, tables)
-                .pausedBecause(Fields.readOptional(in, WireReader::text))
-                .withTables(
-                        Fields.readOptional(in, TableOriginCodec::read),
-                        Fields.readOptional(in, TableOriginCodec::read));
+        Map<String, Long> shares = FormerTables.readShares(in);
+        Query query = base.with(priority).pausedBecause(Fields.readOptional(in, WireReader::text));
+        var former = new FormerTables(
+                shares,
+                Fields.readOptional(in, FormerTables::readOrigin),
+                Fields.readOptional(in, FormerTables::readOrigin));
+        return query.withTables(in.remaining() == 0 ? former.of(query) : Fields.readList(in, TableCodec::read));
     }
 
     /** The fields that 0.2 wrote. */

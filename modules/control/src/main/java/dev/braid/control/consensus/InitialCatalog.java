@@ -14,6 +14,7 @@ import dev.braid.control.lifecycle.RegionalFeeds;
 import dev.braid.control.placement.Families;
 import dev.braid.control.placement.PlacementInput;
 import dev.braid.control.placement.WorkingPlacement;
+import dev.braid.control.table.TableChoice;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.wire.MalformedException;
@@ -56,7 +57,8 @@ public final class InitialCatalog {
                 draft.definitions = draft.definitions.binding(
                         Definitions.key(query.sql(), query.plan()),
                         draft.definitions.all().size());
-                draft.queries.add(draft.newVersion(query.name(), query.sql(), query.plan(), firstWindow, firstWindow)
+                draft.queries.add(TableChoice.withEmptyTables(
+                                draft.newVersion(query.name(), query.sql(), query.plan(), firstWindow, firstWindow))
                         .with(Priority.PROTECTED));
             } else draft.define(declaration, outliner);
         }

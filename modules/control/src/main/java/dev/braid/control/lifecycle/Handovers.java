@@ -210,15 +210,8 @@ public final class Handovers {
             }
         draft.changeVersion(last.id(), query -> query.endingAt(end, reason));
         successors.add();
-        if (reason != null && successors.isEmpty()) saveTables(state, draft, last, end);
-        LOG.info("The present version of {} ends before window {}", handover.name(), end);
-    }
 
-    /** A stopped version's replicas go, so it notes the checkpoints from which it can be mended. */
-    private void saveTables(ClusterState state, Draft draft, Query stopped, long end) {
-        if (new TableSuccession(view, state, stopped).to(stopped.plan(), stopped.trios(), end)
-                instanceof TableSuccession.Start start)
-            draft.changeVersion(stopped.id(), query -> query.withTables(query.tableOrigin(), start.origin()));
+        LOG.info("The present version of {} ends before window {}", handover.name(), end);
     }
 
     private static void giveUp(Draft draft, Handover handover) {

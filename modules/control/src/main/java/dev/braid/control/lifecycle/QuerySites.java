@@ -10,6 +10,7 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Handover;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
+import dev.braid.control.table.CheckpointHolders;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.wire.Windows;

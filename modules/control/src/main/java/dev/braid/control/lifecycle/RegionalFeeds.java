@@ -10,13 +10,11 @@ import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Incidents;
 import dev.braid.control.health.Lag;
 import dev.braid.control.messaging.Seconds;
-import dev.braid.operators.plan.LatestTable;
+import dev.braid.control.table.TableChoice;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
-import dev.braid.operators.plan.Stage;
 import dev.braid.platform.Loop;
-import dev.braid.replica.flow.Horizons;
 import dev.braid.wire.Windows;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -133,14 +131,15 @@ public final class RegionalFeeds {
     private void start(ClusterState state, Draft draft, Query parent, String name, QueryPlan plan) {
         long now = Windows.of(view.millis());
         long first = Math.max(now, Successors.firstWithItsText(state, parent).firstWindow());
-        long inputFrom = parent.inputFromWindow();
-        Query feed =
-                draft.newVersion(name, parent.sql(), plan, first, inputFrom).following(parent);
+        if (!(new TableChoice(view, state, draft, parent)
+                        .to(plan, draft.triosFor(plan), first, parent.inputFromWindow())
+                instanceof TableChoice.Start start)) return;
+        Query feed = draft.newVersion(name, parent.sql(), start.plan(), first, start.inputFromWindow())
+                .with(parent.priority());
         // Earlier runs of the feed can't be read once its name is used again.
         List<Query> running = state.running();
         draft.queries.removeIf(earlier -> earlier.name().equals(name) && !running.contains(earlier));
-        QueryLife.step(draft, name, QueryLife.Event.DECLARE, () -> draft.queries.add(feed));
-        draft.keepInput(plan, Math.max(inputFrom, first - Horizons.lookBack(plan)));
+        QueryLife.step(draft, name, QueryLife.Event.DECLARE, () -> start.add(draft, feed));
         LOG.info("The regional feed {} starts at window {}", name, first);
     }
 
@@ -153,17 +152,14 @@ public final class RegionalFeeds {
     }
 
     private static boolean hasHistoryOf(Query feed, Query parent) {
-        Query wanted = feed.following(parent);
         return feed.inputFromWindow() == parent.inputFromWindow()
-                && LatestTable.of(feed.plan()).stream()
-                        .allMatch(table -> feed.firstWindowOf(table) == wanted.firstWindowOf(table));
+                && feed.tables().equals(parent.tables());
     }
 
     /** Why a query can't have the feeds that it asks for, or null. */
     public static @Nullable String problemWith(Planner.DeclaredQuery query) {
         if (query.plan().options().regionalFeeds() == QueryOptions.RegionalFeeds.OFF
-                || query.plan().stages().stream().noneMatch(stage -> stage.historyWindows() == Stage.UNBOUNDED))
-            return null;
+                || !query.plan().hasUnboundedHistory()) return null;
         return query.name()
                 + " can't have regional feeds, since no feed could fill its LATEST table of an aggregate, a join or a union";
     }

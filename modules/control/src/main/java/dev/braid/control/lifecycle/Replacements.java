@@ -7,6 +7,7 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Handover;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.health.ClusterView;
+import dev.braid.control.table.TableChoice;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.wire.Windows;
 import java.util.List;
@@ -73,8 +74,10 @@ final class Replacements {
     private Handover replacement(
             ClusterState state, Draft draft, Query old, String sql, QueryPlan plan, long earliest) {
         long ready = Windows.of(view.millis()) + Handovers.LEAD_WINDOWS + Past.leadWindows(view, state, old, plan);
-        long from =
+        long wish =
                 Math.max(Math.max(ready, Successors.firstWithItsText(state, old).firstWindow()), earliest);
+        long from = new TableChoice(view, state, draft, old)
+                .earliestStart(plan, draft.triosFor(plan, old.leftOutSites()), wish);
         var purpose = new Handover.Replace(
                 Query.of(0, old.name(), sql, plan, Query.OPEN, draft.topology).leavingOut(old.leftOutSites()));
         Handover planned = Handover.planned(old.name(), purpose, from, draft.version);

@@ -16,7 +16,7 @@ import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.placement.Families;
-import dev.braid.operators.plan.LatestTable;
+import dev.braid.control.table.TableChoice;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
@@ -131,8 +131,7 @@ public final class ScriptEditor {
                     409,
                     "the windows of " + name
                             + " have been read, so it can't start in the past; drop it first, or use a new name");
-        QueryPlan plan =
-                old != null && exists ? new TableSuccession(view, state, old).planOf(declared) : declared.plan();
+        QueryPlan plan = new TableChoice(view, state, draft, exists ? old : null).planOf(declared);
         if (old != null && old.isOpen()) {
             new Replacements(view).replace(state, draft, old, declared.sql(), plan);
         } else
@@ -156,20 +155,19 @@ public final class ScriptEditor {
         // A mended query goes on where it stopped, and one that was dropped must not seem to.
         if (stopped != null && stopped.endWindow() >= oldest) first = stopped.endWindow();
         else if (from.isEmpty()) first = clearOfEarlierVersions(name, first);
-        var start = new TableSuccession.Start(plan, first, null);
-        if (stopped != null)
-            start = switch (new TableSuccession(view, state, stopped).to(plan, draft.triosFor(plan), first)) {
-                case TableSuccession.Start possible -> possible;
-                case TableSuccession.Obstacle(String reason) -> throw new Refusal(409, reason);
-            };
-        long inputFrom = stopped != null && start.inputFromWindow() == Query.OPEN
-                ? Past.inputFrom(view, state, stopped, plan, first)
-                : Math.min(first, start.inputFromWindow());
-        Query created = draft.newVersion(name, declared.sql(), start.plan(), first, inputFrom)
-                .withTables(start.origin(), null);
-        if (from.isPresent() && first < draft.safeBeforeWindow) checkInputStays(created);
-        draft.queries.add(stopped != null ? created.following(stopped) : created);
-        draft.keepInput(created.plan(), inputFrom);
+        var tables = new TableChoice(view, state, draft, stopped);
+        if (from.isEmpty()) first = tables.earliestStart(plan, draft.triosFor(plan), first);
+        long inputFrom = stopped == null ? first : Past.inputFrom(view, state, stopped, plan, first);
+        TableChoice.Start start = switch (tables.to(plan, draft.triosFor(plan), first, inputFrom)) {
+            case TableChoice.Start possible -> possible;
+            case TableChoice.Obstacle(String reason) -> throw new Refusal(409, reason);
+        };
+
+        Query created = draft.newVersion(name, declared.sql(), start.plan(), first, start.inputFromWindow());
+        if (from.isPresent()
+                && first < draft.safeBeforeWindow
+                && !start.tables().isEmpty()) checkInputStays(created);
+        start.add(draft, stopped == null ? created : created.with(stopped.priority()));
     }
 
     /** A version that was dropped before it began is in nobody's way. */
@@ -183,7 +181,7 @@ public final class ScriptEditor {
 
     /** A site that doesn't hear of the query would let its first windows expire, and its tables could never be filled. */
     private void checkInputStays(Query query) {
-        if (!query.hasUnboundedHistory() && LatestTable.of(query.plan()).isEmpty()) return;
+
         for (String name : Zones.trios(state.topology(), query.plan())) {
             Trio trio = state.topology().trio(name);
             if (trio.members().stream().filter(view::isUp).count() < 2)

@@ -1,7 +1,6 @@
 package dev.braid.control.lifecycle;
 
 import dev.braid.catalog.Query;
-import dev.braid.catalog.TableOrigin;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
@@ -9,13 +8,16 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Handover;
 import dev.braid.control.catalog.QueryCodec;
 import dev.braid.control.health.ClusterView;
+import dev.braid.control.table.TableChoice;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.replica.flow.Horizons;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,18 +32,17 @@ final class Successors {
 
     /**
      * @param model has its text and plan
-     * @param follows has its priority and its trios' tables
+     * @param follows has its priority
      */
     private record Next(
             Query model,
             Query follows,
-            long inputFromWindow,
             long firstWindow,
             long endWindow,
             List<String> silentSites,
-            TableSuccession.Outcome tables) {
+            TableChoice.Outcome tables) {
         Next until(long end) {
-            return new Next(model, follows, inputFromWindow, firstWindow, end, silentSites, tables);
+            return new Next(model, follows, firstWindow, end, silentSites, tables);
         }
     }
 
@@ -51,7 +52,7 @@ final class Successors {
     private final ClusterView view;
     private final ClusterState state;
     private final List<Query> chain;
-    private final TableSuccession succession;
+
     private final List<Next> versions = new ArrayList<>();
 
     /** By their models' ids, for the versions that can't leave out the sites that they should. */
@@ -64,7 +65,7 @@ final class Successors {
         this.handover = handover;
         this.cut = cut;
         chain = state.chain(handover.name());
-        succession = new TableSuccession(view, state, lastKept());
+
         List<Query> past = chain.stream()
                 .filter(version -> version.endWindow() > Math.max(cut, version.firstWindow()))
                 .toList();
@@ -98,10 +99,6 @@ final class Successors {
                 .orElse(chain.getFirst());
     }
 
-    boolean isEmpty() {
-        return versions.isEmpty();
-    }
-
     /** Whether some version would no longer count a trio that it does. */
     boolean leavesATrioOut() {
         return chain.stream()
@@ -118,40 +115,32 @@ final class Successors {
     /** Why some table would lose rows, or null if none would. */
     @Nullable
     String obstacle() {
-        for (Next next : versions) if (next.tables() instanceof TableSuccession.Obstacle(String reason)) return reason;
+        for (Next next : versions) if (next.tables() instanceof TableChoice.Obstacle(String reason)) return reason;
         return null;
     }
 
     /** Adds them to the draft. There must be no obstacle. */
     void add() {
         for (Next next : versions) {
-            var start = (TableSuccession.Start) next.tables();
-            Query version = versionOf(next, start)
-                    .following(next.follows())
-                    .withTables(start.origin(), null)
-                    .endingAt(next.endWindow(), null);
+            var start = (TableChoice.Start) next.tables();
+            Query version =
+                    versionOf(next, start).with(next.follows().priority()).endingAt(next.endWindow(), null);
             if (countedTrios.get(next.model().id()) instanceof List<String> trios)
                 version = version.counting(trios, draft.topology);
-            draft.queries.add(version);
-            long inputFrom = version.inputFromWindow();
-            boolean replays = version.hasUnboundedHistory() || start.inputFromWindow() != Query.OPEN;
-            draft.keepInput(
-                    version.plan(),
-                    replays ? inputFrom : Math.max(inputFrom, next.firstWindow() - Horizons.lookBack(start.plan())));
-            if (start.origin() instanceof TableOrigin origin
-                    && !origin.lackingSites().isEmpty())
+            start.add(draft, version);
+
+            List<String> lacking = draft.queries.getLast().sitesLackingInTables();
+            if (!lacking.isEmpty())
                 LOG.warn(
                         "The tables of {} lack what {} saved while left out, since that input has expired or the checkpoints from before are lost",
                         handover.name(),
-                        origin.lackingSites());
+                        lacking);
         }
     }
 
-    private Query versionOf(Next next, TableSuccession.Start start) {
+    private Query versionOf(Next next, TableChoice.Start start) {
         Query model = next.model();
-        long inputFrom = Math.min(
-                next.firstWindow(),
-                start.inputFromWindow() != Query.OPEN ? start.inputFromWindow() : next.inputFromWindow());
+        long inputFrom = start.inputFromWindow();
         if (draft.triosFor(start.plan()).isEmpty())
             return overSuspendedSites(model, start.plan(), next.firstWindow(), inputFrom);
         List<String> silent =
@@ -201,7 +190,8 @@ final class Successors {
     private void begin(Query text, Query follows, long inputFromWindow, long endWindow) {
         var silent = new ArrayList<>(Handover.silentSitesOf(text));
         keepOut(silent, text, Math.max(inputFromWindow, cut - Horizons.lookBack(text.plan())));
-        versions.add(new Next(text, follows, inputFromWindow, cut, endWindow, silent, tablesAtTheCut(text, silent)));
+        versions.add(
+                new Next(text, follows, cut, endWindow, silent, tables(text, follows, silent, cut, inputFromWindow)));
     }
 
     private void renew(Query version) {
@@ -219,19 +209,14 @@ final class Successors {
             versions.set(versions.size() - 1, last.until(version.endWindow()));
             return;
         }
-        TableSuccession.Outcome tables = new TableSuccession.Start(version.plan(), Query.OPEN, null);
-        // A table that begins past the cut is rebuilt from input that is still held. Any other comes from the version
-        // that stays, since the checkpoints of the others go with them.
-        if (version.tableOrigin() != null || (version.hasUnboundedHistory() && version.inputFromWindow() < cut))
-            tables = tablesAtTheCut(version, silent);
+        long first = Math.max(cut, version.firstWindow());
         versions.add(new Next(
                 version,
                 version,
-                version.inputFromWindow(),
-                Math.max(cut, version.firstWindow()),
+                first,
                 version.endWindow(),
                 silent,
-                tables));
+                tables(version, version, silent, first, version.inputFromWindow())));
     }
 
     /** Adds the sites that were resumed but can't count yet, unless no other would be left. */
@@ -242,18 +227,24 @@ final class Successors {
             silent.addAll(absent.subList(silent.size(), absent.size()));
     }
 
-    private TableSuccession.Outcome tablesAtTheCut(Query version, List<String> silentSites) {
+    private TableChoice.Outcome tables(
+            Query version, Query follows, List<String> silentSites, long firstWindow, long inputFromWindow) {
+        var choice = new TableChoice(view, state, draft, follows);
+        Function<List<String>, TableChoice.Outcome> over =
+                trios -> choice.to(version.plan(), trios, firstWindow, Math.min(firstWindow, inputFromWindow));
         List<String> trios = draft.triosFor(version.plan(), silentSites);
-        TableSuccession.Outcome outcome = tablesAtTheCut(version.plan(), trios);
-        if (!(outcome instanceof TableSuccession.Start start) || !(start.origin() instanceof TableOrigin origin))
-            return outcome;
+        TableChoice.Outcome outcome = over.apply(trios);
+        if (!(outcome instanceof TableChoice.Start start)) return outcome;
+
+        Set<String> regions = Zones.regions(draft.topology, trios);
         Query last = lastKept();
         List<String> kept = last.trios().stream()
                 .filter(trio -> !trios.contains(trio))
                 .map(trio -> draft.topology.trio(trio).site())
                 .distinct()
                 .filter(site -> !draft.forcedSites.contains(site)
-                        && origin.mayHaveRowsOf(draft.topology.site(site), draft.topology, start.plan(), trios))
+                        && start.tables().stream()
+                                .anyMatch(use -> use.mayHaveRowsOf(draft.topology.site(site), start.plan(), regions)))
                 .toList();
         if (kept.isEmpty()) return outcome;
         // Any other change goes ahead, and the query goes on counting those sites.
@@ -262,15 +253,11 @@ final class Successors {
         counted.removeIf(trio -> !kept.contains(draft.topology.trio(trio).site()));
         counted.addAll(trios);
         if (onlyLeavesSitesOut(last, trios) && counted.containsAll(last.trios()))
-            return new TableSuccession.Obstacle(
+            return new TableChoice.Obstacle(
                     "a LATEST table of " + version.name() + " has rows of " + String.join(", ", kept)
                             + " whose input has expired, so they can't be taken out; wait for the site, or force a suspension if the table may keep them");
         countedTrios.put(version.id(), List.copyOf(counted));
-        return tablesAtTheCut(version.plan(), List.copyOf(counted));
-    }
-
-    private TableSuccession.Outcome tablesAtTheCut(QueryPlan plan, List<String> trios) {
-        return handover.urgent() ? succession.to(plan, trios, cut) : succession.toUnhurried(plan, trios, cut);
+        return over.apply(List.copyOf(counted));
     }
 
     private boolean onlyLeavesSitesOut(Query last, List<String> trios) {
@@ -292,11 +279,10 @@ final class Successors {
         return first;
     }
 
-    /** A version that goes on from checkpoints reads from there, whatever the others do. */
+    /** A version that goes on from a baseline reads from there, whatever the others do. */
     static boolean differOnlyInSites(Query one, Query other) {
-        Query later = one.id() > other.id() ? one : other;
         return isSameText(one, other)
-                && (one.inputFromWindow() == other.inputFromWindow() || later.tableOrigin() != null);
+                && (one.inputFromWindow() == other.inputFromWindow() || one.hasUnboundedHistory());
     }
 
     private static boolean isSameText(Query one, Query other) {

@@ -1,11 +1,12 @@
 package dev.braid.control.placement;
 
+import dev.braid.catalog.Baseline;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.SharedJob;
-import dev.braid.catalog.TableOrigin;
+import dev.braid.catalog.TableUse;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -18,7 +19,6 @@ import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.catalog.StageZone;
 import dev.braid.operators.plan.Stage;
-import dev.braid.operators.plan.StageTable;
 import dev.braid.replica.flow.Dataflow;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -176,31 +176,24 @@ public final class WorkingPlacement {
         }
     }
 
-    /** A table takes as much room under a new text, from its first window on. A stopped version's checkpoints tell its slices. */
+    /** A table takes as much room under a new version as under those that read it already. A stopped version's checkpoints tell its slices. */
     private void inheritSlicesOfTables(Query query) {
         Catalog catalog = facts.state().catalog();
-        if (query.tableOrigin() instanceof TableOrigin origin)
-            for (TableOrigin.Table table : origin.sources())
-                for (TableOrigin.Checkpoint checkpoint : table.checkpoints())
-                    sliceAtLeastLike(checkpoint.partition(), query, table.stage());
-        for (Query earlier : catalog.queries()) {
-            if (earlier.id() >= query.id() || !earlier.name().equals(query.name())) continue;
-            List<Partition> sliced = catalog.placement().ofQuery(earlier.id()).stream()
-                    .filter(Replica::serving)
-                    .map(Replica::partition)
-                    .filter(partition -> partition.slices() > 1)
-                    .toList();
-            if (sliced.isEmpty()) continue;
-            List<StageTable> tables = StageTable.all(query.plan());
-            for (StageTable former : StageTable.all(earlier.plan()))
-                for (StageTable table : tables)
-                    for (Partition slice : sliced)
-                        if (table.id().equals(former.id()) && slice.stage() == former.stage())
-                            sliceAtLeastLike(slice, query, table.stage());
+        for (TableUse use : query.tables()) {
+            for (Baseline.Checkpoint checkpoint : use.checkpoints())
+                sliceAtLeastLike(checkpoint.partition(), query, use.stage());
+
+            for (Query earlier : catalog.queries())
+                for (TableUse same : earlier.tables())
+                    if (earlier.id() < query.id() && same.table().equals(use.table()))
+                        for (Replica replica : catalog.placement().ofQuery(earlier.id()))
+                            if (replica.serving() && replica.partition().stage() == same.stage())
+                                sliceAtLeastLike(replica.partition(), query, use.stage());
         }
     }
 
     private void sliceAtLeastLike(Partition former, Query query, int stage) {
+        if (former.slices() == 1) return;
         boolean regional = query.plan().stages().get(stage).scope() == Stage.Scope.REGION;
         for (String zone : Zones.of(topology(), query, stage))
             if (!regional || former.zone().isEmpty() || former.zone().equals(zone))

@@ -1,8 +1,10 @@
 package dev.braid.control.placer;
 
+import dev.braid.catalog.Baseline;
 import dev.braid.catalog.Feed;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.catalog.TableUse;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
@@ -13,8 +15,7 @@ import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
-import dev.braid.control.lifecycle.TableSuccession;
-import dev.braid.control.messaging.Seconds;
+import dev.braid.control.table.Baselines;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.Horizons;
@@ -26,6 +27,7 @@ import java.util.ListIterator;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Says how much input must be kept. */
 final class Maintenance {
@@ -33,14 +35,13 @@ final class Maintenance {
     private static final long LEAST_FREE_BYTES = 1L << 30;
 
     private final ClusterView view;
-    private final NodeFitness fitness;
+
     private final Retirement retirement;
     private long movedInWindow;
 
-    Maintenance(ClusterView view, NodeFitness fitness, Retirement retirement) {
+    Maintenance(ClusterView view, Retirement retirement) {
         this.retirement = retirement;
         this.view = view;
-        this.fitness = fitness;
     }
 
     /** Only as often as retention calls for, since every version is written on every node. */
@@ -112,59 +113,49 @@ final class Maintenance {
         long safe = Windows.of(view.millis());
         for (Query query : running)
             safe = Math.min(safe, Lag.resultsSafeBefore(view, state.topology(), query, keepWindows));
-        long resultsSafe = safe;
+
         for (Replica replica : state.catalog().replicas()) {
             if (!(state.findQuery(replica.partition().query()) instanceof Query query)
                     || !counts.test(query)
                     || (!query.isOpen() && !running.contains(query))) continue;
-            Replicas.Report report = view.report(ReplicaId.of(replica));
-            // Any other replica needs only what the results that are not yet safe look back on.
-            if (report == null && query.hasUnboundedHistory() && !canDoWithout(state, replica, keepWindows)) return 0;
-            if (report != null) safe = Math.min(safe, report.safeBeforeWindow());
+            // A silent replica needs only what the results that are not yet safe look back on, or a baseline.
+            if (view.report(ReplicaId.of(replica)) instanceof Replicas.Report report)
+                safe = Math.min(safe, report.safeBeforeWindow());
         }
 
         long lookBack = 0;
         for (Query query : running) lookBack = Math.max(lookBack, Horizons.lookBack(query.plan()));
         safe -= lookBack;
-        // The next version of a query may have to begin where its consoles are.
+        for (Query query : running) safe = Math.min(safe, Baselines.inputNeeded(query));
+        if (isSomeTrioFillingUp(state)) return safe;
+
         for (Query query : running)
-            if (query.hasUnboundedHistory() && query.endWindow() >= resultsSafe)
-                safe = Math.min(safe, new TableSuccession(view, state, query).inputNeededFor(resultsSafe));
-        for (Query query : running)
-            if (awaitsRebuild(state, query, keepWindows)
-                    && query.inputFromWindow() >= fitsFrom
-                    && !isSomeTrioFillingUp(state)) safe = Math.min(safe, query.inputFromWindow());
+            for (TableUse use : query.tables())
+                if (awaitsResume(state, query, use, keepWindows) instanceof Baseline reserve
+                        && reserve.inputFromWindow() >= fitsFrom) safe = Math.min(safe, reserve.inputFromWindow());
+
         // A query that nobody mends must not fill the disks.
         for (Query query : state.catalog().queries())
-            if (counts.test(query) && Retirement.hasTablesToMend(state, query) && !isSomeTrioFillingUp(state)) {
-                long needed = new TableSuccession(view, state, query).inputNeededFor(query.endWindow());
+            if (counts.test(query) && Retirement.hasTablesToMend(state, query)) {
+                long needed = Baselines.inputNeeded(query);
                 if (needed >= fitsFrom && needed >= state.catalog().inputKeptFrom(query.plan()))
                     safe = Math.min(safe, needed);
             }
         return safe;
     }
 
-    /** A dead replica may have nowhere to move to. Once it has missed more than is kept, it must copy a twin's state on its return. */
-    private boolean canDoWithout(ClusterState state, Replica silent, long keepWindows) {
-        return fitness.isLost(silent.node())
-                && view.silentNanos(silent.node()) > Seconds.nanos((double) keepWindows)
-                && state.replicasOf(silent.partition()).stream()
-                        .filter(Replica::serving)
-                        .anyMatch(twin ->
-                                view.report(ReplicaId.of(twin)) instanceof Replicas.Report report && report.caughtUp());
-    }
-
     /**
-     * Whether a version has rebuilt its tables without some site, whose rows are then only in the input. That was all kept when the site
-     * was left out, so twice the retention time allows a resume within one.
+     * The reserve of a table that was rebuilt without some site, whose rows are then nowhere else. All its input was kept when the site was
+     * left out, so twice the retention time allows a resume within one.
      */
-    private boolean awaitsRebuild(ClusterState state, Query query, long keepWindows) {
-        return query.isOpen()
-                && query.hasUnboundedHistory()
-                && query.tableOrigin() == null
-                && !query.leftOutSites().isEmpty()
-                && query.inputFromWindow() >= state.catalog().inputKeptFrom(query.plan())
-                && query.inputFromWindow() > Windows.of(view.millis()) - 2 * keepWindows;
+    private @Nullable Baseline awaitsResume(ClusterState state, Query query, TableUse use, long keepWindows) {
+        if (!query.isOpen()
+                || !(use.baseline() instanceof Baseline baseline)
+                || !(use.reserve() instanceof Baseline reserve)) return null;
+        boolean wasRebuilt = baseline.isBeginning() || !baseline.absentSites().isEmpty();
+        long oldest =
+                Math.max(state.catalog().inputKeptFrom(query.plan()), Windows.of(view.millis()) - 2 * keepWindows);
+        return wasRebuilt && reserve.inputFromWindow() >= oldest ? reserve : null;
     }
 
     /** It takes batches for as long as two members have room. */

@@ -1,7 +1,5 @@
 package dev.braid.control.placer;
 
-import static dev.braid.control.placer.TableCustody.hasUnboundedHistory;
-
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -15,6 +13,7 @@ import dev.braid.control.health.Incidents;
 import dev.braid.control.health.Lag;
 import dev.braid.control.lifecycle.Stops;
 import dev.braid.control.messaging.Seconds;
+import dev.braid.control.table.CheckpointHolders;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
 import dev.braid.wire.Digest;
@@ -50,7 +49,7 @@ final class Migrations {
     private final Incidents incidents;
     private final Sizing sizing;
     private final Reconciler reconciler;
-    private final TableCustody custody;
+
     private final Map<ReplicaId, Long> caughtUpSince = new HashMap<>();
 
     Migrations(
@@ -68,7 +67,6 @@ final class Migrations {
         this.view = view;
         this.fitness = fitness;
         this.catchUps = catchUps;
-        custody = new TableCustody(view, fitness);
     }
 
     void advance(ClusterState state, Draft draft) {
@@ -89,7 +87,7 @@ final class Migrations {
                 if (isRace(move, state)) settleRace(move, state, draft);
                 continue;
             }
-            if (!mayRetireLeavers(move, state, draft)) continue;
+            if (!mayRetireLeavers(move, state)) continue;
             LOG.info(
                     "{} now runs on {}, in place of {}",
                     state.describe(move.partition()),
@@ -109,7 +107,7 @@ final class Migrations {
                                     && draft.replicas.stream()
                                             .anyMatch(replica ->
                                                     ReplicaId.of(replica).equals(copy)))
-                    || !mayRetireLeavers(move, state, draft)) continue;
+                    || !mayRetireLeavers(move, state)) continue;
             LOG.warn(
                     "{} and its other slices now run on {}, since the stage has outgrown a limit",
                     state.describe(move.partition()),
@@ -119,15 +117,14 @@ final class Migrations {
         }
     }
 
-    /** New slices take the place of all that serve in their zone. */
-    private boolean mayRetireLeavers(Move move, ClusterState state, Draft draft) {
-        List<ReplicaId> leavers = move.cause() != Move.Cause.RESLICE
-                ? move.leavers()
-                : draft.replicas.stream()
-                        .filter(replica -> replica.serving() && move.reslices(replica.partition()))
-                        .map(ReplicaId::of)
-                        .toList();
-        return custody.mayLeave(state, draft, leavers, move.joiners());
+    /** A table whose baseline is lost has no other copy than its replicas, until they have given it a new one. */
+    private boolean mayRetireLeavers(Move move, ClusterState state) {
+        boolean onlyAdds = move.leavers().isEmpty() && move.cause() != Move.Cause.RESLICE;
+        return onlyAdds || canStartAfresh(state, move.partition());
+    }
+
+    private boolean canStartAfresh(ClusterState state, Partition partition) {
+        return new CheckpointHolders(view, state).canStartAfresh(partition);
     }
 
     static List<NodeId> nodes(List<ReplicaId> copies) {
@@ -167,7 +164,7 @@ final class Migrations {
         Replicas.Report joiner = view.report(move.joiners().getFirst());
         boolean keepJoiner = joiner != null
                 && joiner.nextWindow() >= returned.nextWindow() + CatchUpTracker.CLEAR_WINDOWS
-                && !hasUnboundedHistory(state, move.partition());
+                && canStartAfresh(state, move.partition());
         LOG.info(
                 "{} is back, and only {} goes on catching up with {}",
                 leaver.node(),
@@ -191,15 +188,7 @@ final class Migrations {
         return !Collections.disjoint(move.joiners(), sizing.outgrown())
                 || (incidents.isStorm() && !isSplit(move, state))
                 || (view.millis() - move.sinceMillis() > GIVE_UP_MILLIS
-                        && move.joiners().stream().noneMatch(catchUps::isGaining)
-                        && !move.joiners().stream().allMatch(joiner -> hasCheckpoint(joiner, state)));
-    }
-
-    /** Such a joiner may be waiting for the results to pass its checkpoint, which takes as long as the query looks back. */
-    private boolean hasCheckpoint(ReplicaId joiner, ClusterState state) {
-        return hasUnboundedHistory(state, joiner.partition())
-                && view.report(joiner) instanceof Replicas.Report report
-                && !report.checkpoints().isEmpty();
+                        && move.joiners().stream().noneMatch(catchUps::isGaining));
     }
 
     private static boolean isSplit(Move move, ClusterState state) {
@@ -208,10 +197,10 @@ final class Migrations {
                 .anyMatch(replica -> replica.serving() && move.splits(replica.partition()));
     }
 
-    /** A split has many joiners, and one slow or dead node among them must not hold it up, so one for each slice is enough. A table needs both. */
+    /** A split has many joiners, and one slow or dead node among them must not hold it up, so one for each slice is enough.  */
     private static boolean areEnough(Move move, ClusterState state, Predicate<ReplicaId> good) {
         List<ReplicaId> enough = move.joiners().stream().filter(good).toList();
-        return (isSplit(move, state) && !hasUnboundedHistory(state, move.partition()))
+        return isSplit(move, state)
                 ? enough.stream().map(ReplicaId::partition).distinct().count()
                         == move.partition().slices()
                 : enough.size() == move.joiners().size();
@@ -225,7 +214,7 @@ final class Migrations {
         // With no twin left, consumers may as well wait on the joiner. But a dead twin's disk may hold state that the
         // kept input can't rebuild, and it would delete that on learning that it has been replaced.
         boolean repairs = move.cause() == Move.Cause.REPAIR;
-        boolean rebuilds = repairs && !hasUnboundedHistory(state, joiner.partition());
+        boolean rebuilds = repairs && canStartAfresh(state, joiner.partition());
         if (rebuilds && twins.stream().allMatch(twin -> fitness.isCutOff(twin.node()))) return true;
         if (hasNotBegun(state, joiner.partition())) return true;
         // Twins that are paused for memory give no frames, and no hint of where to start. Only consumers can say that.
@@ -242,7 +231,7 @@ final class Migrations {
             caughtUpSince.remove(joiner);
             // Its history may be beyond a cut too. Like a replica that has restarted, it gives nothing until it has
             // that.
-            return (rebuilds || custody.couldGoOnAlone(state, draft, joiner))
+            return rebuilds
                     && heldUp
                     && report != null
                     && !catchUps.isGaining(joiner)

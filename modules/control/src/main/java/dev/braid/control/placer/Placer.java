@@ -7,7 +7,6 @@ import dev.braid.control.consensus.CatalogProposer;
 import dev.braid.control.consensus.PlacerElection;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Incidents;
-import dev.braid.control.lifecycle.CheckpointHolders;
 import dev.braid.control.lifecycle.Handovers;
 import dev.braid.control.lifecycle.Pauses;
 import dev.braid.control.lifecycle.PendingScripts;
@@ -18,6 +17,7 @@ import dev.braid.control.lifecycle.Stops;
 import dev.braid.control.lifecycle.StoredTexts;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.placement.PlacementInput;
+import dev.braid.control.table.Baselines;
 import dev.braid.operators.plan.Planner;
 import dev.braid.platform.Loop;
 import java.util.List;
@@ -67,8 +67,8 @@ public final class Placer {
                 new MemberRenewal(view, fitness, election)::advance,
                 (state, draft) -> TrioRepairs.advance(state, draft, view, fitness),
                 retirement::advance,
-                (state, draft) -> new CheckpointHolders(view, state).advance(draft),
-                new Maintenance(view, fitness, retirement)::advanceSafeWindow,
+                (state, draft) -> new Baselines(view, state).advance(draft),
+                new Maintenance(view, retirement)::advanceSafeWindow,
                 (state, draft) -> SealMarks.advance(state, draft, view),
                 (state, draft) -> SiteSilences.advance(state, draft, view));
 

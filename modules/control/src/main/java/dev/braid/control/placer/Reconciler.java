@@ -15,6 +15,7 @@ import dev.braid.control.messaging.Seconds;
 import dev.braid.control.placement.MovePlanner;
 import dev.braid.control.placement.PlacementInput;
 import dev.braid.control.placer.MoveBudget.Need;
+import dev.braid.control.table.CheckpointHolders;
 import dev.braid.platform.Loop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -54,7 +55,7 @@ final class Reconciler {
     private final Sizing sizing;
     private final Rebalancer rebalancer;
     private final Rehousing rehousing;
-    private final TableCustody custody;
+
     private final Runnable planned;
     private final Map<StageZone, Backoff> backoffs = new HashMap<>();
     private Map<NodeId, PlacementInput.Condition> reviewedConditions = Map.of();
@@ -73,7 +74,7 @@ final class Reconciler {
         this.planned = planned;
         rebalancer = new Rebalancer(loop, view, fitness, incidents, planned);
         rehousing = new Rehousing(loop, view, sizing);
-        custody = new TableCustody(view, fitness);
+
         reviewedNanos = loop.nanos();
     }
 
@@ -129,7 +130,7 @@ final class Reconciler {
                     && state.catalog().replicas().equals(reviewedReplicas)
                     && draft.moves.isEmpty())
                 for (ReplicaId copy : ready.surplus())
-                    if (custody.mayLeave(state, draft, List.of(copy), List.of()))
+                    if (new CheckpointHolders(view, state).canStartAfresh(copy.partition()))
                         draft.replicas.remove(copy.serving(true));
         }
         rebalancer.offer(draft, move -> begin(state, draft, budget, Need.OPTIONAL, move));

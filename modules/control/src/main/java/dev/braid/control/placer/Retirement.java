@@ -2,7 +2,6 @@ package dev.braid.control.placer;
 
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
-import dev.braid.catalog.TableOrigin;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
 import dev.braid.control.catalog.ClusterState;
@@ -10,9 +9,8 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Health;
 import dev.braid.control.health.NodeReport;
-import dev.braid.control.lifecycle.CheckpointHolders;
-import dev.braid.control.lifecycle.TableSuccession;
 import dev.braid.control.messaging.Seconds;
+import dev.braid.control.table.Baselines;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Failure;
 import dev.braid.results.Results;
@@ -50,7 +48,7 @@ final class Retirement {
                                 .noneMatch(kept -> kept.partition().query() == query.id())) draft.queries.remove(query);
             } else if (query.holdWindow() != Query.OPEN) {
                 endWhereItBrokeOff(state, draft, query);
-            } else if (isDelivered(state, query) && setTablesAside(state, draft, query)) {
+            } else if (isDelivered(state, query) && hasLeftItsTables(state, query)) {
                 long given = nextWindow(state, query);
                 if (given < query.endWindow()
                         && isDropped(state, query)
@@ -66,18 +64,8 @@ final class Retirement {
         return query.stoppedBecause() != null && query.equals(state.newest(query.name()));
     }
 
-    /** Notes the checkpoints that a mend will need. False until those are safe without the replicas. */
-    private boolean setTablesAside(ClusterState state, Draft draft, Query query) {
-        if (!hasTablesToMend(state, query)) return true;
-        var holders = new CheckpointHolders(view, state);
-        if (query.savedTables() instanceof TableOrigin saved
-                && saved.checkpoints().stream().allMatch(holders::canBeFetched))
-            return !holders.lacksASecondCopy(saved);
-        var succession = new TableSuccession(view, state, query);
-        TableOrigin found = succession.checkpointsFor(query.endWindow());
-        if (found == null) return succession.canRunAgain();
-        draft.queries.set(draft.queries.indexOf(query), query.withTables(query.tableOrigin(), found));
-        return false;
+    private boolean hasLeftItsTables(ClusterState state, Query query) {
+        return !hasTablesToMend(state, query) || new Baselines(view, state).areSettled(query);
     }
 
     static boolean hasTablesToMend(ClusterState state, Query query) {

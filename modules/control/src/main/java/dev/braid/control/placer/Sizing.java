@@ -16,7 +16,6 @@ import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.Stops;
 import dev.braid.control.messaging.Seconds;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Failure;
 import dev.braid.replica.Replicas;
@@ -261,8 +260,8 @@ public final class Sizing {
     }
 
     private static boolean inheritsTable(Query query, int stage) {
-        return LatestTable.of(query.plan()).stream()
-                .anyMatch(table -> table.stage() == stage && query.firstWindowOf(table) < query.inputFromWindow());
+        return query.tables().stream()
+                .anyMatch(use -> use.stage() == stage && use.table().firstWindow() < query.firstWindow());
     }
 
     /** Any other joiner that doesn't fit says nothing about the replicas that serve, and its move is called off. */

@@ -9,7 +9,7 @@ import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Operator;
 import java.util.List;
 
-/** A table with no filter, whose changes all count as one window's. */
+/** A table with no filter. */
 public final class LatestCompactor implements Compactor {
     private final Shape shape;
     private final int[] keys;
@@ -28,7 +28,7 @@ public final class LatestCompactor implements Compactor {
 
     @Override
     public List<byte[]> frames(int parts) {
-        byte[] whole = CanonicalFrames.canonical(shape, rows::sendLive);
+        byte[] whole = CanonicalFrames.canonical(shape, rows::sendAll);
         return parts == 1 ? List.of(whole) : Slicer.slice(shape, keys, whole, parts, Coding.DENSE);
     }
 

@@ -21,13 +21,16 @@ import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Sink;
 import dev.braid.operators.vector.Table;
 import dev.braid.operators.vector.Vector;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Keeps each key's newest row, unless that row deletes it. */
+/**
+ * Keeps each key's newest row, and gives those that don't delete their keys. The others stay too, since a late row may be older than
+ * they are. So the state doesn't depend on the order of the changes, or on the filter.
+ */
 public final class LatestNode extends OperatorNode implements Lookup {
-    private static final int SLACK_KEYS = 8192;
 
     private final Shape shape;
     private final List<Type> keyTypes;
@@ -37,14 +40,16 @@ public final class LatestNode extends OperatorNode implements Lookup {
     private final Selector selector = new Selector();
     private final int[] ids = new int[Chunk.ROWS];
     private final BitSet live = new BitSet();
-    private final BitSet seenThisWindow = new BitSet();
+    private final BitSet known = new BitSet();
     private final BitSet changedSinceCheckpoint = new BitSet();
+    private final List<byte[]> lateForNextWindow = new ArrayList<>();
     private final Scope scope;
     private KeyTable keys;
     private Chunk held;
     private long liveWeight;
+    private long heldWeight;
     private long inputWeight;
-    private boolean renumberedSinceCheckpoint;
+    private boolean hasCheckpoint;
     private long firstWindow = Long.MIN_VALUE;
 
     public LatestNode(Shape shape, Operator.Latest latest, Scope scope) {
@@ -63,7 +68,7 @@ public final class LatestNode extends OperatorNode implements Lookup {
         if (scope.window() < firstWindow) return;
         inputWeight += chunk.weight(0, chunk.size());
         Limits.checkTable(inputWeight, "one window's changes to a table");
-        store(chunk, deleted.test(chunk));
+        store(chunk);
     }
 
     /** Ignores what it is pushed before this window, since its seeds have that. */
@@ -71,26 +76,28 @@ public final class LatestNode extends OperatorNode implements Lookup {
         firstWindow = first;
     }
 
-    /** Takes rows of earlier windows. Their order is by time first, so they can compete as if they were this window's. */
+    /** Takes rows of earlier windows. */
     public void seed(byte[] frame) {
-        shape.newReader().read(frame, chunk -> store(chunk, deleted.test(chunk)));
+        shape.newReader().read(frame, this::store);
+    }
+
+    /** Takes late rows, which count from this window on, or from the next. */
+    public void acceptLate(byte[] frame, boolean fromNextWindow) {
+        if (scope.window() + (fromNextWindow ? 1 : 0) < firstWindow) return;
+        if (fromNextWindow) lateForNextWindow.add(frame);
+        else seed(frame);
     }
 
     @Override
     public void finish() {
         Limits.checkTable(liveWeight, "a table of latest rows");
-        if (hasConsumers()) sendLive(this::emit);
+        if (hasConsumers()) send(live, this::emit);
     }
 
     @Override
     public void advance() {
-        if (keys.size() > 2L * live.cardinality() + SLACK_KEYS) {
-            Chunk old = held;
-            int[] rows = live.stream().toArray();
-            empty();
-            new Selector().send(old, rows, rows.length, chunk -> store(chunk, Vector.ZEROS));
-        }
-        seenThisWindow.clear();
+        lateForNextWindow.forEach(this::seed);
+        lateForNextWindow.clear();
         inputWeight = 0;
     }
 
@@ -116,77 +123,81 @@ public final class LatestNode extends OperatorNode implements Lookup {
 
     @Override
     public Consumer<StateWriter> freeze() {
-        return frozen(live);
+        return frozen(known);
     }
 
-    /** The keys that have changed since the last call, or all of them. Renumbering forgets which were deleted, so it takes all too. */
+    /** The keys that have changed since the last call, or all of them. Up to 0.4, the deleted ones were in a second list. */
     public Consumer<StateWriter> freezeChanges(boolean all) {
-        boolean whole = all || renumberedSinceCheckpoint;
-        var written = (BitSet) live.clone();
-        var removed = new BitSet();
-        if (!whole) {
-            written.and(changedSinceCheckpoint);
-            removed.or(changedSinceCheckpoint);
-            removed.andNot(live);
-        }
-        changedSinceCheckpoint.clear();
-        renumberedSinceCheckpoint = false;
+        boolean whole = all || !hasCheckpoint;
         Consumer<StateWriter> kind = out -> out.count(whole ? 1 : 0);
-        return kind.andThen(frozen(written)).andThen(frozen(removed));
+        Consumer<StateWriter> changes =
+                kind.andThen(frozen(whole ? known : changedSinceCheckpoint)).andThen(frozen(new BitSet()));
+        changedSinceCheckpoint.clear();
+        hasCheckpoint = true;
+        return changes;
     }
 
     /** Reads what {@link #freezeChanges} wrote. */
     public void loadChanges(StateReader in) {
         if (in.count(1) == 1) empty();
         load(in);
-        in.rows(shape.newReader(), chunk -> store(chunk, Vector.ONES));
-        seenThisWindow.clear();
+        load(in);
     }
 
     /** Its rows as a frame, for {@link #seed}. */
     public byte[] rows() {
         var writer = new FrameWriter(Coding.QUICK);
-        sendLive(writer);
+        sendAll(writer);
         return writer.take();
     }
 
     @Override
     public void load(StateReader in) {
         in.rows(shape.newReader(), chunk -> {
-            store(chunk, Vector.ZEROS);
+            store(chunk);
             Limits.checkTable(liveWeight, "a table of latest rows");
         });
-        seenThisWindow.clear();
     }
 
     @Override
     public long stateBytes() {
-        return keys.bytes() + liveWeight + held.textOverhead(keys.size());
+        return keys.bytes() + heldWeight + held.textOverhead(keys.size());
     }
 
     long characters() {
         long lanes = 0;
         for (Vector column : held.columns()) lanes += Math.max(1, column.laneCount());
-        return liveWeight - Long.BYTES * lanes * live.cardinality();
+        return heldWeight - Long.BYTES * lanes * keys.size();
     }
 
-    private void store(Chunk chunk, long[] deletions) {
+    private void store(Chunk chunk) {
+        long[] deletions = deleted.test(chunk);
         keys.insert(chunk.pick(keyColumns), ids);
         for (Vector column : held.columns()) column.reserve(keys.size());
         for (int row = 0; row < chunk.size(); row++) {
             int id = ids[row];
-            if (seenThisWindow.get(id) && Order.compareRows(order, chunk, row, held, id) >= 0) continue;
-            seenThisWindow.set(id);
-            changedSinceCheckpoint.set(id);
-            if (live.get(id)) liveWeight -= held.weight(id, id + 1);
+            if (known.get(id) && Order.compareRows(order, chunk, row, held, id) >= 0) continue;
+            if (known.get(id)) weigh(id, -1);
             for (int c = 0; c < held.width(); c++) held.column(c).copy(id, chunk.column(c), row);
+            known.set(id);
             live.set(id, deletions[row] == 0);
-            if (live.get(id)) liveWeight += held.weight(id, id + 1);
+            changedSinceCheckpoint.set(id);
+            weigh(id, 1);
         }
     }
 
-    void sendLive(Sink sink) {
-        int[] rows = live.stream().toArray();
+    private void weigh(int id, int sign) {
+        long weight = sign * held.weight(id, id + 1);
+        heldWeight += weight;
+        if (live.get(id)) liveWeight += weight;
+    }
+
+    void sendAll(Sink sink) {
+        send(known, sink);
+    }
+
+    private void send(BitSet chosen, Sink sink) {
+        int[] rows = chosen.stream().toArray();
         selector.send(held, rows, rows.length, sink);
     }
 
@@ -202,8 +213,9 @@ public final class LatestNode extends OperatorNode implements Lookup {
         held = new Chunk(shape.blankColumns(), 0);
         live.clear();
         changedSinceCheckpoint.clear();
-        renumberedSinceCheckpoint = true;
-        seenThisWindow.clear();
+        hasCheckpoint = false;
+        known.clear();
         liveWeight = 0;
+        heldWeight = 0;
     }
 }

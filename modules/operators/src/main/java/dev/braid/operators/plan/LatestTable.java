@@ -4,35 +4,22 @@ import dev.braid.wire.Digest;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A LATEST whose rows come straight from a site stage. Each trio keeps its own newest row for each key, and a runner is
- * seeded from those, so the stage needs no unbounded history.
+ * A LATEST whose changes come straight from a site stage. Each trio can keep its own newest row for each key, and late rows can reach it.
  *
- * @param id names the rows, the key and the order, whatever query reads them
- * @param formerId what 0.3 called it, which other tables may share
  * @param stage the stage that reads it
  * @param operator the index of the {@link Operator.Latest} in that stage's program
  * @param edge the input of that stage that brings its changes
  * @param siteStage the stage that makes those
  */
-public record LatestTable(
-        String id,
-        String formerId,
-        int stage,
-        int operator,
-        int edge,
-        int siteStage,
-        List<Integer> keys,
-        List<SortKey> order) {
-    /** A stage with unbounded history has none: it keeps checkpoints of its whole state instead. */
+public record LatestTable(int stage, int operator, int edge, int siteStage, List<Integer> keys, List<SortKey> order) {
     public static List<LatestTable> of(QueryPlan plan) {
         var tables = new ArrayList<LatestTable>();
         for (int index = 0; index < plan.stages().size(); index++) {
             Stage stage = plan.stages().get(index);
-            if (stage.historyWindows() == Stage.UNBOUNDED || !mentionsLatest(stage)) continue;
+            if (!mentionsLatest(stage)) continue;
             if (Program.isTooDeep(plan)) return List.of();
             List<Operator> operators = Program.decode(stage.program()).operators();
             for (int operator = 0; operator < operators.size(); operator++)
@@ -46,26 +33,30 @@ public record LatestTable(
         return new String(stage.program(), StandardCharsets.ISO_8859_1).contains(Operator.Latest.class.getSimpleName());
     }
 
+    /** What 0.4 called its shares. */
+    public String nameIn04(QueryPlan plan) {
+        return name(plan, Lineage.Detail.EXACT);
+    }
+
+    /** What 0.3 called them, as it may have called another table's. */
+    public String nameIn03(QueryPlan plan) {
+        return name(plan, Lineage.Detail.FORMER);
+    }
+
+    private String name(QueryPlan plan, Lineage.Detail detail) {
+        return Digest.of(plan.stages().get(siteStage).stream() + " " + Lineage.ofOutput(plan, siteStage, detail) + " "
+                        + keys + " " + order.stream().map(SortKey::column).toList())
+                .toString();
+    }
+
     private static @Nullable LatestTable find(QueryPlan plan, int stage, List<Operator> operators, int operator) {
         if (!(operators.get(operator) instanceof Operator.Latest latest)) return null;
         Operator below = operators.get(latest.input());
         if (below instanceof Operator.Slide slide) below = operators.get(slide.input());
         if (!(below instanceof Operator.Input(int edge))) return null;
-        int siteStage = plan.stages().get(stage).inputs().get(edge).from();
-        Stage source = plan.stages().get(siteStage);
-
-        List<Integer> order = latest.order().stream().map(SortKey::column).toList();
-        Function<Lineage.Detail, String> id = detail -> Digest.of(source.stream() + " "
-                        + Lineage.ofOutput(plan, siteStage, detail) + " " + latest.keys() + " " + order)
-                .toString();
-        return new LatestTable(
-                id.apply(Lineage.Detail.EXACT),
-                id.apply(Lineage.Detail.FORMER),
-                stage,
-                operator,
-                edge,
-                siteStage,
-                latest.keys(),
-                latest.order());
+        int from = plan.stages().get(stage).inputs().get(edge).from();
+        return plan.stages().get(from).scope() == Stage.Scope.SITE
+                ? new LatestTable(stage, operator, edge, from, latest.keys(), latest.order())
+                : null;
     }
 }

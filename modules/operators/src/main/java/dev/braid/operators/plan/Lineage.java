@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * id when a stream gains a column, or the plan is cut elsewhere. Ids name files, so their text must stay the same in later releases.
  *
  * @param lag by how many windows an edge has delayed the rows, which counts as part of the next slide
- * @param tableDepth the most LATESTs that its rows have passed through
+ *
  */
-record Lineage(Detail detail, List<String> steps, List<String> columns, int lag, int tableDepth) {
+record Lineage(Detail detail, List<String> steps, List<String> columns, int lag) {
     /** Stands between a column's formulas in an outline. */
     static final String OR = "\0";
 
@@ -45,7 +45,7 @@ record Lineage(Detail detail, List<String> steps, List<String> columns, int lag,
                             names.addAll(List.of("source", "site", "region"));
                             String stream = plan.stages().get(stage).stream();
                             if (detail == Detail.OUTLINE) names.replaceAll(name -> stream + "." + name);
-                            yield new Lineage(detail, List.of(), names, 0, 0);
+                            yield new Lineage(detail, List.of(), names, 0);
                         }
                         case Operator.Input(int edge) ->
                             ofEdge(plan, plan.stages().get(stage).inputs().get(edge), detail);
@@ -54,7 +54,6 @@ record Lineage(Detail detail, List<String> steps, List<String> columns, int lag,
                                     detail,
                                     List.of(values.rows().toString()),
                                     numbered("value", values.types().size()),
-                                    0,
                                     0);
                         case Operator.Filter filter -> {
                             Lineage input = all.get(filter.input()).settled();
@@ -93,7 +92,7 @@ record Lineage(Detail detail, List<String> steps, List<String> columns, int lag,
                             Lineage input = all.get(latest.input()).settled();
                             String step = "latest " + latest.keys() + " " + latest.order() + " "
                                     + input.text(latest.deleted()) + (detail == Detail.EXACT ? input.columns : "");
-                            yield new Lineage(detail, input.then(step).steps, input.columns, 0, input.tableDepth + 1);
+                            yield input.then(step);
                         }
                         case Operator.TopN top -> all.get(top.input()).settled().ranked(top);
                         case Operator.Union(List<Integer> inputs) -> {
@@ -122,12 +121,12 @@ record Lineage(Detail detail, List<String> steps, List<String> columns, int lag,
     private static Lineage ofEdge(QueryPlan plan, Stage.Edge edge, Detail detail) {
         Lineage rows = ofOutput(plan, edge.from(), detail);
         if (plan.stages().get(edge.from()).stream() instanceof String stream) rows = rows.then("of " + stream);
-        return new Lineage(detail, rows.steps, rows.columns, rows.lag + edge.lagWindows(), rows.tableDepth);
+        return new Lineage(detail, rows.steps, rows.columns, rows.lag + edge.lagWindows());
     }
 
     private Lineage slid(int oldest, int newest) {
         String step = "slide " + (oldest + lag) + " " + (newest + lag);
-        return new Lineage(detail, concat(steps, List.of(step)), marked("past", columns), 0, tableDepth);
+        return new Lineage(detail, concat(steps, List.of(step)), marked("past", columns), 0);
     }
 
     /** The step names its order by position, and ties go by all columns, so it depends on what those are. */
@@ -158,16 +157,15 @@ record Lineage(Detail detail, List<String> steps, List<String> columns, int lag,
                 detail,
                 List.of(settled().steps.toString(), other.settled().steps.toString()),
                 concat(marked("left", settled().columns), marked("right", other.settled().columns)),
-                0,
-                Math.max(tableDepth, other.tableDepth));
+                0);
     }
 
     private Lineage then(String step) {
-        return new Lineage(detail, concat(settled().steps, List.of(step)), settled().columns, 0, tableDepth);
+        return new Lineage(detail, concat(settled().steps, List.of(step)), settled().columns, 0);
     }
 
     private Lineage with(List<String> changed) {
-        return new Lineage(detail, settled().steps, changed, 0, tableDepth);
+        return new Lineage(detail, settled().steps, changed, 0);
     }
 
     String text(@Nullable Expr expr) {

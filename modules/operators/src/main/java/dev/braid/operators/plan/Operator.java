@@ -71,7 +71,7 @@ public sealed interface Operator {
     record JoinAggregate(int left, int right, Match match, List<AggregateCall> calls) implements Operator {}
 
     /**
-     * For each key, the first row by {@code order} from the newest window up to this one that had the key, unless that
+     * For each key, the first row by {@code order} of all the windows up to this one, unless that
      * row makes {@code deleted} true. Its history is unbounded. A join on all its keys looks into the state.
      */
     record Latest(

@@ -11,6 +11,10 @@ public record QueryPlan(int encodingVersion, Schema output, List<Stage> stages, 
         this(encodingVersion, output, stages, QueryOptions.DEFAULT);
     }
 
+    public boolean hasUnboundedHistory() {
+        return stages.stream().anyMatch(stage -> stage.historyWindows() == Stage.UNBOUNDED);
+    }
+
     public QueryPlan with(QueryOptions changed) {
         return new QueryPlan(encodingVersion, output, stages, changed);
     }

@@ -9,16 +9,15 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * A LATEST as its stage holds it. If the stage has unbounded history, its replicas' checkpoints are the table's only copies, and
- * the next version of the query takes the rows from there.
+ * A LATEST as its stage holds it.
  *
  * @param id names the rows, the key and the order, whatever query reads them
  * @param deleted names the condition under which it drops a key, and is empty if it drops none
  * @param regional whether each region has just the keys of its own sites
- * @param depth how many other tables its rows have passed through
+ *
  */
-public record StageTable(String id, String deleted, int stage, int operator, boolean regional, int depth) {
-    /** Those that trios keep too. */
+public record StageTable(String id, String deleted, int stage, int operator, boolean regional) {
+
     public static List<StageTable> all(QueryPlan plan) {
         var tables = new ArrayList<StageTable>();
         for (int index = 0; index < plan.stages().size(); index++) {
@@ -31,20 +30,25 @@ public record StageTable(String id, String deleted, int stage, int operator, boo
             for (int operator = 0; operator < operators.size(); operator++) {
                 if (!(operators.get(operator) instanceof Operator.Latest latest)) continue;
                 Lineage rows = lineages.get(latest.input()).settled();
-                String id = Digest.of(rows + " " + latest.keys() + " " + latest.order())
+                String delay = plan.latenessWindows() == 0 ? "" : " late " + plan.latenessWindows();
+                String id = Digest.of(rows + " " + latest.keys() + " " + latest.order() + delay)
                         .toString();
                 boolean regional = stage.scope() == Stage.Scope.REGION
                         && edgesBelow(stage, operators, operator).anyMatch(Stage.Edge::sameRegion);
-                tables.add(
-                        new StageTable(id, rows.text(latest.deleted()), index, operator, regional, rows.tableDepth()));
+                tables.add(new StageTable(id, rows.text(latest.deleted()), index, operator, regional));
             }
         }
         return tables;
     }
 
-    /** Whether only checkpoints have it. */
-    public boolean isCheckpointed(QueryPlan plan) {
-        return plan.stages().get(stage).historyWindows() == Stage.UNBOUNDED;
+    /** Up to 0.4, checkpoints lacked the keys that their reader's filter dropped, so such a table serves that filter alone. */
+    public String filteredId() {
+        return deleted.isEmpty() ? id : id + "/" + Digest.of(deleted);
+    }
+
+    /** Whether a table with this id has every row that it needs. */
+    public boolean canRead(String tableId) {
+        return tableId.equals(id) || tableId.equals(filteredId());
     }
 
     /** A table's columns and key, each as the formulas that fill it in the branches of any union. */
@@ -59,7 +63,7 @@ public record StageTable(String id, String deleted, int stage, int operator, boo
         }
     }
 
-    public Outline outline(QueryPlan plan) {
+    public static Outline outline(QueryPlan plan, int stage, int operator) {
         var latest = (Operator.Latest)
                 Program.decode(plan.stages().get(stage).program()).operators().get(operator);
         List<Set<String>> columns = Lineage.ofEach(plan, stage, Lineage.Detail.OUTLINE).get(operator).columns().stream()
@@ -68,15 +72,8 @@ public record StageTable(String id, String deleted, int stage, int operator, boo
         return new Outline(columns, latest.keys().stream().map(columns::get).toList());
     }
 
-    /** Whether it holds every row that the other would. */
-    public boolean canFill(StageTable other) {
-        return id.equals(other.id)
-                && regional == other.regional
-                && (deleted.isEmpty() || deleted.equals(other.deleted));
-    }
-
-    /** The site stages whose rows can reach it. */
-    public List<Stage> sources(QueryPlan plan) {
+    /** The site stages whose rows can reach a LATEST. */
+    public static List<Stage> sources(QueryPlan plan, int stage, int operator) {
         Stage own = plan.stages().get(stage);
         var feeding = new BitSet();
         edgesBelow(own, Program.decode(own.program()).operators(), operator).forEach(edge -> feeding.set(edge.from()));
@@ -92,11 +89,6 @@ public record StageTable(String id, String deleted, int stage, int operator, boo
     private static Stream<Stage.Edge> edgesBelow(Stage stage, List<Operator> operators, int index) {
         if (operators.get(index) instanceof Operator.Input(int edge))
             return Stream.of(stage.inputs().get(edge));
-        var inputs = new ArrayList<Integer>();
-        operators.get(index).withInputs(input -> {
-            inputs.add(input);
-            return input;
-        });
-        return inputs.stream().flatMap(input -> edgesBelow(stage, operators, input));
+        return operators.get(index).reads().stream().flatMap(input -> edgesBelow(stage, operators, input));
     }
 }

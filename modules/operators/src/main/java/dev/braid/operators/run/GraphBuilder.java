@@ -42,6 +42,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the nodes that a program's output needs, and wires them up. */
@@ -54,6 +55,9 @@ final class GraphBuilder {
 
     /** By the index of their operators. */
     final Map<Integer, LatestNode> tables = new HashMap<>();
+
+    /** For each edge, what gives its late rows to the tables that read it directly. */
+    final Map<Integer, Consumer<byte[]>> lateInputs = new HashMap<>();
 
     /** The columns by which the rows of an operator's node are divided among slices, if they are. */
     final Map<OperatorNode, int[]> sliceKeys = new HashMap<>();
@@ -146,6 +150,7 @@ final class GraphBuilder {
             case Operator.Latest latest -> {
                 var table = new LatestNode(shape, latest, context);
                 tables.put(index, table);
+                connectLateRows(table, operators.get(latest.input()));
                 yield add(table, node(latest.input()));
             }
             case Operator.TopN top -> add(new TopNode(shapes.get(top.input()), top), node(top.input()));
@@ -358,5 +363,13 @@ final class GraphBuilder {
         node.sources = sources;
         nodes.add(node);
         return node;
+    }
+
+    /** A slide of one window stands between if the edge has no lag. */
+    private void connectLateRows(LatestNode table, Operator changes) {
+        Operator source = changes instanceof Operator.Slide slide ? operators.get(slide.input()) : changes;
+        if (source instanceof Operator.Input(int edge))
+            lateInputs.merge(
+                    edge, rows -> table.acceptLate(rows, changes instanceof Operator.Slide), Consumer::andThen);
     }
 }

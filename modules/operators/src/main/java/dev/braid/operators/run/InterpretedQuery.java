@@ -2,9 +2,11 @@ package dev.braid.operators.run;
 
 import dev.braid.frame.Batch;
 import dev.braid.frame.Column;
+import dev.braid.frame.LateRows;
 import dev.braid.frame.LongColumn;
 import dev.braid.frame.NetColumn;
 import dev.braid.frame.Rows;
+import dev.braid.frame.Schema;
 import dev.braid.frame.TextColumn;
 import dev.braid.operators.Compactor;
 import dev.braid.operators.CompiledQuery;
@@ -27,6 +29,7 @@ import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import dev.braid.operators.vector.Boxes;
+import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Vector;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -128,6 +131,19 @@ public final class InterpretedQuery implements CompiledQuery {
                                     .map(section -> section.get(sliceCounts.indexOf(count)))
                                     .toList()));
                 return new Divided(frame, parts);
+            }
+
+            @Override
+            public List<byte[]> runLate(List<LateRows> arrivals) {
+                Schema schema = prepare(stage).program().operators().stream()
+                        .filter(Operator.Scan.class::isInstance)
+                        .map(scan -> ((Operator.Scan) scan).schema())
+                        .findFirst()
+                        .orElseThrow();
+                // A backlog is not to stop a query. The ingest rate bounds it.
+                return Limits.lifted(() -> LateRows.byWindow(arrivals, schema).entrySet().stream()
+                        .map(own -> run(own.getKey(), own.getValue()))
+                        .toList());
             }
 
             private Pipeline idle() {

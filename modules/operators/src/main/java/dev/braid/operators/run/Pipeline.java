@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ final class Pipeline implements StageRunner {
     private final Map<Integer, List<InputNode>> inputs;
     private final Map<Integer, LatestNode> tables;
 
+    private final Map<Integer, Consumer<byte[]>> lateInputs;
     private final Set<Integer> optionalInputs;
     private final boolean bundled;
     private final boolean replicated;
@@ -45,6 +47,7 @@ final class Pipeline implements StageRunner {
         nodes = builder.nodes;
         inputs = builder.inputs;
         tables = builder.tables;
+        lateInputs = builder.lateInputs;
         snapshots = new Snapshots(context, builder.nodes, builder.sliceKeys, this::emitted);
 
         replicated = coding == Coding.DENSE;
@@ -94,6 +97,12 @@ final class Pipeline implements StageRunner {
         for (InputNode node : readers) node.accept(bundled ? sections.get(node.section) : inputFrame);
         if (!bundled) outputs.getFirst().leaveOut(FrameReader.moreRows(inputFrame));
         if (inputFrame.length >= LARGE_FRAME_BYTES) measure();
+    }
+
+    @Override
+    public void acceptLate(int input, byte[] rows) {
+        lateInputs.getOrDefault(input, _ -> {}).accept(rows);
+        measure();
     }
 
     /**

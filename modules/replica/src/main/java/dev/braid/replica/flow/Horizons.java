@@ -1,9 +1,6 @@
 package dev.braid.replica.flow;
 
 import dev.braid.catalog.Query;
-import dev.braid.operators.plan.LatestTable;
-import dev.braid.operators.plan.Operator;
-import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import java.util.Arrays;
@@ -40,21 +37,6 @@ public final class Horizons {
         long most = 0;
         for (int stage = 0; stage < plan.stages().size(); stage++) most = Math.max(most, lead(plan, stage, 0));
         return most;
-    }
-
-    /** At least as many windows as any rows of a plan look back, its tables apart. Unlike {@link #lookBack}, it decodes the programs. */
-    public static long warmUp(QueryPlan plan) {
-        long[] reach = new long[plan.stages().size()];
-        for (int index = 0; index < reach.length; index++) {
-            Stage stage = plan.stages().get(index);
-            for (Stage.Edge edge : stage.inputs())
-                reach[index] = Math.max(reach[index], reach[edge.from()] + edge.lagWindows());
-            if (stage.historyWindows() != Stage.UNBOUNDED) reach[index] += stage.historyWindows();
-            else if (LatestTable.mentionsLatest(stage) && !Program.isTooDeep(plan))
-                for (Operator operator : Program.decode(stage.program()).operators())
-                    if (operator instanceof Operator.Slide slide) reach[index] += slide.oldest();
-        }
-        return reach[reach.length - 1];
     }
 
     /** The first window of a stage that any consumer reads. */

@@ -2,6 +2,7 @@ package dev.braid.replica.flow;
 
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.Table;
 import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Program;
@@ -63,6 +64,15 @@ public final class QueryCode {
     public List<LatestTable> tables() {
         if (tables == null) tables = LatestTable.of(query.plan());
         return tables;
+    }
+
+    /** Those of its tables that the trios keep. Call on the loop. */
+    public List<LatestTable> sharedTables() {
+        return tables().stream().filter(latest -> tableOf(latest).hasShares()).toList();
+    }
+
+    public Table tableOf(LatestTable latest) {
+        return query.tableAt(latest.stage(), latest.operator()).table();
     }
 
     public synchronized CompiledQuery get() {

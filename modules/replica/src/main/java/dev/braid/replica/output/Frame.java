@@ -15,12 +15,17 @@ public record Frame(long window, byte[] whole, Map<Integer, List<byte[]>> divisi
 
     public static Frame divided(
             long window, FrameEnvelope envelope, QueryCode code, int stage, List<Integer> partCounts) {
-        var payloads = new HashMap<Integer, List<byte[]>>();
-        for (int count : partCounts) payloads.put(count, code.get().slice(stage, envelope.payload(), count));
-        return of(window, envelope, payloads);
+        var divisions = new HashMap<Integer, List<byte[]>>();
+        for (int count : partCounts)
+            divisions.put(
+                    count,
+                    envelope.divide(rows -> code.get().slice(stage, rows, count)).stream()
+                            .map(FrameEnvelope::encode)
+                            .toList());
+        return new Frame(window, envelope.encode(), divisions);
     }
 
-    /** {@code payloads} has the envelope's rows, divided for some numbers of slices. */
+    /** {@code payloads} has the envelope's rows, divided for some numbers of slices. It must have no late rows. */
     public static Frame of(long window, FrameEnvelope envelope, Map<Integer, List<byte[]>> payloads) {
         var divisions = new HashMap<Integer, List<byte[]>>();
         payloads.forEach((count, parts) -> divisions.put(

@@ -144,7 +144,7 @@ public final class Backfill {
         LOG.info("{} computes again from window {}, which no replica has supplied", assignment, lacking);
         usefulNanos = now;
         rebuild = StageRun.toward(lacking, assignment, restartPoints, Pace.BACKGROUND_CATCH_UP, listener);
-        rebuild.stopBefore(endFor(lacking));
+        if (rebuild != null) rebuild.stopBefore(endFor(lacking));
     }
 
     public void drop() {

@@ -269,7 +269,7 @@ public final class RecoveryController {
         long target = restartPoints.firstReachable(Math.max(first, Math.min(wish, assignment.limit())));
         if (live != null && target <= live.next()) return;
         long replayCost = restartPoints.reaches(target)
-                ? target - restartPoints.startFor(target) + (assignment.tables.isEmpty() ? 0 : SEED_WINDOWS)
+                ? target - restartPoints.startFor(target) + (restartPoints.fetchesTables(target) ? SEED_WINDOWS : 0)
                 : Long.MAX_VALUE;
         List<TwinStatus.Donor> donors = loop.nanos() - snapshotsFromNanos >= 0 && !assignment.lacksRoomForSnapshots()
                 ? twins.donors()
@@ -301,6 +301,11 @@ public final class RecoveryController {
         drop();
         replays.add(1);
         live = StageRun.toward(target, assignment, restartPoints, pace, listener);
-        LOG.info("{} starts at window {}, with {} windows to replay first", assignment, target, target - live.next());
+        if (live != null)
+            LOG.info(
+                    "{} starts at window {}, with {} windows to replay first",
+                    assignment,
+                    target,
+                    target - live.next());
     }
 }

@@ -4,7 +4,7 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
-import dev.braid.catalog.TableOrigin;
+import dev.braid.catalog.TableUse;
 import dev.braid.catalog.Zones;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Stage;
@@ -32,6 +32,7 @@ public final class Assignment {
     public final Partition partition;
     public final Stage stage;
     final QueryCode code;
+    final StageBaselines baselines;
     public final List<LatestTable> tables;
     public final Worker worker;
     public final Outlets outlets;
@@ -59,9 +60,10 @@ public final class Assignment {
         this.code = code;
         query = Objects.requireNonNull(dataflow.query(partition.query()));
         stage = query.plan().stages().get(partition.stage());
-        tables = code.tables().stream()
+        tables = code.sharedTables().stream()
                 .filter(table -> table.stage() == partition.stage())
                 .toList();
+        baselines = new StageBaselines(this);
         worker = new Worker(context.meter(), code, failed);
         outlets = new Outlets(code, partition.stage(), worker, new FrameCache(context.frames(), 0), wanted);
     }
@@ -96,7 +98,7 @@ public final class Assignment {
                 .run(false, () -> encoder.apply(context.loop()::yieldCpu), done);
     }
 
-    /** Takes room for some of a snapshot, on any thread. With unbounded history no replay can take its place, so it always may. */
+    /** Takes room for some of a snapshot, on any thread. With unbounded history a baseline would take as much, so it always may. */
     public boolean borrow(MemoryBudget.Loan loan, long bytes) {
         if (loan.grow(bytes) || unbounded()) return true;
         refusedLoan = true;
@@ -113,13 +115,11 @@ public final class Assignment {
         return hadNoRoom && context.loop().nanos() - noRoomNanos < NO_ROOM_NANOS;
     }
 
-    /** The tables of its stage that go on from an earlier version's checkpoints. */
-    List<TableOrigin.Table> inheritedTables() {
-        return query.tableOrigin() instanceof TableOrigin origin
-                ? origin.tables().stream()
-                        .filter(table -> table.stage() == partition.stage())
-                        .toList()
-                : List.of();
+    /** The tables that its stage reads. */
+    List<TableUse> tableUses() {
+        return query.tables().stream()
+                .filter(use -> use.stage() == partition.stage())
+                .toList();
     }
 
     /** Whether its state can be divided among other slices. Known once it has run. */
@@ -178,7 +178,7 @@ public final class Assignment {
         return Zones.feeding(dataflow.catalog().topology(), query, edge, partition.zone());
     }
 
-    /** Where an empty runner must start in order to be right at a window. */
+    /** Where an empty runner with bounded history must start in order to be right at a window. */
     public long replayStart(long window) {
         return Math.max(query.inputFromWindow(), window - stage.historyWindows());
     }

@@ -1,7 +1,7 @@
 package dev.braid.replica.run;
 
 import dev.braid.catalog.Partition;
-import dev.braid.catalog.TableOrigin;
+import dev.braid.catalog.TableUse;
 import dev.braid.operators.FrozenState;
 import dev.braid.operators.StageRunner;
 import dev.braid.replica.Coverage;
@@ -9,7 +9,9 @@ import dev.braid.replica.flow.FrameEnvelope;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.output.Frame;
 import dev.braid.wire.Digest;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -21,8 +23,8 @@ final class Computation {
     /** One zone's frames for the window, which may be the last over their edge. */
     record Delivery(int edgeIndex, boolean lagged, List<byte[]> frames, boolean last) {}
 
-    /** Some of a table's rows, which are worked out on the worker thread. A slice takes only its own keys. */
-    record Seed(int operator, Supplier<byte[]> rows) {}
+    /** Some of a table's rows, which are worked out on the worker thread. */
+    record Seed(int operator, boolean mayHaveOtherSlices, Supplier<byte[]> rows) {}
 
     /** What a step does with the window once it has fed it. */
     enum Ending {
@@ -55,19 +57,21 @@ final class Computation {
     private final Partition partition;
     private final int stage;
     private final LongConsumer meter;
-    private final List<TableOrigin.Table> inherited;
+    private final Map<Integer, Long> tableStarts = new HashMap<>();
     private Snapshot origin;
     private boolean dividesState;
     private @Nullable StageRunner runner;
     private Coverage coverage = Coverage.COMPLETE;
 
-    Computation(Assignment assignment, Snapshot origin, LongConsumer meter) {
+    Computation(Assignment assignment, Origin start, LongConsumer meter) {
         this.meter = meter;
         code = assignment.code;
         partition = assignment.partition;
-        inherited = assignment.inheritedTables();
+        for (TableUse use : assignment.tableUses())
+            tableStarts.put(use.operator(), use.table().firstSeenIn());
+        start.baselines().forEach((operator, baseline) -> tableStarts.put(operator, baseline.fromWindow()));
         stage = partition.stage();
-        this.origin = origin;
+        origin = start.state();
     }
 
     Result perform(Step step) {
@@ -75,12 +79,7 @@ final class Computation {
         if (step.advance()) running.advance();
         List<FrozenState> frozen =
                 step.freezers().stream().map(freezer -> freezer.apply(running)).toList();
-        for (Seed seed : step.seeds())
-            running.seed(
-                    seed.operator(),
-                    code.get()
-                            .shareOfTable(
-                                    stage, seed.operator(), seed.rows().get(), partition.slice(), partition.slices()));
+        for (Seed seed : step.seeds()) running.seed(seed.operator(), ownRows(seed));
         for (Delivery delivery : step.deliveries()) {
             // An optional input may or may not have come, and what it leaves out reaches the result by the others.
             boolean isCovered = !delivery.lagged() && !running.optionalInputs().contains(delivery.edgeIndex());
@@ -88,6 +87,7 @@ final class Computation {
                 FrameEnvelope envelope = FrameEnvelope.decode(frame);
                 if (isCovered) coverage = coverage.merge(envelope.coverage());
                 running.accept(delivery.edgeIndex(), envelope.payload());
+                for (byte[] rows : envelope.late()) running.acceptLate(delivery.edgeIndex(), rows);
             }
             if (delivery.last()) running.complete(delivery.edgeIndex());
         }
@@ -115,12 +115,19 @@ final class Computation {
                 false);
     }
 
+    private byte[] ownRows(Seed seed) {
+        byte[] rows = seed.rows().get();
+        return seed.mayHaveOtherSlices()
+                ? code.get().shareOfTable(stage, seed.operator(), rows, partition.slice(), partition.slices())
+                : rows;
+    }
+
     private StageRunner runner() {
         if (runner == null) {
             runner = origin.isEmpty()
                     ? code.get().stageRunner(stage, origin.window())
                     : code.get().restore(stage, origin.parts(), meter);
-            for (TableOrigin.Table table : inherited) runner.startTable(table.operator(), table.startWindow());
+            tableStarts.forEach(runner::startTable);
             dividesState = code.get().dividesState(stage);
             origin = Snapshot.empty(origin.window());
             runner.meter(meter);

@@ -1,16 +1,15 @@
 package dev.braid.replica.run;
 
-import dev.braid.catalog.Query;
-import dev.braid.catalog.TableOrigin;
+import dev.braid.catalog.Baseline;
 import dev.braid.operators.FrozenState;
 import dev.braid.platform.Loop;
-import dev.braid.replica.flow.Horizons;
 import dev.braid.replica.store.Checkpoints;
 import dev.braid.replica.store.WindowStore;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The states from which a run can start without a twin: empty, or for unbounded history the checkpoints on disk. */
+/** The states from which a run can start without a twin: empty, or for unbounded history its own checkpoints and the baselines. */
 public final class RestartPoints {
     private static final int CHECKPOINT_EVERY_WINDOWS = 60;
     private static final int NEWEST_CHECKPOINTS = 2;
@@ -21,7 +20,7 @@ public final class RestartPoints {
     private final Assignment assignment;
     private final Loop loop;
     private final Checkpoints checkpoints;
-    private final long warmUp;
+
     private final WindowStore spool;
     private long attemptWindow;
     private long frozenRun;
@@ -35,7 +34,6 @@ public final class RestartPoints {
         this.spool = spool;
         loop = assignment.context.loop();
         checkpoints = new Checkpoints(assignment.context.platform(), directory);
-        warmUp = assignment.unbounded() ? Horizons.warmUp(assignment.query().plan()) : 0;
     }
 
     public List<Long> checkpointWindows() {
@@ -47,25 +45,49 @@ public final class RestartPoints {
         return checkpoints.windows().isEmpty() ? 0 : checkpoints.windows().last();
     }
 
-    /** Where a run would start in order to be right at {@code target}. */
+    /** Where a run would start in order to be right at {@code target}, or 0 if none can. */
     public long startFor(long target) {
-        return checkpoints.windows().floor(target) instanceof Long window ? window : assignment.replayStart(target);
+        if (ownCheckpointFor(target) instanceof Long window) return window;
+        return emptyOriginFor(target) instanceof Origin origin ? origin.state().window() : 0;
     }
 
-    Snapshot originFor(long target) {
-        while (checkpoints.windows().floor(target) instanceof Long window)
-            if (checkpoints.read(window) instanceof byte[] state) return new Snapshot(window, List.of(state));
-        return Snapshot.empty(assignment.replayStart(target));
+    @Nullable
+    Origin originFor(long target) {
+        while (ownCheckpointFor(target) instanceof Long window)
+            if (checkpoints.read(window) instanceof byte[] state)
+                return Origin.of(new Snapshot(window, List.of(state)));
+        return emptyOriginFor(target);
+    }
+
+    /** Whether a run would begin by fetching tables. */
+    public boolean fetchesTables(long target) {
+        return !assignment.tableUses().isEmpty() && ownCheckpointFor(target) == null;
+    }
+
+    /** One from before the baselines is a longer way, and its input may be gone. */
+    private @Nullable Long ownCheckpointFor(long target) {
+        Long window = checkpoints.windows().floor(target);
+        return window != null && window >= assignment.baselines.newestWindow() ? window : null;
+    }
+
+    private @Nullable Origin emptyOriginFor(long target) {
+        return assignment.unbounded()
+                ? assignment.baselines.originFor(target)
+                : Origin.of(Snapshot.empty(assignment.replayStart(target)));
     }
 
     /** Whether all the input that {@code target} needs is still kept, as far as is known. */
     public boolean reaches(long target) {
-        return startFor(target) > goneWindow || loop.nanos() - goneNanos > GONE_NANOS;
+        long start = startFor(target);
+        return start > 0 && (start > goneWindow || loop.nanos() - goneNanos > GONE_NANOS);
     }
 
-    /** The first window from {@code target} on that a stage with bounded history can reach. */
+    /** The first window from {@code target} on that it may reach. */
     public long firstReachable(long target) {
-        return reaches(target) || assignment.unbounded() ? target : goneWindow + 1 + assignment.stage.historyWindows();
+        if (reaches(target)) return target;
+        return assignment.unbounded()
+                ? Math.max(target, assignment.baselines.firstRight())
+                : goneWindow + 1 + assignment.stage.historyWindows();
     }
 
     public void inputGone(long window) {
@@ -73,7 +95,7 @@ public final class RestartPoints {
         goneNanos = loop.nanos();
     }
 
-    /** Twins checkpoint at the same windows, so that the next version has two copies to go on from. A new replica does at once too. */
+    /** Twins checkpoint at the same windows, so that a baseline needs no copying. A new replica does at once too. */
     public void checkpointIfDue(StageRun live) {
         long next = live.next();
         if (!assignment.unbounded() || next <= attemptWindow || !live.right()) return;
@@ -95,11 +117,6 @@ public final class RestartPoints {
                 () -> {});
     }
 
-    /** Stores a state that no run of its own has passed through. */
-    void adopt(long window, byte[] state) {
-        checkpoints.write(new Checkpoints.Checkpoint(window, state), Checkpoints.NONE, () -> {});
-    }
-
     public void close() {
         checkpoints.close();
     }
@@ -114,18 +131,10 @@ public final class RestartPoints {
         });
     }
 
-    /**
-     * The next version may begin in the past, at a window that consoles have not reached. So the oldest checkpoint whose input is
-     * sure to be kept stays, and those after it are further apart the older they are.
-     */
+    /** The next baseline must be no later than what the consoles still need. So those since the last stay, further apart the older they are. */
     private void thin() {
-        if (Horizons.limit(assignment.query()) != Query.OPEN) return;
         List<Long> windows = checkpointWindows();
-        long useful = assignment
-                        .dataflow()
-                        .catalog()
-                        .safeBeforeWindow(assignment.query().trios())
-                + warmUp;
+        long useful = assignment.baselines.newestWindow();
         var kept = new ArrayList<Long>();
         for (int i = 0; i < windows.size(); i++) {
             long window = windows.get(i);
@@ -136,8 +145,8 @@ public final class RestartPoints {
                                     || windows.get(i + 1) - kept.getLast() > windows.getLast() - windows.get(i + 1))))
                 kept.add(window);
         }
-        if (assignment.query().savedTables() instanceof TableOrigin saved)
-            for (TableOrigin.Checkpoint named : saved.checkpoints()) kept.add(named.window());
+        for (Baseline.Checkpoint named : assignment.dataflow().catalog().keptCheckpoints())
+            if (named.partition().equals(assignment.partition)) kept.add(named.window());
         checkpoints.keepOnly(kept);
     }
 }

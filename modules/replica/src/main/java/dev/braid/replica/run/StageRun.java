@@ -1,5 +1,6 @@
 package dev.braid.replica.run;
 
+import dev.braid.catalog.Baseline;
 import dev.braid.operators.FrozenState;
 import dev.braid.operators.StageRunner;
 import dev.braid.platform.Loop;
@@ -83,13 +84,15 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     private boolean finishing;
     private boolean closed;
 
-    /** A run that is right from {@code target} at the latest. */
-    public static StageRun toward(
+    /** A run that is right from {@code target} at the latest. Null if nothing that it could start from is left. */
+    public static @Nullable StageRun toward(
             long target, Assignment assignment, RestartPoints restartPoints, Pace pace, Listener listener) {
-        Snapshot origin = restartPoints.originFor(target);
-        boolean whole =
-                !origin.isEmpty() || origin.window() == assignment.query().inputFromWindow();
-        return new StageRun(assignment, origin, whole ? origin.window() : target, pace, null, listener);
+        if (!(restartPoints.originFor(target) instanceof Origin origin)) return null;
+        Snapshot state = origin.state();
+        boolean hasAllInput = state.window() == assignment.query().inputFromWindow()
+                && origin.baselines().values().stream().allMatch(Baseline::isBeginning);
+        return new StageRun(
+                assignment, origin, !state.isEmpty() || hasAllInput ? state.window() : target, pace, null, listener);
     }
 
     /** A run that goes on from another replica's state, with the input that has come meanwhile. */
@@ -97,13 +100,18 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         boolean fits = prefetch.canFeed(copied.window());
         if (!fits) prefetch.close();
         return new StageRun(
-                assignment, copied, copied.window(), Pace.BACKGROUND_CATCH_UP, fits ? prefetch : null, listener);
+                assignment,
+                Origin.of(copied),
+                copied.window(),
+                Pace.BACKGROUND_CATCH_UP,
+                fits ? prefetch : null,
+                listener);
     }
 
     /** Starts from {@code origin}. The windows before {@code rightFrom} only build history. */
     private StageRun(
             Assignment assignment,
-            Snapshot origin,
+            Origin origin,
             long rightFrom,
             Pace pace,
             @Nullable Prefetch prefetch,
@@ -116,12 +124,12 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         loop = assignment.context.loop();
         memory = assignment.context.memory().open(assignment.partition, assignment.code);
         computation = new Computation(assignment, origin, memory);
-        first = next = origin.window();
+        first = next = origin.state().window();
         memory.reached(gives());
         finishedNanos = loop.nanos();
         this.prefetch = prefetch;
         inputs = prefetch == null ? assignment.openInputs(next, this) : prefetch.handOver(next, this);
-        seeds = origin.isEmpty() ? new TableSeeds(assignment, first, this) : new TableSeeds(assignment);
+        seeds = new TableSeeds(assignment, origin, this);
         pace(pace);
         connect();
         perform(Goal.UPKEEP);

@@ -1,6 +1,5 @@
 package dev.braid.replica.run;
 
-import dev.braid.catalog.TableOrigin;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Stage;
 import dev.braid.replica.flow.FrameEnvelope;
@@ -11,9 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
-/** Fetches the tables that a run must be filled with before its first window, from the trios that feed them or from an earlier version. */
+/** Fetches the tables that a run must be filled with before its first window, from the trios that feed them or from baselines. */
 final class TableSeeds {
     /** As with a snapshot, what catch-up hasn't brought by then comes as live traffic. */
     private static final long HURRY_NANOS = 3_000_000_000L;
@@ -23,21 +21,21 @@ final class TableSeeds {
     private final Assignment assignment;
     private final long startNanos;
     private final List<Share> shares = new ArrayList<>();
-    private @Nullable InheritedSeeds inherited;
+    private final BaselineSeeds baselines;
 
-    /** None, for a run whose state has its tables. */
-    TableSeeds(Assignment assignment) {
+    /** There are none for an origin whose state has its tables. */
+    TableSeeds(Assignment assignment, Origin origin, TableFetch.Listener listener) {
         this.assignment = assignment;
         startNanos = assignment.context.loop().nanos();
-    }
-
-    TableSeeds(Assignment assignment, long window, TableFetch.Listener listener) {
-        this(assignment);
-        if (assignment.query().tableOrigin() instanceof TableOrigin origin)
-            inherited = new InheritedSeeds(assignment, origin, listener);
+        long window = origin.state().window();
+        baselines = new BaselineSeeds(assignment, origin.baselines(), listener::partArrived, () -> {
+            assignment.baselines.failed(origin.baselines());
+            listener.gone(0);
+        });
+        if (!origin.state().isEmpty()) return;
         for (LatestTable table : assignment.tables)
             for (String trio : assignment.zonesFeeding(edge(table))) {
-                var name = TableName.of(assignment.query(), table, trio);
+                var name = TableName.of(assignment.code.tableOf(table), trio);
                 String stream =
                         Objects.requireNonNull(assignment.query().plan().stages().get(table.siteStage()).stream());
                 if (window <= Math.max(name.firstWindow(), assignment.dataflow().firstRows(trio, stream))) continue;
@@ -52,12 +50,12 @@ final class TableSeeds {
     }
 
     boolean isDone() {
-        return shares.isEmpty() && (inherited == null || inherited.isDone());
+        return shares.isEmpty() && baselines.isDone();
     }
 
     /** Call now and then. */
     void persist() {
-        if (inherited != null) inherited.persist();
+        baselines.persist(assignment.baselines.mayReplayAll());
     }
 
     /** Follows the catalog. */
@@ -73,7 +71,7 @@ final class TableSeeds {
 
     List<Computation.Seed> takeArrived() {
         var seeds = new ArrayList<Computation.Seed>();
-        if (inherited != null && inherited.poll() instanceof Computation.Seed seed) seeds.add(seed);
+        if (baselines.poll() instanceof Computation.Seed seed) seeds.add(seed);
         for (Share share : List.copyOf(shares)) {
             for (byte[] part = share.fetch().poll();
                     part != null;
@@ -86,20 +84,20 @@ final class TableSeeds {
     }
 
     void addHoldUps(Set<String> sites) {
-        if (inherited != null) inherited.addHoldUps(sites);
+        baselines.addHoldUps(sites);
         for (Share share : shares)
             sites.addAll(producer(share.table(), share.trio()).sites());
     }
 
     void close() {
-        if (inherited != null) inherited.close();
+        baselines.close();
         for (Share share : shares) share.fetch().close();
         shares.clear();
     }
 
     private static Computation.Seed seed(LatestTable table, byte[] part) {
         return new Computation.Seed(
-                table.operator(), () -> FrameEnvelope.decode(part).payload());
+                table.operator(), true, () -> FrameEnvelope.decode(part).payload());
     }
 
     private Stage.Edge edge(LatestTable table) {

@@ -2,12 +2,12 @@ package dev.braid.replica.site;
 
 import dev.braid.catalog.Partition;
 import dev.braid.cluster.Site;
-import dev.braid.frame.Batch;
 import dev.braid.operators.SiteRunner;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.resources.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,11 +38,11 @@ final class SiteRunners {
         return this;
     }
 
-    SiteRunner.Divided run(long window, List<Batch> batches, List<Integer> sliceCounts) {
+    <T> T use(Function<SiteRunner, T> work) {
         Metered metered = take();
-        SiteRunner.Divided frame = metered.runner().run(window, batches, sliceCounts);
+        T result = work.apply(metered.runner());
         giveBack(metered);
-        return frame;
+        return result;
     }
 
     /** Ends the work under way too, when that next reports its memory. */

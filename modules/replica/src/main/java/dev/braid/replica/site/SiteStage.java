@@ -39,6 +39,7 @@ final class SiteStage {
     private static final long PATIENCE_NANOS = 200_000_000;
 
     final String stream;
+    private final boolean feedsTable;
     final Track live;
     final Track old;
 
@@ -73,6 +74,7 @@ final class SiteStage {
         loop = context.loop();
         retains = retainedWindows(query, partition.stage()) > 0;
         stream = Objects.requireNonNull(query.plan().stages().get(partition.stage()).stream());
+        feedsTable = code.tables().stream().anyMatch(table -> table.siteStage() == partition.stage());
         limit = Horizons.limit(query, partition.stage());
         worker = new Worker(context.meter(), code, failed);
         outlets = new Outlets(
@@ -204,10 +206,15 @@ final class SiteStage {
         }
 
         private Frame frameOf(SealedLog.SealedWindow sealed, List<Integer> partCounts) {
-            SiteRunner.Divided rows = runners.run(sealed.window(), sealed.batches(), partCounts);
-            var envelope =
-                    new FrameEnvelope(Coverage.of(partition.zone(), stream, sealed.missingSources()), rows.frame());
-            return Frame.of(sealed.window(), envelope, rows.parts());
+            SiteRunner.Divided rows = runners.use(runner -> runner.run(sealed.window(), sealed.batches(), partCounts));
+            List<byte[]> late = feedsTable && !sealed.arrivals().isEmpty()
+                    ? runners.use(runner -> runner.runLate(sealed.arrivals()))
+                    : List.of();
+            var envelope = new FrameEnvelope(
+                    Coverage.of(partition.zone(), stream, sealed.missingSources()), rows.frame(), late);
+            return late.isEmpty()
+                    ? Frame.of(sealed.window(), envelope, rows.parts())
+                    : Frame.divided(sealed.window(), envelope, code, partition.stage(), partCounts);
         }
 
         private void finish() {

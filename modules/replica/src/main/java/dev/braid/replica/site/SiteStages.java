@@ -157,19 +157,17 @@ public final class SiteStages {
     /** A read that waits for a mate's copy holds no batches yet, so it counts as {@code held} only from its reply. */
     private void start(Read read, List<SiteStage.Track> tracks, boolean urgent, IntConsumer held) {
         for (SiteStage.Track track : tracks) track.claim(read.window);
-        log.read(
-                read.window,
-                read.stream,
-                window -> {
-                    int[] holders = {tracks.size()};
-                    held.accept(1);
-                    Runnable released = () -> {
-                        if (--holders[0] > 0) return;
-                        held.accept(-1);
-                        pumpSoon();
-                    };
-                    for (SiteStage.Track track : tracks) track.compute(window, urgent, released);
-                },
-                () -> tracks.forEach(SiteStage.Track::gone));
+        Consumer<SealedLog.SealedWindow> reply = window -> {
+            int[] holders = {tracks.size()};
+            held.accept(1);
+            Runnable released = () -> {
+                if (--holders[0] > 0) return;
+                held.accept(-1);
+                pumpSoon();
+            };
+            for (SiteStage.Track track : tracks) track.compute(window, urgent, released);
+        };
+        Runnable gone = () -> tracks.forEach(SiteStage.Track::gone);
+        log.read(read.window, read.stream, reply, gone);
     }
 }

@@ -23,7 +23,6 @@ import dev.braid.replica.recovery.RecoveryController;
 import dev.braid.replica.recovery.SnapshotDonor;
 import dev.braid.replica.recovery.TwinStatus;
 import dev.braid.replica.run.Assignment;
-import dev.braid.replica.run.CheckpointShare;
 import dev.braid.replica.run.MovingAverage;
 import dev.braid.replica.run.Pace;
 import dev.braid.replica.run.RestartPoints;
@@ -70,7 +69,7 @@ public final class StageReplica {
     private final RecoveryController recovery;
     private final Backfill backfill;
     private final SnapshotDonor donor;
-    private final CheckpointShare share;
+
     private final TreeMap<Long, Digest> digests = new TreeMap<>();
     private final MovingAverage outputBytes = new MovingAverage();
     private final long startNanos;
@@ -97,7 +96,7 @@ public final class StageReplica {
         recovery = new RecoveryController(assignment, restartPoints, spool, outcomes);
         backfill = new Backfill(assignment, restartPoints, spool, recovery, outcomes);
         donor = new SnapshotDonor(assignment);
-        share = new CheckpointShare(assignment, restartPoints);
+
         startNanos = hopeNanos = loop.nanos();
         stalls = new StallClock(loop, PAUSE_NANOS);
         reviewIn(0);
@@ -132,7 +131,7 @@ public final class StageReplica {
 
     /** The host calls this every second. A replica in trouble also has a timer of its own. */
     public void beat() {
-        share.review();
+
         if (timer == null) review();
     }
 
@@ -197,7 +196,7 @@ public final class StageReplica {
         if (timer != null) timer.cancel();
         recovery.close();
         backfill.drop();
-        share.close();
+
         assignment.worker.stop();
         assignment.outlets.close();
         restartPoints.close();
@@ -293,14 +292,7 @@ public final class StageReplica {
     private void trimSpool(long next) {
         long windows = Math.clamp(SPOOL_BYTES / (1 + outputBytes.mean()), LEAST_SPOOLED_WINDOWS, MOST_SPOOLED_WINDOWS);
         long keepFrom = next - (spool.full() ? LEAST_SPOOLED_WINDOWS : windows);
-        // With unbounded history an old frame may be beyond rebuilding, so it stays until the results are safe.
-        if (assignment.unbounded())
-            keepFrom = Math.min(
-                    keepFrom,
-                    assignment
-                            .dataflow()
-                            .catalog()
-                            .safeBeforeWindow(assignment.query().trios()));
+
         spool.dropBefore(keepFrom);
     }
 

@@ -1,6 +1,6 @@
 package dev.braid.replica.store;
 
-import dev.braid.catalog.TableOrigin.Checkpoint;
+import dev.braid.catalog.Baseline.Checkpoint;
 import dev.braid.cluster.NodeId;
 import dev.braid.platform.Platform;
 import dev.braid.replica.Replicas;

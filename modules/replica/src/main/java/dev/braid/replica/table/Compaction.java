@@ -127,6 +127,10 @@ final class Compaction {
         work(
                 () -> {
                     gathering().changes().add(gathering().runner().run(sealed.window(), sealed.batches()));
+                    gathering()
+                            .runner()
+                            .runLate(sealed.arrivals())
+                            .forEach(gathering().changes()::add);
                     long bytes = gathering().changes().heapBytes();
                     room.resize(bytes);
                     return bytes;

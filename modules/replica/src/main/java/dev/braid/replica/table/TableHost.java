@@ -3,6 +3,8 @@ package dev.braid.replica.table;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
+import dev.braid.catalog.Table;
+import dev.braid.catalog.TableUse;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
@@ -33,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * keeps its own up to date as well, so that they are whole when it is resumed.
  */
 public final class TableHost {
-    private record Reader(Query query, LatestTable table) {}
+    private record Reader(Query query, Table table) {}
 
     private final Platform platform;
     private final NodeId self;
@@ -78,16 +80,17 @@ public final class TableHost {
                     .toList();
             for (Query query : catalog.queries())
                 for (LatestTable table :
-                        catalog.keepsTables(query) ? code.apply(query).tables() : List.<LatestTable>of()) {
+                        catalog.keepsTables(query) ? code.apply(query).sharedTables() : List.<LatestTable>of()) {
                     Stage stage = query.plan().stages().get(table.siteStage());
                     // A site that doesn't ingest the stream keeps an empty share, which it needs if it ever does.
                     if (!stage.reach().includes(site.region(), site.name())) continue;
-                    var name = TableName.of(query, table, trio.name());
+                    Table read = code.apply(query).tableOf(table);
+                    var name = TableName.of(read, trio.name());
                     long first = Math.max(name.firstWindow(), flow.firstSeal(trio.name()));
                     var source = new TableSource(
                             table, code.apply(query), Objects.requireNonNull(stage.stream()), site, first);
                     tableFor(name, source, log).follow(mates, catalog.keepWindows());
-                    wanted.computeIfAbsent(name, _ -> new ArrayList<>()).add(new Reader(query, table));
+                    wanted.computeIfAbsent(name, _ -> new ArrayList<>()).add(new Reader(query, read));
                 }
         }
         keepOnly(wanted.keySet());
@@ -108,13 +111,13 @@ public final class TableHost {
     }
 
     /** Why a version can't go on, if a trio that it counts has lost a table that it reads. */
-    public @Nullable String failure(Query query, List<LatestTable> read) {
+    public @Nullable String failure(Query query) {
         if (misled.contains(query.id()))
             return StopReasons.stateLost(
                     "an earlier release stored its table and another under one name, so their rows may be mixed");
-        for (LatestTable table : read)
-            for (String trio : query.trios())
-                if (tables.get(TableName.of(query, table, trio)) instanceof TrioTable kept && kept.failure() != null)
+        for (TableUse use : query.tables())
+            for (String trio : use.table().hasShares() ? query.trios() : List.<String>of())
+                if (tables.get(TableName.of(use.table(), trio)) instanceof TrioTable kept && kept.failure() != null)
                     return kept.failure();
         return null;
     }
@@ -133,7 +136,7 @@ public final class TableHost {
 
     private TrioTable tableFor(TableName name, TableSource source, SealedLog log) {
         TrioTable table = tables.get(name);
-        if (table != null && table.log.equals(log)) return table;
+        if (table != null && table.trioLog.equals(log)) return table;
         if (table != null) table.close();
         table = new TrioTable(platform, streams, meter, memory, name, source, log, _ -> lost.run());
         tables.put(name, table);
@@ -142,12 +145,12 @@ public final class TableHost {
 
     private void attach(SealedLog log) {
         log.watch(() -> {
-            for (TrioTable table : List.copyOf(tables.values())) if (table.log.equals(log)) table.proceed();
+            for (TrioTable table : List.copyOf(tables.values())) if (table.trioLog.equals(log)) table.proceed();
         });
         log.retain(wish -> {
             long from = wish;
             for (TrioTable table : tables.values())
-                if (table.log.equals(log)) from = Math.min(from, table.logNeededFrom(wish));
+                if (table.trioLog.equals(log)) from = Math.min(from, table.logNeededFrom(wish));
             return from;
         });
     }

@@ -1,8 +1,8 @@
 package dev.braid.replica.table;
 
-import dev.braid.catalog.Query;
-import dev.braid.operators.plan.LatestTable;
+import dev.braid.catalog.Table;
 import dev.braid.overlay.StreamKey;
+import java.util.Objects;
 
 /** One trio's share of a table. It names no query, so every version that reads the table finds the same rows. */
 public record TableName(String id, long firstWindow, String trio) {
@@ -11,8 +11,8 @@ public record TableName(String id, long firstWindow, String trio) {
 
     private static final String KEY_PREFIX = "table/";
 
-    public static TableName of(Query query, LatestTable table, String trio) {
-        return new TableName(query.fileIdOf(table), query.firstWindowOf(table), trio);
+    public static TableName of(Table table, String trio) {
+        return new TableName(Objects.requireNonNull(table.shareName()), table.firstWindow(), trio);
     }
 
     public static boolean isTable(StreamKey key) {

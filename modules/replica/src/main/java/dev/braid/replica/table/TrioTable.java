@@ -42,7 +42,11 @@ final class TrioTable {
 
     private static final long NONE = -1;
 
-    final SealedLog log;
+    /** The trio's log itself. */
+    final SealedLog trioLog;
+
+    /** As the table's readers see it, with their allowed lateness. */
+    private final SealedLog log;
 
     private final Loop loop;
     private final FrameStreams streams;
@@ -77,7 +81,8 @@ final class TrioTable {
         this.memory = memory;
         this.name = name;
         this.source = source;
-        this.log = log;
+        trioLog = log;
+        this.log = log.delayedBy(source.code().query().plan().latenessWindows());
         this.lost = lost;
         checkpoints = new TableCheckpoints(platform, name);
     }

@@ -1,12 +1,13 @@
 package dev.braid.simulator.check;
 
+import dev.braid.catalog.Baseline;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
-import dev.braid.catalog.TableOrigin;
+import dev.braid.catalog.Table;
+import dev.braid.catalog.TableUse;
 import dev.braid.cluster.Site;
 import dev.braid.frame.Batch;
 import dev.braid.frame.JsonRows;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.StageTable;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.results.ResultWindow;
@@ -32,12 +33,14 @@ import java.util.SortedMap;
 public final class ResultCheck {
     private record Feeder(Site site, String stream) {}
 
+    private final SimulatedCluster cluster;
     private final Catalog catalog;
     private final MissingSourcesCheck missingSources;
     private final Deliveries deliveries;
     private final Map<Long, Map<Feeder, List<Batch>>> counted = new HashMap<>();
 
     public ResultCheck(SimulatedCluster cluster, List<SimulatedSource> sources, Deliveries deliveries) {
+        this.cluster = cluster;
         catalog = cluster.catalog();
         missingSources = new MissingSourcesCheck(sources);
         this.deliveries = deliveries;
@@ -75,23 +78,30 @@ public final class ResultCheck {
         return query.name().equals(name) && window >= query.firstWindow() && window < query.endWindow();
     }
 
+    /** No version begins a table afresh while an earlier one of any query still reads it. */
     private void checkTablesGoOn(Query query) {
         for (Query earlier : catalog.queries()) {
-            if (earlier.id() >= query.id()
-                    || !earlier.name().equals(query.name())
-                    || earlier.endWindow() != query.firstWindow()) continue;
-            if (earlier.hasUnboundedHistory()
-                    && query.hasUnboundedHistory()
-                    && tablesFrom(query) != tablesFrom(earlier))
-                throw new Violation("table-emptied", query.name() + " at window " + query.firstWindow());
-            for (LatestTable table : LatestTable.of(earlier.plan()))
-                if (query.firstWindowOf(table) != earlier.firstWindowOf(table))
-                    throw new Violation("table-emptied", query.name() + " at window " + query.firstWindow());
+            boolean precedes = earlier.name().equals(query.name()) && earlier.endWindow() == query.firstWindow();
+            boolean runsOn =
+                    !earlier.isRegionalFeed() && earlier.firstWindow() <= query.firstWindow() && earlier.isOpen();
+            if (earlier.id() >= query.id() || !(precedes || runsOn)) continue;
+
+            for (TableUse use : query.tables())
+                for (TableUse other : earlier.tables())
+                    if (use.table().id().equals(other.table().id())
+                            && use.table().firstWindow() > other.table().firstWindow()
+                            && (precedes || use.table().firstWindow() == query.firstWindow()))
+                        throw new Violation("table-emptied", query.name() + " at window " + query.firstWindow());
         }
     }
 
+    /** Only a table with shares can be filled before the run. */
     private static long tablesFrom(Query query) {
-        return query.tableOrigin() instanceof TableOrigin origin ? origin.firstWindow() : query.inputFromWindow();
+        return query.tables().stream()
+                .map(TableUse::table)
+                .filter(table -> !table.hasShares())
+                .mapToLong(Table::inputFromWindow)
+                .reduce(query.inputFromWindow(), Math::min);
     }
 
     /** Every text reads as far back as it looks, down to its query's beginning. A table has its own start, which is checked apart. */
@@ -116,7 +126,9 @@ public final class ResultCheck {
                 .subMap(query.firstWindow(), Math.max(query.firstWindow(), query.endWindow()));
 
         var reference = new ReferenceRun(query.plan(), catalog.topology().regions(), promisedInputFrom(query));
-        reference.seed(query::firstWindowOf, window -> inputs(query, window));
+        for (TableUse use : query.tables())
+            reference.startTable(
+                    use.stage(), use.operator(), use.table().firstWindow(), window -> inputs(query, window));
         for (ResultWindow got : delivered.values()) {
             while (reference.window() < got.window()) reference.next(inputs(query, reference.window()));
             byte[] expected = JsonRows.array(reference.next(inputs(query, got.window())));
@@ -142,19 +154,21 @@ public final class ResultCheck {
                 : List.of();
     }
 
-    /** A table that goes on from checkpoints has the earlier rows of those sites that the earlier version counted, if its windows say so. */
+    /** A baseline has the earlier rows of those sites that its writer counted, if the windows say so. */
     private List<ReferenceRun.Input> inputs(Query query, long window) {
-        if (query.tableOrigin() instanceof TableOrigin origin
-                && !origin.tables().isEmpty()
-                && window < origin.tables().getFirst().startWindow() - 1)
-            for (Query earlier : catalog.queries())
-                if (earlier.id() == origin.version()) {
-                    var absent = new HashSet<>(query.leftOutSites());
-                    keptInTables(query).forEach(absent::remove);
-                    return inputs(earlier, window).stream()
-                            .filter(input -> !absent.contains(input.site()))
-                            .toList();
-                }
+        for (TableUse use : cluster.asCreated(query.id()).tables())
+            if (use.baseline() instanceof Baseline baseline
+                    && !baseline.isBeginning()
+                    && !baseline.checkpoints().isEmpty()
+                    && window < baseline.fromWindow() - 1) {
+                var absent = new HashSet<>(query.leftOutSites());
+                keptInTables(query).forEach(absent::remove);
+                Query writer = cluster.asCreated(
+                        baseline.checkpoints().getFirst().partition().query());
+                return inputs(writer, window).stream()
+                        .filter(input -> !absent.contains(input.site()))
+                        .toList();
+            }
         return counted.getOrDefault(window, Map.of()).entrySet().stream()
                 .filter(input ->
                         !query.leftOutSites().contains(input.getKey().site().name()))

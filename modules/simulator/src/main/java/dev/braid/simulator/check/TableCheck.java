@@ -1,27 +1,24 @@
 package dev.braid.simulator.check;
 
+import dev.braid.catalog.Baseline;
 import dev.braid.catalog.Catalog;
-import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
-import dev.braid.catalog.Replica;
-import dev.braid.catalog.TableOrigin;
+import dev.braid.catalog.TableUse;
+import dev.braid.catalog.Zones;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
-import dev.braid.operators.plan.Stage;
-import dev.braid.replica.flow.Horizons;
 import dev.braid.replica.stage.StageReplica;
 import dev.braid.simulator.client.Deliveries;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.simulator.cluster.Violation;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
- * Holds each version of the catalog against the disks: every checkpointed table could go on from the first window that no console has had.
- * Few runs go on to need what a wrong change has deleted, so the results alone would seldom show it.
+ * Holds each version of the catalog against the disks: every table with no shares could go on from its baseline, at the first window that
+ * no console has had. Few runs go on to need what a wrong change has deleted, so the results alone would seldom show it.
  */
 public final class TableCheck {
     private final SimulatedCluster cluster;
@@ -34,32 +31,24 @@ public final class TableCheck {
 
     /** An unlucky disk may have failed since the placer last heard of it, so it is taken at its word. */
     public void check(Catalog before, Catalog after) {
-        for (Query version : after.queries()) {
-            for (Partition partition : partitionsOf(version))
-                if (!couldGoOn(version, partition, _ -> true, cluster.unlucky::contains))
-                    throw new Violation(
-                            "table-unsafe",
-                            "in version " + after.version() + " of the catalog, no disk could give " + partition
-                                    + " of " + version.name() + " from window " + firstNotGiven(version));
-            if (version.tableOrigin() instanceof TableOrigin origin
-                    && before.queries().stream().noneMatch(known -> known.id() == version.id()))
-                for (TableOrigin.Checkpoint checkpoint : origin.checkpoints())
-                    if (isRead(checkpoint, version)
-                            && checkpoint.holders().size() < 2
-                            && before.placement()
-                                            .ofPartition(checkpoint.partition())
-                                            .size()
-                                    != 1)
+        for (Query version : after.queries())
+            if (!couldGoOn(version, _ -> true, cluster.unlucky::contains))
+                throw new Violation(
+                        "table-unsafe",
+                        "in version " + after.version() + " of the catalog, no disk could give the tables of "
+                                + version.name() + " from window " + firstNotGiven(version) + ": " + version.tables());
+
+        for (Query version : after.queries())
+            for (Baseline baseline : baselinesOf(version))
+                for (Baseline.Checkpoint checkpoint : checkpointsOf(version, baseline))
+                    if (checkpoint.holders().size() < 2)
                         throw new Violation("table-on-one-disk", version.name() + " goes on from " + checkpoint);
-        }
     }
 
     /** Whether every table could go on without these nodes' disks. */
     public boolean survivesWithout(Collection<NodeId> lost) {
         return cluster.catalog().queries().stream()
-                .allMatch(version -> partitionsOf(version).stream()
-                        .allMatch(
-                                partition -> couldGoOn(version, partition, node -> !lost.contains(node), _ -> false)));
+                .allMatch(version -> couldGoOn(version, node -> !lost.contains(node), _ -> false));
     }
 
     /** The nodes without whose disk some table could not go on. */
@@ -70,66 +59,41 @@ public final class TableCheck {
                 .toList();
     }
 
-    private List<Partition> partitionsOf(Query version) {
+    private List<Baseline> baselinesOf(Query version) {
         if (version.stoppedBecause() != null || firstNotGiven(version) >= version.endWindow()) return List.of();
-        return cluster.catalog().placement().ofQuery(version.id()).stream()
-                .filter(Replica::serving)
-                .map(Replica::partition)
-                .filter(partition ->
-                        version.plan().stages().get(partition.stage()).historyWindows() == Stage.UNBOUNDED)
-                .distinct()
+        if (!cluster.catalog().keepsTables(version)) return List.of();
+        return version.tables().stream()
+                .map(TableUse::baseline)
+                .filter(Objects::nonNull)
                 .toList();
     }
 
-    private boolean couldGoOn(Query version, Partition partition, Predicate<NodeId> counts, Predicate<NodeId> trusted) {
-        Catalog catalog = cluster.catalog();
-        if (version.inputFromWindow() >= catalog.safeBeforeWindow()
-                && originOf(version)
-                        .allMatch(checkpoint -> checkpoint.holders().stream()
-                                .filter(counts)
-                                .anyMatch(node -> trusted.test(node) || hasInherited(node, checkpoint)))) return true;
-        long newest = firstNotGiven(version) - Horizons.lookBack(version.plan());
-        return catalog.placement().ofPartition(partition).stream()
-                .filter(Replica::serving)
-                .map(Replica::node)
-                .filter(counts)
-                .anyMatch(node -> trusted.test(node)
-                        || has(
-                                node,
-                                version,
-                                partition,
-                                window -> window <= newest && window >= catalog.safeBeforeWindow()));
+    /** Those of a region that is left out are only kept for later. */
+    private List<Baseline.Checkpoint> checkpointsOf(Query version, Baseline baseline) {
+        return baseline.checkpointsFor(Zones.regions(cluster.topology, version.trios()));
     }
 
-    private Stream<TableOrigin.Checkpoint> originOf(Query version) {
-        return Stream.ofNullable(version.tableOrigin())
-                .flatMap(origin -> origin.checkpoints().stream())
-                .filter(checkpoint -> isRead(checkpoint, version));
+    private boolean couldGoOn(Query version, Predicate<NodeId> counts, Predicate<NodeId> trusted) {
+        List<Baseline> baselines = baselinesOf(version);
+        if (baselines.isEmpty()) return true;
+        long kept = cluster.catalog().safeBeforeWindow(version.trios());
+        if (version.inputFromWindow() >= kept && baselines.stream().allMatch(Baseline::replayable)) return true;
+
+        return baselines.stream()
+                .allMatch(baseline ->
+                        baseline.inputFromWindow() >= cluster.catalog().inputKeptFrom(version.plan())
+                                && baseline.rightFromWindow() <= firstNotGiven(version)
+                                && checkpointsOf(version, baseline).stream()
+                                        .allMatch(checkpoint -> checkpoint.holders().stream()
+                                                .filter(counts)
+                                                .anyMatch(node -> trusted.test(node) || has(node, checkpoint))));
     }
 
-    /** That of a region which is left out is only noted for later. */
-    private boolean isRead(TableOrigin.Checkpoint checkpoint, Query version) {
-        String zone = checkpoint.partition().zone();
-        return zone.isEmpty()
-                || version.trios().stream()
-                        .anyMatch(trio -> cluster.topology
-                                .site(cluster.topology.trio(trio).site())
-                                .region()
-                                .equals(zone));
-    }
-
-    private boolean hasInherited(NodeId node, TableOrigin.Checkpoint checkpoint) {
-        return cluster.catalog().queries().stream()
-                .anyMatch(former -> former.id() == checkpoint.partition().query()
-                        && has(node, former, checkpoint.partition(), window -> window == checkpoint.window()));
-    }
-
-    private boolean has(NodeId node, Query version, Partition partition, LongPredicate wanted) {
-        String prefix = StageReplica.directory(version, partition) + "/checkpoint.";
-        return cluster.machine(node).disk().names().stream()
-                .filter(name -> name.startsWith(prefix))
-                .mapToLong(name -> Long.parseLong(name.substring(prefix.length(), name.lastIndexOf('.'))))
-                .anyMatch(wanted);
+    private boolean has(NodeId node, Baseline.Checkpoint checkpoint) {
+        Query writer = cluster.asCreated(checkpoint.partition().query());
+        String prefix =
+                StageReplica.directory(writer, checkpoint.partition()) + "/checkpoint." + checkpoint.window() + ".";
+        return cluster.machine(node).disk().names().stream().anyMatch(name -> name.startsWith(prefix));
     }
 
     private long firstNotGiven(Query version) {

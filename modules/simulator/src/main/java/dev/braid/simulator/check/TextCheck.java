@@ -61,8 +61,8 @@ public final class TextCheck {
         String what = version.name() + " window " + window + " came from version " + version.id();
         if (text == null || !text.sql().equals(version.sql()))
             throw new Violation("wrong-text", what + ", `" + version.sql() + "`, and not from " + text);
-        // A version that goes on from checkpoints reads its input from there.
-        if (version.tableOrigin() == null && version.inputFromWindow() != text.inputFromWindow())
+        // A version that goes on from a baseline reads its input from there.
+        if (!version.hasUnboundedHistory() && version.inputFromWindow() != text.inputFromWindow())
             throw new Violation(
                     "wrong-history",
                     what + ", with input from " + version.inputFromWindow() + ", and not from " + text);

@@ -1,6 +1,7 @@
 package dev.braid.simulator.cluster;
 
 import dev.braid.catalog.Catalog;
+import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -57,6 +58,7 @@ public final class SimulatedCluster {
     private final List<NodeId> shutOut = new ArrayList<>();
     private final List<BriefCut> briefCuts = new ArrayList<>();
     private final Map<Long, List<?>> contents = new HashMap<>();
+    private final Map<Long, Query> firstSeen = new HashMap<>();
     private @Nullable Catalog newest;
     private final List<BiConsumer<Catalog, Catalog>> listeners = new ArrayList<>();
 
@@ -115,8 +117,14 @@ public final class SimulatedCluster {
         if (newest != null && catalog.version() <= newest.version()) return;
         Catalog before = newest;
         newest = catalog;
+        for (Query query : catalog.queries()) firstSeen.putIfAbsent(query.id(), query);
         topology = catalog.topology();
         if (before != null) listeners.forEach(listener -> listener.accept(before, catalog));
+    }
+
+    /** A version with the baselines that it began with, though it may have left the catalog. */
+    public Query asCreated(long version) {
+        return Objects.requireNonNull(firstSeen.get(version));
     }
 
     public Machine machine(NodeId node) {

@@ -1,0 +1,32 @@
+package dev.braid.catalog;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest row of each key among the changes since a window. It belongs to no query: every version that has an equal one reads
+ * the same rows, over the sites that it counts, and the table lasts for as long as one of them keeps it.
+ *
+ * @param id names the definition: the rows, the key and the order
+ * @param firstWindow the first whose changes it holds
+ * @param inputFromWindow the changes were computed with earlier input counting as empty
+ * @param shareName under which each trio compacts its own log into its share of the table. Null if a row can depend on several
+ *     trios, so that each reader keeps a {@link Baseline}.
+ */
+public record Table(
+        String id,
+        long firstWindow,
+        long inputFromWindow,
+        @Nullable String shareName) {
+    public static Table ofShares(String id, long firstWindow) {
+        return new Table(id, firstWindow, firstWindow, id);
+    }
+
+    public boolean hasShares() {
+        return shareName != null;
+    }
+
+    /** A window sees the changes of the windows before it. */
+    public long firstSeenIn() {
+        return firstWindow + 1;
+    }
+}

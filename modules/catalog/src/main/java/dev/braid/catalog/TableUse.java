@@ -1,0 +1,63 @@
+package dev.braid.catalog;
+
+import dev.braid.cluster.Site;
+import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.StageTable;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The table that one LATEST of a version reads. A table with shares needs no more. For any other:
+ *
+ * @param baseline where a replica with no state starts, and any new version that reads the table
+ * @param proposed a later one, which takes its place once two nodes keep it
+ * @param reserve the baseline from before some sites were left out, from which they can be counted again
+ */
+public record TableUse(
+        int stage,
+        int operator,
+        Table table,
+        @Nullable Baseline baseline,
+        @Nullable Baseline proposed,
+        @Nullable Baseline reserve) {
+    /** From the table's beginning. */
+    public static TableUse of(StageTable latest, Table table) {
+        Baseline baseline = table.hasShares() ? null : Baseline.beginning(table, latest.regional());
+        return new TableUse(latest.stage(), latest.operator(), table, baseline, null, null);
+    }
+
+    public boolean isAt(int otherStage, int otherOperator) {
+        return stage == otherStage && operator == otherOperator;
+    }
+
+    public TableUse with(@Nullable Baseline current, @Nullable Baseline next, @Nullable Baseline earlier) {
+        return new TableUse(stage, operator, table, current, next, earlier);
+    }
+
+    public List<Baseline.Checkpoint> checkpoints() {
+        return Stream.of(baseline, proposed, reserve)
+                .filter(Objects::nonNull)
+                .flatMap(kept -> kept.checkpoints().stream())
+                .toList();
+    }
+
+    /** Whether a site's rows can reach the table in a plan. */
+    public boolean isFedBy(Site site, QueryPlan plan) {
+        return StageTable.sources(plan, stage, operator).stream()
+                .anyMatch(source -> Zones.reads(Query.NEXT_ID, source, site));
+    }
+
+    /**
+     * Whether a version with this plan, which counts these regions, may get rows of a site from the baseline. Checkpoints can't be taken
+     * apart, but a region that is left out whole takes its keys with it.
+     */
+    public boolean mayHaveRowsOf(Site site, QueryPlan plan, Collection<String> regions) {
+        if (baseline == null || baseline.isBeginning()) return false;
+        if (baseline.absentSites().contains(site.name())) return false;
+        if (baseline.regional() && !regions.contains(site.region())) return false;
+        return isFedBy(site, plan);
+    }
+}

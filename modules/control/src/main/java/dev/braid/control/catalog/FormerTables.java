@@ -1,0 +1,113 @@
+package dev.braid.control.catalog;
+
+import dev.braid.catalog.Baseline;
+import dev.braid.catalog.Baseline.Checkpoint;
+import dev.braid.catalog.Query;
+import dev.braid.catalog.Table;
+import dev.braid.catalog.TableUse;
+import dev.braid.operators.plan.LatestTable;
+import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.Stage;
+import dev.braid.operators.plan.StageTable;
+import dev.braid.wire.WireReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What 0.4 and earlier releases stored of a version's tables.
+ *
+ * @param shares the first window of each table that the trios kept, by its files' name. One that is missing began with the version's input.
+ * @param origin the checkpoints that the version began with
+ * @param saved later ones of its own
+ */
+record FormerTables(
+        Map<String, Long> shares,
+        @Nullable Origin origin,
+        @Nullable Origin saved) {
+    static final FormerTables NONE = new FormerTables(Map.of(), null, null);
+
+    /** Checkpoints of another version than {@code version} are of regions that were left out. */
+    record Origin(long version, long firstWindow, long inputFromWindow, List<Part> parts, List<String> lackingSites) {}
+
+    record Part(int stage, int operator, List<Checkpoint> checkpoints) {}
+
+    static Map<String, Long> readShares(WireReader in) {
+        var shares = new TreeMap<String, Long>();
+        for (int left = in.bounded(in.remaining()); left > 0; left--) shares.put(in.text(), in.varint());
+        return shares;
+    }
+
+    static Origin readOrigin(WireReader in) {
+        return new Origin(in.varint(), in.varint(), in.varint(), in.list(FormerTables::readPart), Fields.readTexts(in));
+    }
+
+    private static Part readPart(WireReader in) {
+        int stage = Fields.readInt(in);
+        int operator = Fields.readInt(in);
+        int formerOperator = Fields.readInt(in);
+        in.bool();
+        return new Part(
+                stage,
+                operator,
+                in.list(_ -> new Checkpoint(
+                        Fields.readPartition(in), formerOperator, in.varint(), Fields.readList(in, Fields::readNode))));
+    }
+
+    /** A version that ran on its own checkpoints starts at its tables' beginning, until the placer has made a baseline of those. */
+    List<TableUse> of(Query version) {
+        QueryPlan plan = version.plan();
+        var uses = new ArrayList<TableUse>();
+        for (StageTable latest : StageTable.all(plan))
+            uses.add(
+                    plan.stages().get(latest.stage()).historyWindows() == Stage.UNBOUNDED
+                            ? checkpointed(version, latest)
+                            : TableUse.of(latest, shared(version, latest)));
+        return List.copyOf(uses);
+    }
+
+    private Table shared(Query version, StageTable latest) {
+        LatestTable fed = LatestTable.of(version.plan()).stream()
+                .filter(table -> table.stage() == latest.stage() && table.operator() == latest.operator())
+                .findFirst()
+                .orElseThrow();
+        String exact = fed.nameIn04(version.plan());
+        String name = shares.containsKey(exact) ? exact : fed.nameIn03(version.plan());
+        long first = shares.getOrDefault(name, version.inputFromWindow());
+        return new Table(latest.id(), first, first, name);
+    }
+
+    private TableUse checkpointed(Query version, StageTable latest) {
+        long first = origin == null ? version.inputFromWindow() : origin.firstWindow();
+        TableUse use = TableUse.of(latest, new Table(latest.filteredId(), first, first, null));
+        Baseline begun = origin == null ? use.baseline() : baseline(origin, latest);
+        return use.with(
+                saved == null ? begun : baseline(saved, latest),
+                null,
+                version.leftOutSites().isEmpty() ? null : begun);
+    }
+
+    private static Baseline baseline(Origin origin, StageTable latest) {
+        List<Checkpoint> checkpoints = origin.parts().stream()
+                .filter(part -> part.stage() == latest.stage() && part.operator() == latest.operator())
+                .flatMap(part -> part.checkpoints().stream())
+                .toList();
+        LongSummaryStatistics windows = checkpoints.stream()
+                .filter(checkpoint -> checkpoint.partition().query() == origin.version())
+                .mapToLong(Checkpoint::window)
+                .summaryStatistics();
+        boolean hasRows = windows.getCount() > 0;
+        return new Baseline(
+                hasRows ? windows.getMin() : origin.inputFromWindow(),
+                hasRows ? windows.getMax() : origin.inputFromWindow(),
+                origin.inputFromWindow(),
+                latest.regional(),
+                checkpoints,
+                List.of(),
+                origin.lackingSites(),
+                false);
+    }
+}

@@ -1,0 +1,248 @@
+package dev.braid.control.table;
+
+import dev.braid.catalog.Baseline;
+import dev.braid.catalog.Feed;
+import dev.braid.catalog.Query;
+import dev.braid.catalog.Table;
+import dev.braid.catalog.TableUse;
+import dev.braid.catalog.Zones;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Lag;
+import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.ReplayStart;
+import dev.braid.wire.Windows;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Picks the baselines that a new version starts from, among those of all the versions that read its tables. It takes the newest that is
+ * right for its sites, or else the table's beginning while that input is kept. Failing both, its windows will name the sites that are wrong.
+ */
+final class BaselineChoice {
+    /** A baseline, and the version that has it. */
+    private record Offer(Baseline baseline, Query owner) {}
+
+    private final ClusterState state;
+    private final CheckpointHolders holders;
+    private final @Nullable Query follows;
+    private final QueryPlan plan;
+    private final List<String> trios;
+    private final Set<String> regions;
+    private final List<Site> leftOut;
+    private final long keptFrom;
+
+    BaselineChoice(ClusterView view, ClusterState state, @Nullable Query follows, QueryPlan plan, List<String> trios) {
+        this.state = state;
+        this.follows = follows;
+        this.plan = plan;
+        this.trios = trios;
+        holders = new CheckpointHolders(view, state);
+
+        Topology topology = state.topology();
+        List<String> opened = state.catalog().feeds().stream().map(Feed::trio).toList();
+        regions = Zones.regions(topology, trios);
+        leftOut = Zones.trios(topology, plan).stream()
+                .filter(trio -> opened.contains(trio) && !trios.contains(trio))
+                .map(trio -> topology.site(topology.trio(trio).site()))
+                .distinct()
+                .toList();
+        keptFrom = Math.max(
+                Math.min(state.catalog().inputKeptFrom(plan), state.oldestInput(Windows.of(view.millis()))),
+                Lag.keptFrom(view, state.catalog(), plan, trios));
+    }
+
+    /** {@code uses} are at their tables' beginnings. */
+    TableChoice.Outcome start(List<TableUse> uses, long firstWindow, long wishedInputFrom) {
+        var chosen = new LinkedHashMap<TableUse, Offer>();
+        var lacking = new ArrayList<TableUse>();
+        long needed = new ReplayStart(plan).ofInput(firstWindow, (stage, operator, window) -> {
+            TableUse use = at(uses, stage, operator);
+            if (use.baseline() == null) return window;
+            if (choose(use, window) instanceof Offer offer) chosen.put(use, offer);
+            else if (!isKept(use.baseline())) lacking.add(use);
+            return baselineOf(use, chosen).fromWindow();
+        });
+        if (!lacking.isEmpty())
+            return new TableChoice.Obstacle("no checkpoint of a LATEST table from before window " + firstWindow
+                    + " can be reached with the input since, so the table would lose rows;"
+                    + " wait for its replicas, or drop the queries that read it first");
+
+        long inputFrom = wishedInputFrom;
+        for (TableUse use : uses) {
+            if (use.baseline() == null) continue;
+            inputFrom =
+                    Math.min(inputFrom, Math.max(needed, baselineOf(use, chosen).inputFromWindow()));
+            // With the same input as the owner's, it can do without the checkpoints for as long as the owner could.
+            if (chosen.get(use) instanceof Offer(Baseline baseline, Query owner)
+                    && baseline.replayable()
+                    && owner.inputFromWindow() >= keptFrom) inputFrom = Math.min(inputFrom, owner.inputFromWindow());
+        }
+
+        var started = new ArrayList<TableUse>();
+        for (TableUse use : uses)
+            started.add(
+                    use.baseline() == null
+                            ? use
+                            : use.with(taken(use, chosen.get(use), inputFrom), null, reserve(use, chosen)));
+        return new TableChoice.Start(plan, inputFrom, Math.max(inputFrom, needed), List.copyOf(started));
+    }
+
+    /** How many windows later than {@code firstWindow} a version would have to begin for baselines to be old enough. */
+    long shortfall(List<TableUse> uses, long firstWindow) {
+        long[] most = {0};
+        new ReplayStart(plan).ofInput(firstWindow, (stage, operator, window) -> {
+            TableUse use = at(uses, stage, operator);
+            if (use.baseline() == null) return window;
+            Baseline oldest = offers(use)
+                    .map(Offer::baseline)
+                    .filter(baseline -> isExact(use, baseline))
+                    .min(Comparator.comparingLong(Baseline::rightFromWindow))
+                    .orElse(use.baseline());
+            most[0] = Math.max(most[0], oldest.rightFromWindow() - window);
+            return Long.MAX_VALUE / 2;
+        });
+        return most[0];
+    }
+
+    private static TableUse at(List<TableUse> uses, int stage, int operator) {
+        return uses.stream()
+                .filter(use -> use.isAt(stage, operator))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static Baseline baselineOf(TableUse use, Map<TableUse, Offer> chosen) {
+        return chosen.get(use) instanceof Offer offer ? offer.baseline() : Objects.requireNonNull(use.baseline());
+    }
+
+    /** Null for the table's beginning. */
+    private @Nullable Offer choose(TableUse use, long rightFrom) {
+        Offer best = offers(use)
+                .filter(offer -> offer.baseline().rightFromWindow() <= rightFrom)
+                .min(Comparator.comparingLong((Offer offer) -> keptSites(use, offer.baseline()))
+                        .thenComparingLong(offer -> lackedSites(offer.baseline()))
+                        .thenComparingLong(offer -> -offer.baseline().fromWindow()))
+                .orElse(null);
+        boolean canRebuild = isKept(Objects.requireNonNull(use.baseline()));
+        return best != null && canRebuild && !isExact(use, best.baseline()) ? null : best;
+    }
+
+    /** A region's stage can't pick its own keys out of a table that was kept for all regions. */
+    private Stream<Offer> offers(TableUse use) {
+        boolean regional = Objects.requireNonNull(use.baseline()).regional();
+        return state.catalog().queries().stream()
+                .filter(owner -> owner.hasUnboundedHistory() && state.catalog().keepsTables(owner))
+                .flatMap(owner -> baselinesOf(owner, use.table()).map(baseline -> new Offer(baseline, owner)))
+                .filter(offer -> !offer.baseline().isBeginning() && isKept(offer.baseline()))
+                .filter(offer -> offer.baseline().regional() || !regional)
+                .filter(offer ->
+                        offer.baseline().checkpointsFor(regions).stream().allMatch(holders::canBeFetched));
+    }
+
+    private static Stream<Baseline> baselinesOf(@Nullable Query version, Table table) {
+        return Stream.ofNullable(version)
+                .flatMap(owner -> owner.tables().stream())
+                .filter(use -> use.table().equals(table))
+                .flatMap(use -> Stream.of(use.baseline(), use.reserve()))
+                .filter(Objects::nonNull);
+    }
+
+    private boolean isKept(Baseline baseline) {
+        return baseline.inputFromWindow() >= keptFrom;
+    }
+
+    private boolean isExact(TableUse use, Baseline baseline) {
+        return keptSites(use, baseline) == 0 && lackedSites(baseline) == 0;
+    }
+
+    /** How many sites that are left out it may have rows of. */
+    private long keptSites(TableUse use, Baseline baseline) {
+        TableUse tried = use.with(baseline, null, null);
+        return leftOut.stream()
+                .filter(site -> tried.mayHaveRowsOf(site, plan, regions))
+                .count();
+    }
+
+    /** How many sites that count it lacks rows of. */
+    private long lackedSites(Baseline baseline) {
+        return baseline.lackingSites().stream()
+                .filter(site -> !isLeftOut(site) && state.topology().findSite(site) != null)
+                .count();
+    }
+
+    private boolean isLeftOut(String name) {
+        return leftOut.stream().anyMatch(site -> site.name().equals(name));
+    }
+
+    /** The new version's own copy of what was chosen. */
+    private Baseline taken(TableUse use, @Nullable Offer offer, long inputFrom) {
+        Baseline beginning = Objects.requireNonNull(use.baseline());
+        if (offer == null) return beginning.with(parked(use, beginning));
+
+        Baseline source = offer.baseline();
+        boolean sameRows = isExact(use, source)
+                && offer.owner().inputFromWindow() == inputFrom
+                && trios.containsAll(offer.owner().trios());
+        return new Baseline(
+                source.fromWindow(),
+                source.rightFromWindow(),
+                source.inputFromWindow(),
+                beginning.regional(),
+                Stream.concat(source.checkpointsFor(regions).stream(), parked(use, source).stream())
+                        .toList(),
+                absentSites(use, source),
+                source.lackingSites(),
+                source.replayable() && sameRows);
+    }
+
+    private List<String> absentSites(TableUse use, Baseline source) {
+        TableUse tried = use.with(source, null, null);
+        boolean regional = Objects.requireNonNull(use.baseline()).regional();
+        return leftOut.stream()
+                .filter(site -> regional
+                        ? source.absentSites().contains(site.name())
+                        : !tried.mayHaveRowsOf(site, plan, regions))
+                .map(Site::name)
+                .sorted()
+                .toList();
+    }
+
+    /** The last checkpoints of the regions that it leaves out whole, in case those are back only after the input since has expired. */
+    private List<Baseline.Checkpoint> parked(TableUse use, Baseline source) {
+        if (!Objects.requireNonNull(use.baseline()).regional()) return List.of();
+        var parked = new ArrayList<Baseline.Checkpoint>();
+        var covered = new HashSet<>(regions);
+        for (Baseline earlier : Stream.concat(Stream.of(source), baselinesOf(follows, use.table()))
+                .toList()) {
+            List<Baseline.Checkpoint> more = earlier.checkpoints().stream()
+                    .filter(checkpoint -> earlier.regional() && !covered.contains(checkpoint.zone()))
+                    .toList();
+            parked.addAll(more);
+            more.forEach(checkpoint -> covered.add(checkpoint.zone()));
+        }
+        return List.copyOf(parked);
+    }
+
+    /** Of the baselines that it could have had, the newest of those that lack the fewest sites. */
+    private @Nullable Baseline reserve(TableUse use, Map<TableUse, Offer> chosen) {
+        if (leftOut.stream().noneMatch(site -> use.isFedBy(site, plan))) return null;
+        return Stream.concat(Stream.of(baselineOf(use, chosen)), baselinesOf(follows, use.table()))
+                .filter(this::isKept)
+                .min(Comparator.comparingInt(
+                                (Baseline baseline) -> baseline.lackingSites().size())
+                        .thenComparingLong(baseline -> -baseline.fromWindow()))
+                .map(baseline -> baseline.replayable(false))
+                .orElse(null);
+    }
+}

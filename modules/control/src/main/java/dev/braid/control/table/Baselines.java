@@ -1,0 +1,225 @@
+package dev.braid.control.table;
+
+import dev.braid.catalog.Baseline;
+import dev.braid.catalog.Baseline.Checkpoint;
+import dev.braid.catalog.Partition;
+import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
+import dev.braid.catalog.TableUse;
+import dev.braid.catalog.Zones;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.ReplicaId;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Lag;
+import dev.braid.operators.plan.ReplayStart;
+import dev.braid.replica.Replicas;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves each version's baselines up to its replicas' checkpoints, and keeps them on two nodes. A baseline is never later than what the
+ * consoles still need, so whatever happens to the version next can start from it.
+ */
+public final class Baselines {
+    /** A checkpoint that both twins have needs no copying, which is worth starting this much earlier. */
+    private static final long SECOND_COPY_WINDOWS = 90;
+
+    private record Found(List<Checkpoint> checkpoints, long fromWindow) {}
+
+    private final ClusterView view;
+    private final ClusterState state;
+    private final CheckpointHolders holders;
+
+    public Baselines(ClusterView view, ClusterState state) {
+        this.view = view;
+        this.state = state;
+        holders = new CheckpointHolders(view, state);
+    }
+
+    /** A change that is under way has been judged by the baselines as they are. */
+    public void advance(Draft draft) {
+        draft.queries.replaceAll(version ->
+                version.hasUnboundedHistory() && state.catalog().keepsTables(version)
+                        ? version.withTables(secured(
+                                state.findHandover(version.name()) == null ? advanced(version) : version.tables()))
+                        : version);
+    }
+
+    /** Whether a version's replicas have nothing more to give its baselines. */
+    public boolean areSettled(Query version) {
+        return !version.hasUnboundedHistory()
+                || advanced(version).stream()
+                        .allMatch(use ->
+                                use.proposed() == null && version.tables().contains(use));
+    }
+
+    /** The oldest input that a version's baselines need. */
+    public static long inputNeeded(Query version) {
+        return version.tables().stream()
+                .map(TableUse::baseline)
+                .filter(Objects::nonNull)
+                .mapToLong(Baseline::inputFromWindow)
+                .min()
+                .orElse(Query.OPEN);
+    }
+
+    /** The proposals of a version's tables are made and accepted together, since one table may feed another. */
+    private List<TableUse> advanced(Query version) {
+        List<TableUse> uses = version.tables().stream()
+                .map(use -> withoutStaleReserve(version, use))
+                .toList();
+        List<Checkpoint> proposed = uses.stream()
+                .filter(use -> use.proposed() != null)
+                .flatMap(use -> Objects.requireNonNull(use.proposed()).checkpoints().stream())
+                .filter(checkpoint -> checkpoint.partition().query() == version.id())
+                .toList();
+        boolean hasProposal = uses.stream().anyMatch(use -> use.proposed() != null);
+
+        if (!hasProposal || !proposed.stream().allMatch(holders::canBeFetched)) return withProposals(version, uses);
+        if (!proposed.stream().allMatch(holders::isSafe)) return uses;
+        return uses.stream()
+                .map(use -> use.proposed() == null ? use : use.with(use.proposed(), null, use.reserve()))
+                .toList();
+    }
+
+    private TableUse withoutStaleReserve(Query version, TableUse use) {
+        return use.reserve() != null
+                        && use.reserve().inputFromWindow() < state.catalog().inputKeptFrom(version.plan())
+                ? use.with(use.baseline(), use.proposed(), null)
+                : use;
+    }
+
+    private List<TableUse> withProposals(Query version, List<TableUse> uses) {
+        long safe = Math.min(
+                version.endWindow(),
+                Lag.resultsSafeBefore(
+                        view, state.topology(), version, state.catalog().keepWindows()));
+
+        // A version that has given no window may yet be taken back, with its checkpoints.
+        var later = new HashMap<TableUse, Found>();
+        long needed = safe <= version.firstWindow()
+                ? 0
+                : new ReplayStart(version.plan()).ofInput(safe, (stage, operator, window) -> {
+                    TableUse use = version.tableAt(stage, operator);
+                    if (!(use.baseline() instanceof Baseline baseline)) return window;
+                    List<Checkpoint> found = checkpointsOf(version, use, window);
+                    if (found == null || firstWindow(found, window) <= baseline.fromWindow())
+                        return baseline.fromWindow();
+                    // With no site to feed it, only its input need move on.
+                    if (found.isEmpty() && window < baseline.fromWindow() + SECOND_COPY_WINDOWS / 2)
+                        return baseline.fromWindow();
+                    later.put(use, new Found(found, firstWindow(found, window)));
+                    return firstWindow(found, window);
+                });
+
+        return uses.stream()
+                .map(use -> {
+                    Found found = later.get(version.tableAt(use.stage(), use.operator()));
+                    return use.with(
+                            use.baseline(),
+                            found == null ? null : next(version, use, found.checkpoints(), found.fromWindow(), needed),
+                            use.reserve());
+                })
+                .toList();
+    }
+
+    private static long firstWindow(List<Checkpoint> checkpoints, long otherwise) {
+        return checkpoints.stream().mapToLong(Checkpoint::window).min().orElse(otherwise);
+    }
+
+    private Baseline next(Query version, TableUse use, List<Checkpoint> found, long from, long inputFrom) {
+        Baseline last = Objects.requireNonNull(use.baseline());
+        List<String> zones = Zones.of(state.topology(), version, use.stage());
+        Stream<Checkpoint> parked =
+                last.checkpoints().stream().filter(checkpoint -> last.regional() && !zones.contains(checkpoint.zone()));
+        List<String> leftOut = version.leftOutSites().stream()
+                .filter(name ->
+                        state.topology().findSite(name) instanceof Site site && use.isFedBy(site, version.plan()))
+                .toList();
+
+        return new Baseline(
+                from,
+                found.stream().mapToLong(Checkpoint::window).max().orElse(from),
+                Math.max(version.inputFromWindow(), inputFrom),
+                last.regional(),
+                Stream.concat(found.stream(), parked).toList(),
+                last.isBeginning() ? leftOut : last.absentSites(),
+                Stream.concat(last.lackingSites().stream(), leftOut.stream())
+                        .distinct()
+                        .sorted()
+                        .toList(),
+                last.replayable());
+    }
+
+    /** Together they have the table's rows, as of windows up to {@code newest}. Null if some can't be had, and empty if no site feeds the table. */
+    private @Nullable List<Checkpoint> checkpointsOf(Query version, TableUse use, long newest) {
+        boolean regional = Objects.requireNonNull(use.baseline()).regional();
+        List<String> zones = Zones.of(state.topology(), version, use.stage());
+        var chosen = new ArrayList<Checkpoint>();
+        for (String zone : zones) {
+            List<Checkpoint> slices = ofZone(version, use, zone, newest);
+            if (!regional && !slices.isEmpty()) return slices;
+            if (regional && slices.isEmpty()) return null;
+            chosen.addAll(slices);
+        }
+        return regional || zones.isEmpty() ? chosen : null;
+    }
+
+    /** One for each slice, or none. */
+    private List<Checkpoint> ofZone(Query version, TableUse use, String zone, long newest) {
+        Map<Partition, List<Replica>> slices =
+                state.catalog().placement().ofZone(version.id(), use.stage(), zone).stream()
+                        .filter(Replica::serving)
+                        .collect(Collectors.groupingBy(Replica::partition, LinkedHashMap::new, Collectors.toList()));
+        var chosen = new ArrayList<Checkpoint>();
+        for (List<Replica> twins : slices.values())
+            if (best(use, twins, newest) instanceof Checkpoint best) chosen.add(best);
+        return !chosen.isEmpty()
+                        && chosen.size() == chosen.getFirst().partition().slices()
+                ? chosen
+                : List.of();
+    }
+
+    /** Until a replica has passed its baseline, its table is a mixture of several windows. */
+    private @Nullable Checkpoint best(TableUse use, List<Replica> twins, long newest) {
+        long oldest = Objects.requireNonNull(use.baseline()).rightFromWindow();
+        var nodes = new TreeMap<Long, List<NodeId>>();
+        for (Replica twin : twins)
+            if (view.report(ReplicaId.of(twin)) instanceof Replicas.Report report)
+                for (long window : report.checkpoints())
+                    if (window >= oldest && window <= newest)
+                        nodes.computeIfAbsent(window, _ -> new ArrayList<>()).add(twin.node());
+
+        return nodes.entrySet().stream()
+                .max(Comparator.comparingLong(
+                        held -> held.getKey() + (held.getValue().size() > 1 ? SECOND_COPY_WINDOWS : 0)))
+                .map(held -> new Checkpoint(
+                        twins.getFirst().partition(), use.operator(), held.getKey(), List.copyOf(held.getValue())))
+                .orElse(null);
+    }
+
+    private List<TableUse> secured(List<TableUse> uses) {
+        return uses.stream()
+                .map(use -> use.with(secured(use.baseline()), secured(use.proposed()), secured(use.reserve())))
+                .toList();
+    }
+
+    private @Nullable Baseline secured(@Nullable Baseline baseline) {
+        return baseline == null
+                ? null
+                : baseline.with(
+                        baseline.checkpoints().stream().map(holders::withSpare).toList());
+    }
+}

@@ -1,0 +1,197 @@
+package dev.braid.control.table;
+
+import dev.braid.catalog.Query;
+import dev.braid.catalog.StopReasons;
+import dev.braid.catalog.Table;
+import dev.braid.catalog.TableUse;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Handover;
+import dev.braid.control.health.ClusterView;
+import dev.braid.operators.plan.LatestTable;
+import dev.braid.operators.plan.Planner;
+import dev.braid.operators.plan.QueryOptions;
+import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.StageTable;
+import dev.braid.replica.flow.Horizons;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each LATEST of a new version its table: the one with that definition, if some query keeps it, and otherwise an empty one. See
+ * journal/one-table.md.
+ */
+public final class TableChoice {
+    /** A version rather begins this much later than computes a table from its beginning. */
+    private static final long SHORT_WAIT_WINDOWS = 120;
+
+    /** How a version can begin, or why it can't. */
+    public sealed interface Outcome {}
+
+    /**
+     * @param plan in which each stage that reads a table with no shares has unbounded history
+     * @param replayFromWindow the oldest input that it will read
+     */
+    public record Start(QueryPlan plan, long inputFromWindow, long replayFromWindow, List<TableUse> tables)
+            implements Outcome {
+        /** Adds a version that has this plan and input. */
+        public void add(Draft draft, Query version) {
+            draft.queries.add(version.withTables(tables));
+            draft.keepInput(plan, replayFromWindow);
+        }
+    }
+
+    /** Beginning there would lose rows. */
+    public record Obstacle(String reason) implements Outcome {}
+
+    private final ClusterView view;
+    private final ClusterState state;
+    private final Draft draft;
+    private final @Nullable Query follows;
+
+    /** {@code follows} is the version that the new one replaces, mends, renews or is a feed of. */
+    public TableChoice(ClusterView view, ClusterState state, Draft draft, @Nullable Query follows) {
+        this.view = view;
+        this.state = state;
+        this.draft = draft;
+        this.follows = follows;
+    }
+
+    /** For a version of a new cluster, which has no earlier table. */
+    public static Query withEmptyTables(Query version) {
+        return version.withTables(StageTable.all(version.plan()).stream()
+                .map(latest -> {
+                    Table table = emptyTable(latest, version.plan(), version.firstWindow(), version.inputFromWindow());
+                    return TableUse.of(latest, table);
+                })
+                .toList());
+    }
+
+    /** For a version with this plan and these trios, whose results begin at {@code firstWindow}. Its input may have to begin sooner than wished. */
+    public Outcome to(QueryPlan planned, List<String> trios, long firstWindow, long inputFromWindow) {
+        List<TableUse> uses = tablesFor(planned, firstWindow, inputFromWindow);
+        if (wouldEmptyATable(planned, uses))
+            return new Obstacle(
+                    "a LATEST table of " + Objects.requireNonNull(follows).name()
+                            + " would start empty, since the new text gives it more columns, or changes which rows reach it, as a filter inside it does;"
+                            + " keep the table as it was, or drop the query first and send its rows again");
+
+        QueryPlan plan = withBaselines(planned, uses);
+        if (!plan.hasUnboundedHistory())
+            return new Start(
+                    plan, inputFromWindow, Math.max(inputFromWindow, firstWindow - Horizons.lookBack(plan)), uses);
+        if (plan.options().regionalFeeds() != QueryOptions.RegionalFeeds.OFF && !planned.hasUnboundedHistory())
+            return new Obstacle(
+                    "the query can't have regional feeds, since only checkpoints have the older rows of its LATEST table;"
+                            + " leave the option out, or drop the queries that read that table and send its rows again");
+        return new BaselineChoice(view, state, follows, plan, trios).start(uses, firstWindow, inputFromWindow);
+    }
+
+    /** The first window from {@code wish} on at which a version can begin. It is later if it looks back on a table further than any baseline lies. */
+    public long earliestStart(QueryPlan planned, List<String> trios, long wish) {
+        List<TableUse> uses = tablesFor(planned, wish, wish);
+        QueryPlan plan = withBaselines(planned, uses);
+        if (!plan.hasUnboundedHistory()) return wish;
+
+        long wait = new BaselineChoice(view, state, follows, plan, trios).shortfall(uses, wish);
+        return wait <= SHORT_WAIT_WINDOWS || to(planned, trios, wish, wish) instanceof Obstacle ? wish + wait : wish;
+    }
+
+    /** Of a text's two plans, the one that keeps more of the tables that it follows. */
+    public QueryPlan planOf(Planner.DeclaredQuery declared) {
+        return ending(declared.formerPlan()).size() < ending(declared.plan()).size()
+                ? declared.formerPlan()
+                : declared.plan();
+    }
+
+    private List<TableUse> tablesFor(QueryPlan plan, long firstWindow, long inputFromWindow) {
+        var uses = new ArrayList<TableUse>();
+        for (StageTable latest : StageTable.all(plan)) {
+            Table table = Stream.concat(followed().stream().map(TableUse::table), keptByOthers(firstWindow))
+                    .filter(kept -> latest.canRead(kept.id()) && kept.firstWindow() <= firstWindow)
+                    .findFirst()
+                    .orElseGet(() -> emptyTable(latest, plan, firstWindow, inputFromWindow));
+            uses.add(TableUse.of(latest, table));
+        }
+        return List.copyOf(uses);
+    }
+
+    private static Table emptyTable(StageTable latest, QueryPlan plan, long firstWindow, long inputFromWindow) {
+        return LatestTable.of(plan).stream()
+                        .anyMatch(fed -> fed.stage() == latest.stage() && fed.operator() == latest.operator())
+                ? Table.ofShares(latest.id(), firstWindow)
+                : new Table(latest.id(), firstWindow, inputFromWindow, null);
+    }
+
+    /** A version that has lost a table can't tell which, so its mend starts them all afresh, but for those that others show to be whole. */
+    private List<TableUse> followed() {
+        return follows == null || hasLostATable() ? List.of() : follows.tables();
+    }
+
+    private boolean hasLostATable() {
+        return follows != null && StopReasons.isStateLost(follows.stoppedBecause());
+    }
+
+    /** Oldest first. There are several for one definition only if some query was started in the past, or made by an earlier release. */
+    private Stream<Table> keptByOthers(long window) {
+        return draft.queries.stream()
+                .filter(version -> !version.tables().isEmpty() && keepsTablesAt(version, window))
+                .filter(version -> !hasLostATable()
+                        || (version.isOpen() && version.leftOutSites().isEmpty()))
+                .flatMap(version -> version.tables().stream())
+                .map(TableUse::table)
+                .sorted(Comparator.comparingLong(Table::firstWindow));
+    }
+
+    /** A drop ends its tables at once, though their files stay for its last windows. */
+    private boolean keepsTablesAt(Query version, long window) {
+        if (version.isRegionalFeed() || isBeingDropped(version.name())) return false;
+        if (!state.catalog().keepsTables(version)) return false;
+        if (version.stoppedBecause() == null) return version.endWindow() > window;
+        return !StopReasons.isStateLost(version.stoppedBecause());
+    }
+
+    private boolean isBeingDropped(String name) {
+        return state.findHandover(name) instanceof Handover handover && handover.purpose() instanceof Handover.Drop;
+    }
+
+    /** Whether a table ends, and one that users would take for the same begins.  */
+    private boolean wouldEmptyATable(QueryPlan plan, List<TableUse> uses) {
+        if (follows == null) return false;
+        List<StageTable.Outline> ended = ending(plan).stream()
+                .map(use -> StageTable.outline(follows.plan(), use.stage(), use.operator()))
+                .toList();
+        return !ended.isEmpty()
+                && uses.stream()
+                        .filter(use -> isNew(use.table()))
+                        .map(use -> StageTable.outline(plan, use.stage(), use.operator()))
+                        .anyMatch(outline -> ended.stream().anyMatch(outline::resembles));
+    }
+
+    private boolean isNew(Table table) {
+        return draft.queries.stream()
+                .flatMap(version -> version.tables().stream())
+                .noneMatch(use -> use.table().equals(table));
+    }
+
+    private List<TableUse> ending(QueryPlan plan) {
+        List<StageTable> latests = followed().isEmpty() ? List.of() : StageTable.all(plan);
+        return followed().stream()
+                .filter(use -> latests.stream()
+                        .noneMatch(latest -> latest.canRead(use.table().id())))
+                .toList();
+    }
+
+    /** The planner gives a stage bounded history if trios could keep its tables, but an earlier release may have kept them otherwise. */
+    private static QueryPlan withBaselines(QueryPlan plan, List<TableUse> uses) {
+        var stages = new ArrayList<>(plan.stages());
+        for (TableUse use : uses)
+            if (!use.table().hasShares())
+                stages.set(use.stage(), stages.get(use.stage()).withUnboundedHistory());
+        return new QueryPlan(plan.encodingVersion(), plan.output(), List.copyOf(stages), plan.options());
+    }
+}

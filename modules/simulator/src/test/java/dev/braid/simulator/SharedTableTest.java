@@ -1,0 +1,97 @@
+package dev.braid.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.simulator.check.ResultCheck;
+import dev.braid.simulator.client.Console;
+import dev.braid.simulator.client.SimulatedSource;
+import dev.braid.wire.Windows;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Queries with the same LATEST see the same table, whenever they were created, for as long as one of them keeps it. */
+class SharedTableTest extends TableScenario {
+    @ParameterizedTest
+    @ValueSource(strings = {TABLE, DERIVED_TABLE, REGIONAL_TABLE, UNION_TABLE, JOIN_TABLE, NESTED_TABLE})
+    void aSecondQuerySeesTheTableAndKeepsItWhenTheFirstIsDropped(String table) {
+        start(table + " WHERE FAMILY(target) > 6");
+        fill();
+        expire();
+
+        create("all_keys", table);
+        long keys = keysOf("all_keys", 15);
+        assertThat(keys).isEqualTo(keysFromAllInput("all_keys")).isGreaterThan(50);
+
+        assertThat(send("DELETE queries/q", "")).isEqualTo(200);
+        expire();
+        create("third", table);
+        assertThat(keysOf("third", 15)).isEqualTo(keys);
+
+        for (String name : List.of("all_keys", "third"))
+            assertThat(send("DELETE queries/" + name, "")).isEqualTo(200);
+        create("afresh", table);
+        assertThat(keysOf("afresh", 10)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {TABLE, DERIVED_TABLE})
+    void aSecondQueryLooksBackOnTheTableAsItWas(String table) {
+        start(table);
+        feed("s0");
+        expire();
+        world.runFor(Duration.ofSeconds(80 - Windows.of(world.millis()) % 60));
+
+        assertThat(send("POST sql", "CREATE VIEW sizes AS SELECT THIS_SECOND() AS ts, COUNT(*) AS n FROM " + table))
+                .isEqualTo(200);
+        create(
+                "past",
+                "HOP(TABLE sizes, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '25' SECOND) GROUP BY n ORDER BY n LIMIT 1");
+        world.runFor(Duration.ofSeconds(50));
+        sources.forEach(SimulatedSource::stop);
+        keysOf("past", 10);
+
+        new ResultCheck(cluster, sources, deliveries).run();
+    }
+
+    @Test
+    void aTableBesideOneThatTriosCanNotKeepIsStillTheSharedOne() {
+        start(TABLE);
+        long keys = fillAndExpire();
+
+        create("both", TABLE + " a LEFT JOIN " + DERIVED_TABLE + " b ON a.target = b.target");
+
+        assertThat(keysOf("both", 10)).isEqualTo(keys);
+    }
+
+    @Test
+    void aStoppedQueryKeepsTheTableForANewOne() {
+        start(DERIVED_TABLE);
+        long keys = fillAndExpire();
+        stopQuery();
+
+        create("second", DERIVED_TABLE);
+
+        assertThat(keysOf("second", 15)).isEqualTo(keys);
+    }
+
+    private void fill() {
+        feed("s0");
+        world.runFor(Duration.ofSeconds(8));
+        sources.forEach(SimulatedSource::stop);
+    }
+
+    private void create(String name, String from) {
+        assertThat(send("POST queries", "CREATE QUERY " + name + " AS SELECT COUNT(*) AS keys FROM " + from))
+                .isEqualTo(200);
+        new Console(cluster, site("s0"), 0, name, newest(name).firstWindow(), deliveries);
+    }
+
+    private long keysOf(String name, int seconds) {
+        world.runFor(Duration.ofSeconds(seconds));
+        assertThat(deliveries.of(name).lastKey()).isGreaterThan(Windows.of(world.millis()) - 3);
+        return numberIn(deliveries.of(name).lastEntry().getValue());
+    }
+}
