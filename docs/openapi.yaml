@@ -48,6 +48,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     get:
       summary: Exports the saved batches that overlap some windows
+      description: With an ingest token, and a request for a WebSocket in place of the parameters, it takes a batch in each message.
       x-role: read
       parameters:
         - {name: from, in: query, required: true, description: The first window., schema: {type: integer, format: int64}}

@@ -4,6 +4,7 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import java.io.IOException;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -22,7 +23,10 @@ public final class BatchSender {
     private record QueueKey(String source, Backlog.Lane lane) {}
 
     final SiteName siteName;
-    private final IngestEndpoint endpoint;
+
+    /** Nor do the lanes share a connection, on which the live batches would queue behind the backlog. */
+    private final Map<Backlog.Lane, IngestEndpoint> endpoints = new EnumMap<>(Backlog.Lane.class);
+
     private final Map<QueueKey, SourceQueue> bySource = new LinkedHashMap<>(16, 0.75f, true);
     private final SourceQueue relayed;
 
@@ -39,7 +43,8 @@ public final class BatchSender {
         if (failoverMillis < 1 || failoverMillis > SendSchedule.MOST_FAILOVER_MILLIS)
             throw new IllegalArgumentException("the failover time must be from 1 to 5,000 ms");
         siteName = new SiteName(nodes, site);
-        endpoint = new IngestEndpoint(nodes, siteName, stream, schema, failoverMillis, false);
+        for (Backlog.Lane lane : Backlog.Lane.values())
+            endpoints.put(lane, new IngestEndpoint(nodes, siteName, stream, schema, failoverMillis, false));
         relayed = new SourceQueue(
                 new IngestEndpoint(nodes, siteName, stream, schema, failoverMillis, true), MOST_RELAYED_IN_FLIGHT);
     }
@@ -89,7 +94,8 @@ public final class BatchSender {
 
     private synchronized SourceQueue queueOf(String source, Backlog.Lane lane) {
         SourceQueue queue = bySource.computeIfAbsent(
-                new QueueKey(source, lane), _ -> new SourceQueue(endpoint, SendSchedule.MOST_IN_FLIGHT));
+                new QueueKey(source, lane),
+                _ -> new SourceQueue(Objects.requireNonNull(endpoints.get(lane)), SendSchedule.MOST_IN_FLIGHT));
         if (bySource.size() > MOST_REMEMBERED_SOURCES)
             bySource.remove(bySource.keySet().iterator().next());
         return queue;

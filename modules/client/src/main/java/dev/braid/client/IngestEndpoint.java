@@ -14,9 +14,15 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** Single requests to one stream's ingest address. */
+/** Single attempts at one stream's ingest address: each as a request, or as a message on a connection that sources share. */
 final class IngestEndpoint {
     sealed interface Outcome {
         /** @param trio the source's own ingest nodes, if the node that answered is not one of them */
@@ -36,6 +42,9 @@ final class IngestEndpoint {
 
     private static final int PROMPT_MILLIS = 500;
 
+    /** What a node's Retry-After says. */
+    private static final int RETRY_AFTER_MILLIS = 1000;
+
     final Nodes nodes;
     final int failoverMillis;
     final boolean oneOffs;
@@ -43,6 +52,7 @@ final class IngestEndpoint {
     private final SiteName site;
     private final String path;
     private final String columns;
+    private final SharedConnections shared = new SharedConnections(this::openWebSocket);
 
     IngestEndpoint(Nodes nodes, SiteName site, String stream, Schema schema, int failoverMillis, boolean oneOffs) {
         this.nodes = nodes;
@@ -60,6 +70,48 @@ final class IngestEndpoint {
      * @param others the nodes that could take the batch instead
      */
     Outcome post(SendSchedule.Offer<URI, ?> offer, Batch batch, List<URI> others, BooleanSupplier mayLeave) {
+        byte[] body = oneOffs ? asOneOff(batch) : batch.bytes();
+        // A single address may be a proxy's, where a new request is the only way to reach another node.
+        boolean mayShare = body.length <= SharedConnections.MOST_BYTES && nodes.count() > 1;
+        if (mayShare && shared.to(offer.node()) instanceof SharedConnection connection) {
+            if (!mayLeave.getAsBoolean()) return new Outcome.Withheld();
+            if (send(connection, offer, body) instanceof Outcome outcome) return outcome;
+        }
+        Outcome outcome = request(offer, body, others, mayLeave);
+        if (mayShare && outcome instanceof Outcome.Saved) shared.savedApart(offer.node());
+        return outcome;
+    }
+
+    /** Null after a final refusal, which a request then gets again with the headers that say more. */
+    private @Nullable Outcome send(SharedConnection connection, SendSchedule.Offer<URI, ?> offer, byte[] body) {
+        String node = offer.node().getAuthority();
+        try {
+            JsonNode reply = connection
+                    .send(body, !oneOffs, offer.failoverMillis())
+                    .get(offer.patienceMillis(), TimeUnit.MILLISECONDS);
+            int status = reply.path("status").asInt();
+            if (status == HttpURLConnection.HTTP_OK) return saved(reply);
+            if (Replies.isFinal(status)) return null;
+            var cause = new IOException(
+                    node + " answered " + status + ": " + reply.path("error").asText());
+            return new Outcome.Failed(cause, status == 429, RETRY_AFTER_MILLIS);
+        } catch (TimeoutException | InterruptedException _) {
+            // After a cut, TCP may not try again for minutes.
+            var cause = new SocketTimeoutException(node + " gave no answer in time");
+            connection.close(cause);
+            return new Outcome.TimedOut(cause);
+        } catch (ExecutionException | IOException failure) {
+            Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+            if (cause instanceof SocketTimeoutException timeout) return new Outcome.TimedOut(timeout);
+            return new Outcome.Failed(new IOException("the connection to " + node + " failed: " + cause), false, 0);
+        }
+    }
+
+    private WebSocketClient openWebSocket(URI node) throws IOException {
+        return nodes.openWebSocket(node, site.addressOf(path), Map.of("Braid-Columns", columns));
+    }
+
+    private Outcome request(SendSchedule.Offer<URI, ?> offer, byte[] body, List<URI> others, BooleanSupplier mayLeave) {
         try {
             HttpURLConnection connection = site.open(offer.node(), path);
             connection.setRequestProperty("Content-Type", oneOffs ? "application/json" : "application/vnd.braid.batch");
@@ -77,7 +129,7 @@ final class IngestEndpoint {
                 connection.disconnect();
                 return new Outcome.Withheld();
             }
-            connection.getOutputStream().write(oneOffs ? asOneOff(batch) : batch.bytes());
+            connection.getOutputStream().write(body);
             try (var deadline = new Deadline(offer.patienceMillis(), () -> isAloneInSilence(offer.node(), others))) {
                 return exchange(connection, deadline);
             }
@@ -151,13 +203,15 @@ final class IngestEndpoint {
         }
     }
 
-    private byte[] asOneOff(Batch batch) throws IOException {
+    private byte[] asOneOff(Batch batch) {
         var rows = new Rows(schema);
         batch.appendTo(rows);
-        return Replies.JSON.writeValueAsBytes(Replies.JSON
+        return Replies.JSON
                 .createObjectNode()
                 .put("source", batch.source())
-                .putRawValue("rows", new RawValue(new String(JsonRows.array(rows), StandardCharsets.UTF_8))));
+                .putRawValue("rows", new RawValue(new String(JsonRows.array(rows), StandardCharsets.UTF_8)))
+                .toString()
+                .getBytes(StandardCharsets.UTF_8);
     }
 
     private static Outcome saved(JsonNode reply) throws IOException {

@@ -3,11 +3,15 @@ package dev.braid.client;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.ProxySelector;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
@@ -69,14 +73,27 @@ public record Nodes(
     }
 
     HttpURLConnection open(URI node, String path) throws IOException {
-        String base = node.toString().replaceFirst("/+$", "");
-        var connection = (HttpURLConnection) URI.create(base + path).toURL().openConnection();
+        var connection = (HttpURLConnection) resolve(node, path).toURL().openConnection();
         if (tls != null && connection instanceof HttpsURLConnection secure) secure.setSSLSocketFactory(tls);
         connection.setConnectTimeout(TIMEOUT_MILLIS);
         connection.setReadTimeout(TIMEOUT_MILLIS);
         connection.setInstanceFollowRedirects(false);
         connection.setRequestProperty("Authorization", "Bearer " + token);
         return connection;
+    }
+
+    WebSocketClient openWebSocket(URI node, String path, Map<String, String> headers) throws IOException {
+        URI address = resolve(node, path);
+        ProxySelector proxies = ProxySelector.getDefault();
+        if (proxies != null && !proxies.select(address).equals(List.of(Proxy.NO_PROXY)))
+            throw new IOException("requests to " + node + " go through a proxy");
+        var all = new HashMap<>(headers);
+        all.put("Authorization", "Bearer " + token);
+        return new WebSocketClient(address, all, tls);
+    }
+
+    private static URI resolve(URI node, String path) {
+        return URI.create(node.toString().replaceFirst("/+$", "") + path);
     }
 
     @Override

@@ -17,8 +17,12 @@ final class Replies {
         int status = connection.getResponseCode();
         if (status == HttpURLConnection.HTTP_OK) return connection.getInputStream();
         String reason = reason(connection);
-        if (status >= 400 && status < 500 && status != 408 && status != 429) throw new RefusedException(status, reason);
+        if (isFinal(status)) throw new RefusedException(status, reason);
         throw new IOException(connection.getURL().getAuthority() + " answered " + status + ": " + reason);
+    }
+
+    static boolean isFinal(int status) {
+        return status >= 400 && status < 500 && status != 408 && status != 429;
     }
 
     private static String reason(HttpURLConnection connection) throws IOException {

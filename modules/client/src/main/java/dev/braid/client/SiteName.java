@@ -37,8 +37,7 @@ final class SiteName {
     }
 
     HttpURLConnection open(URI node, String path) throws IOException {
-        if (name instanceof String known)
-            return nodes.open(node, path + "?site=" + URLEncoder.encode(known, StandardCharsets.UTF_8));
+        if (name != null) return nodes.open(node, addressOf(path));
         HttpURLConnection connection = nodes.open(node, path);
         if (nodes.count() > 1)
             connection.setRequestProperty(
@@ -48,6 +47,12 @@ final class SiteName {
                             .map(address -> spellings.getOrDefault(address, address.getAuthority()))
                             .collect(Collectors.joining(",")));
         return connection;
+    }
+
+    /** The path, with the site's name. */
+    String addressOf(String path) throws IOException {
+        if (!(name instanceof String known)) throw new IOException("no node has named the site yet");
+        return path + "?site=" + URLEncoder.encode(known, StandardCharsets.UTF_8);
     }
 
     synchronized void learnFrom(HttpURLConnection saved) throws IOException {

@@ -8,14 +8,11 @@ import dev.braid.gateway.http.Body;
 import dev.braid.gateway.http.Exchange;
 import dev.braid.gateway.http.Json;
 import dev.braid.gateway.http.Refusal;
-import dev.braid.gateway.http.Request;
-import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code POST /v1/streams/STREAM/batches}: from a body to a receipt. */
 final class BatchIntake {
-    private static final String BINARY_TYPE = "application/vnd.braid.batch";
     private static final int MOST_BODY_BYTES = 16 << 20;
     private static final int MOST_REMEMBERED_COLUMNS = 64;
 
@@ -71,28 +67,21 @@ final class BatchIntake {
         rejectedRows = metrics.counter("braid_http_rejected_rows_total", "Bad rows that receipts listed");
     }
 
-    /** Any other content type is read as JSON, since plain curl calls everything a form. */
-    void serve(Exchange exchange, Doorkeeper.Pass pass, String streamName) {
-        Request request = exchange.request();
-        StreamDefinition stream = IngestTarget.findStream(backend, streamName);
-        boolean binary = isBinary(request);
-        String encoding = request.header(HttpHeaderNames.CONTENT_ENCODING);
-        if (encoding != null && !encoding.equalsIgnoreCase("identity"))
-            throw new Refusal(415, "compressed bodies are not read; the binary format is the compact one");
-        if (binary) checkColumns(request.header("braid-columns"), stream);
-        int failoverMillis = failoverMillis(request.header("braid-failover-ms"));
-        String siteInAddress = request.parameters().get("site");
+    void serve(Exchange exchange, Doorkeeper.Pass pass, BatchHeaders headers) {
+        StreamDefinition stream = IngestTarget.findStream(backend, headers.stream());
+        boolean binary = headers.binary();
+        if (binary) checkColumns(headers.columns(), stream);
         var sender = new Sender(backend, stream.name(), binary);
         exchange.onBodyLost(sender::noteRefused, sender::noteBrokenOff);
         // A source that declares nothing may upload a refused batch again at once, so it hears only when that is of
         // use.
-        if (failoverMillis == 0)
+        if (headers.failoverMillis() == 0)
             exchange.onBodyDropped(bytes -> queue.refuseLast(bytes, () -> {
                 sender.noteAnswered();
                 exchange.refuse(tooManyBatches());
             }));
         exchange.readBody(MOST_BODY_BYTES, body -> {
-            var upload = new Upload(sender, exchange, pass, stream, siteInAddress, failoverMillis, binary, body);
+            var upload = new Upload(sender, exchange, pass, stream, headers, body);
             long window = BodyPreview.firstWindow(body.head(), binary);
             if (isBacklog(stream, body, binary, window)) queue.addBacklog(upload.weight, upload);
             else queue.add(upload.weight, turnOf(window), upload);
@@ -111,12 +100,7 @@ final class BatchIntake {
     /** Follows a request that the server has refused before it came here. */
     void turnedAway(Exchange exchange, String streamName) {
         String stream = IngestTarget.findStream(backend, streamName).name();
-        new Sender(backend, stream, isBinary(exchange.request())).noteRefused(exchange.skipBody());
-    }
-
-    private static boolean isBinary(Request request) {
-        String type = request.header(HttpHeaderNames.CONTENT_TYPE);
-        return type != null && type.regionMatches(true, 0, BINARY_TYPE, 0, BINARY_TYPE.length());
+        new Sender(backend, stream, BatchHeaders.isBinary(exchange.request())).noteRefused(exchange.skipBody());
     }
 
     private static Refusal tooManyBatches() {
@@ -138,18 +122,6 @@ final class BatchIntake {
                 : Windows.of(loop.wallMillis());
     }
 
-    /** Returns 0 without the header. A source that declares 0 offers each batch to two nodes at once. */
-    private static int failoverMillis(@Nullable String header) {
-        if (header == null) return 0;
-        try {
-            int millis = Integer.parseInt(header);
-            if (millis >= 0 && millis <= Ingest.MOST_FAILOVER_MILLIS) return Math.max(1, millis);
-        } catch (NumberFormatException _) {
-            // It gets the same refusal as a number out of range.
-        }
-        throw new Refusal(400, "Braid-Failover-Ms must be a whole number from 0 to " + Ingest.MOST_FAILOVER_MILLIS);
-    }
-
     /** A binary batch names no columns, so a client with another idea of them could be misread without any error. */
     private void checkColumns(@Nullable String declared, StreamDefinition stream) {
         if (declared == null || stream.schema().equals(matchingColumns.get(declared))) return;
@@ -169,8 +141,8 @@ final class BatchIntake {
         private final Exchange exchange;
         private final Doorkeeper.Pass pass;
         private final StreamDefinition stream;
+        private final BatchHeaders headers;
         private final @Nullable String siteInAddress;
-        private final int failoverMillis;
         private final boolean binary;
         private final Body body;
         private final int bodyBytes;
@@ -183,17 +155,15 @@ final class BatchIntake {
                 Exchange exchange,
                 Doorkeeper.Pass pass,
                 StreamDefinition stream,
-                @Nullable String siteInAddress,
-                int failoverMillis,
-                boolean binary,
+                BatchHeaders headers,
                 Body body) {
             this.sender = sender;
             this.exchange = exchange;
             this.pass = pass;
             this.stream = stream;
-            this.siteInAddress = siteInAddress;
-            this.failoverMillis = failoverMillis;
-            this.binary = binary;
+            this.headers = headers;
+            siteInAddress = headers.site();
+            binary = headers.binary();
             this.body = body;
             bodyBytes = body.size();
             weight = weightOf(body, binary, stream.schema().size());
@@ -222,8 +192,7 @@ final class BatchIntake {
                 done.run();
                 return;
             }
-            String key = exchange.request().header("idempotency-key");
-            decoder.decode(stream, body.take(), binary, key, offLoop, outcome -> {
+            decoder.decode(stream, body.take(), binary, headers.idempotencyKey(), offLoop, outcome -> {
                 switch (outcome) {
                     case BatchDecoder.Outcome.Good(var parsed) -> {
                         if (fingerprint != null && parsed.isJustItsBatch())
@@ -253,14 +222,18 @@ final class BatchIntake {
                         named != null,
                         exchange.secure());
                 exchange.header("braid-batch-format", "3");
-                saveParts(target, parsed, failoverMillis, answerer(exchange, parsed, bodyBytes, ownTrio, startNanos));
+                saveParts(
+                        target,
+                        parsed,
+                        headers.failoverMillis(),
+                        answerer(exchange, parsed, bodyBytes, ownTrio, startNanos));
             } catch (Refusal refusal) {
                 exchange.refuse(refusal);
             }
         }
 
         private @Nullable String inferSite() {
-            String addresses = exchange.request().header("braid-nodes");
+            String addresses = headers.nodes();
             if (addresses == null) return null;
             String site = IngestTarget.siteOfNodes(backend, pass, stream, addresses);
             if (site == null) {

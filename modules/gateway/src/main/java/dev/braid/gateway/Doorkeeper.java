@@ -80,6 +80,13 @@ final class Doorkeeper {
         return pass;
     }
 
+    /** For a request that shows the same token in the same way as one that was let in. */
+    Pass admitAgain(Exchange exchange, Pass earlier) {
+        Pass pass = check(earlier.text());
+        exchange.trustClient();
+        return pass;
+    }
+
     /** For a stream that is already running. */
     boolean stillAdmits(Pass pass) {
         try {

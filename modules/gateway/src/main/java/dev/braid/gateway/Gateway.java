@@ -6,6 +6,7 @@ import dev.braid.gateway.http.Exchange;
 import dev.braid.gateway.http.HttpServer;
 import dev.braid.gateway.http.Json;
 import dev.braid.gateway.http.Refusal;
+import dev.braid.gateway.http.Request;
 import dev.braid.gateway.metrics.NodeMetrics;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
@@ -109,10 +110,30 @@ public final class Gateway implements HttpServer.Handler {
     private void serveBatches(Exchange exchange, String stream) {
         Doorkeeper.Pass pass = doorkeeper.admit(exchange);
         switch (exchange.request().method()) {
-            case "POST" -> intake.serve(exchange, pass.require(Role.INGEST), stream);
+            case "POST" -> serveBatch(exchange, pass.require(Role.INGEST), stream);
+            case String _
+            when exchange.request().asksForWebSocket() -> share(exchange, pass.require(Role.INGEST), stream);
             case "GET" -> exports.serve(exchange, pass.require(Role.READ), stream);
             default -> throw onlyMethods(exchange, "GET, POST");
         }
+    }
+
+    /** Of a request that is repeated, only what may have changed since is checked again. */
+    private void serveBatch(Exchange exchange, Doorkeeper.Pass pass, String stream) {
+        Request request = exchange.request();
+        BatchHeaders headers = BatchHeaders.of(request, stream);
+        if (request.header(HttpHeaderNames.ORIGIN) == null)
+            request.routeRepeatsTo(repeat -> intake.serve(repeat, doorkeeper.admitAgain(repeat, pass), headers));
+        intake.serve(exchange, pass, headers);
+    }
+
+    private void share(Exchange exchange, Doorkeeper.Pass pass, String stream) {
+        BatchHeaders headers = BatchHeaders.of(exchange.request(), stream);
+        if (headers.idempotencyKey() != null)
+            throw new Refusal(400, "an Idempotency-Key names one request, and a WebSocket carries many");
+        if (headers.site() != null) pass.requireSite(headers.site());
+        IngestTarget.findStream(backend, stream);
+        exchange.shareConnection(BatchHeaders.BINARY_TYPE);
     }
 
     private void passToControl(Exchange exchange, List<String> path) {

@@ -1,21 +1,8 @@
 package dev.braid.gateway.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -25,33 +12,39 @@ public final class Exchange {
     /** After an early answer, a body up to this size is read and dropped to keep the connection. */
     private static final long MOST_SKIPPED_BYTES = 1 << 20;
 
+    /** An answer of known length. */
+    record Reply(int status, String contentType, byte[] content) {}
+
+    final ReplyHeaders replyHeaders = new ReplyHeaders();
+
+    /** Counted from 0 on its connection. */
+    final long number;
+
     private final HttpConnection connection;
-    private final Channel channel;
-    private final HttpRequest head;
     private final Request request;
-    private final HttpHeaders replyHeaders =
-            DefaultHttpHeadersFactory.headersFactory().withNameValidation(false).newHeaders();
+    private final long declaredBytes;
     private boolean keepAlive;
     private @Nullable Body body;
     private Consumer<Body> bodyReader = _ -> {};
     private @Nullable IntConsumer dropped;
     private @Nullable ReplyStream stream;
-    private @Nullable FullHttpResponse unwritten;
-    private int chargedBytes;
+    private @Nullable Reply unwritten;
     private @Nullable Excerpt skipped;
     private Consumer<Excerpt> refused = _ -> {};
     private Consumer<byte[]> brokenOff = _ -> {};
     private boolean received;
     private boolean answering;
     private boolean answered;
+    private boolean endsConnection;
     private boolean left;
 
-    Exchange(HttpConnection connection, Channel channel, HttpRequest head) {
+    /** The declared length is negative if it is unknown. */
+    Exchange(HttpConnection connection, Request request, long number, long declaredBytes) {
         this.connection = connection;
-        this.channel = channel;
-        this.head = head;
-        request = new Request(head);
-        keepAlive = head.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(head);
+        this.request = request;
+        this.number = number;
+        this.declaredBytes = declaredBytes;
+        keepAlive = request.keepAlive;
     }
 
     public Request request() {
@@ -59,7 +52,7 @@ public final class Exchange {
     }
 
     public boolean secure() {
-        return connection.secure();
+        return connection.server.secure();
     }
 
     /** Says that the client has shown a token, so that its connection isn't closed to make room for another. */
@@ -74,12 +67,9 @@ public final class Exchange {
 
     /** Calls the reader with the whole body, unless that is too big, too slow or cut short. The reply empties it. */
     public void readBody(int limitBytes, Consumer<Body> reader) {
-        body = new Body(connection.bodyBudget(), limitBytes, HttpUtil.getContentLength(head, -1L));
+        body = new Body(connection.server.bodyBudget(), limitBytes, declaredBytes);
         bodyReader = reader;
-        if (HttpUtil.is100ContinueExpected(head))
-            channel.writeAndFlush(
-                    new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE),
-                    channel.voidPromise());
+        if (request.expectsContinue) connection.send(ReplyHeaders.CONTINUE);
     }
 
     /**
@@ -103,39 +93,34 @@ public final class Exchange {
     }
 
     public Exchange header(CharSequence name, CharSequence value) {
-        replyHeaders.set(name, value);
+        replyHeaders.set(name.toString(), value.toString());
         return this;
     }
 
     public void reply(int status, String contentType, byte[] content) {
         if (answering) return;
-        boolean open = channel.isActive();
-        if (open && content.length > ReplyBudget.LARGE_BYTES) {
-            if (!connection.takeReplyRoom(content.length)) {
-                replyHeaders
-                        .remove(HttpHeaderNames.CONTENT_ENCODING)
-                        .remove(HttpHeaderNames.ETAG)
-                        .remove(HttpHeaderNames.CACHE_CONTROL);
-                refuse(new Refusal(503, "this node holds too many replies that haven't been read; ask again"));
-                return;
-            }
-            chargedBytes = content.length;
+        boolean open = connection.channel.isActive();
+        if (open && content.length > ReplyBudget.LARGE_BYTES && !connection.takeReplyRoom(content.length)) {
+            replyHeaders.removeThoseAboutContent();
+            refuse(new Refusal(503, "this node holds too many replies that haven't been read; ask again"));
+            return;
         }
         answering = true;
-        if (open) {
-            if (!received && !canSkipBody()) keepAlive = false;
-            if (status == 429 || status == 503) header(HttpHeaderNames.RETRY_AFTER, "1");
-            if (status == 401) header(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
-            describe(contentType).setInt(HttpHeaderNames.CONTENT_LENGTH, content.length);
-            unwritten = new DefaultFullHttpResponse(
-                    HttpVersion.HTTP_1_1,
-                    HttpResponseStatus.valueOf(status),
-                    Unpooled.wrappedBuffer(content),
-                    replyHeaders,
-                    EmptyHttpHeaders.INSTANCE);
-        }
-        connection.countReply(status);
+        if (!received && !canSkipBody()) keepAlive = false;
+        if (open) unwritten = new Reply(status, contentType, content);
+        connection.server.countReply(status);
         finishAnswer();
+    }
+
+    /**
+     * Answers a request for a WebSocket. Each message on it is then served as a POST to the same address.
+     *
+     * @see SharedConversation
+     */
+    public void shareConnection(String binaryType) {
+        if (declaredBytes != 0) throw new Refusal(400, "a request for a WebSocket has no body");
+        connection.switchTo(SharedConversation.accept(connection, request, binaryType));
+        connection.server.countReply(101);
     }
 
     public void refuse(Refusal refusal) {
@@ -144,7 +129,7 @@ public final class Exchange {
 
     /** Prepares a 200 of unknown length. Until its first flush, {@link #refuse} may still take its place. */
     public ReplyStream stream(String contentType, ReplyStream.Listener listener) {
-        var opened = new ReplyStream(this, channel, contentType, listener);
+        var opened = new ReplyStream(this, connection, contentType, listener);
         stream = opened;
         if (left) closeStream();
         return opened;
@@ -153,46 +138,27 @@ public final class Exchange {
     /** A default nginx asks in HTTP/1.0, which has no chunks, and holds a reply back unless it is told not to. */
     void beginStream(String contentType) {
         answering = true;
-        describe(contentType).set("x-accel-buffering", "no");
-        if (!replyHeaders.contains(HttpHeaderNames.CACHE_CONTROL))
+        header("x-accel-buffering", "no");
+        if (!replyHeaders.has(HttpHeaderNames.CACHE_CONTROL.toString()))
             header(HttpHeaderNames.CACHE_CONTROL, "no-store, no-transform");
-        if (hasChunks()) header(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
-        channel.write(
-                new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, replyHeaders),
-                channel.voidPromise());
-        connection.countReply(200);
+        if (request.takesChunks) header(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        connection.write(replyHeaders.encode(200, contentType, -1, keepAlive));
+        connection.server.countReply(200);
     }
 
-    boolean hasChunks() {
-        return head.protocolVersion().isKeepAliveDefault();
-    }
-
-    /** Batches may be saved in any order, and their replies are whole, so one need not wait for another. */
-    static boolean isBatch(HttpRequest head) {
-        return head.method().equals(HttpMethod.POST)
-                && head.uri().startsWith("/v1/streams/")
-                && !HttpUtil.is100ContinueExpected(head);
-    }
-
-    boolean isBatch() {
-        return isBatch(head);
-    }
-
-    /** Call once all earlier replies have been written. False if there was nothing to write. */
-    boolean writeReply() {
-        FullHttpResponse reply = unwritten;
+    /** The reply, once, if there is one to write. */
+    @Nullable
+    Reply takeReply() {
+        Reply reply = unwritten;
         unwritten = null;
-        if (reply == null) return false;
-        if (chargedBytes == 0) channel.write(reply, channel.voidPromise());
-        else channel.write(reply).addListener(_ -> connection.releaseReplyRoom(chargedBytes));
-        return true;
+        return reply;
     }
 
     void finishAnswer() {
         answered = true;
         releaseBody();
         closeStream();
-        connection.proceed();
+        connection.answered(this);
     }
 
     void receive(ByteBuf piece, boolean last) {
@@ -211,6 +177,7 @@ public final class Exchange {
     /** Nothing more of the request will be understood, so the connection ends with the answer. */
     void breakOff(Refusal refusal) {
         keepAlive = false;
+        endsConnection = true;
         refuse(refusal);
     }
 
@@ -243,23 +210,19 @@ public final class Exchange {
         return keepAlive;
     }
 
-    private HttpHeaders describe(String contentType) {
-        if (!keepAlive) header(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-        return replyHeaders.set(HttpHeaderNames.CONTENT_TYPE, contentType);
+    boolean endsConnection() {
+        return endsConnection;
     }
 
     private boolean canSkipBody() {
-        return !HttpUtil.is100ContinueExpected(head)
-                && !HttpUtil.isTransferEncodingChunked(head)
-                && keepAlive
-                && HttpUtil.getContentLength(head, 0L) <= MOST_SKIPPED_BYTES;
+        return !request.expectsContinue && keepAlive && declaredBytes >= 0 && declaredBytes <= MOST_SKIPPED_BYTES;
     }
 
     private void dropBody() {
         releaseBody();
         if (dropped == null || !canSkipBody())
             throw new Refusal(429, "this node holds too many request bodies; send it again, here or to another node");
-        dropped.accept(HttpUtil.getContentLength(head, 0));
+        dropped.accept((int) declaredBytes);
     }
 
     private void releaseBody() {

@@ -1,5 +1,6 @@
 package dev.braid.gateway.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
@@ -9,43 +10,39 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.codec.TooLongFrameException;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One client's connection. Pipelined batches are served side by side, and answered in order. Any other request waits for
- * those before it, and the connection stops reading meanwhile. An exception here costs only the request, so handlers enter a node's state machines through {@link Loop#defer}.
+ * One client's socket: the bytes each way, and its time limits. What the bytes mean is up to its {@link Conversation}. An
+ * exception here costs only the request, so handlers enter a node's state machines through {@code Loop.defer}.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
-    /** Netty closes a connection that has over 128 requests unanswered. */
-    private static final int MOST_AT_ONCE = 64;
+    /** Replies gather up to this size before they leave. */
+    private static final int FULL_OUTPUT_BYTES = 16 << 10;
 
     /** How long a client may leave large replies unread while the room for them is short. */
     private static final int CROWDING_SECONDS = 3;
 
-    private final HttpServer server;
+    final HttpServer server;
+    final Channel channel;
+
     private final HttpLimits limits;
-    private final Channel channel;
     private final Executor loop;
-    private final Queue<HttpObject> waiting = new ArrayDeque<>(2);
-    private final Deque<Exchange> exchanges = new ArrayDeque<>(2);
-    private boolean flushing;
-    private boolean proceeding;
+    private Conversation conversation;
+
+    /** What has come, and the conversation could not take yet. */
+    private ByteBuf input = Unpooled.EMPTY_BUFFER;
+
+    private @Nullable ByteBuf output;
+    private boolean flushDue;
+    private boolean consuming;
     private boolean closing;
     private boolean trusted;
     private boolean paused;
@@ -63,21 +60,26 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         this.server = server;
         this.limits = limits;
         this.channel = channel;
+        conversation = new HttpConversation(this);
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         silentSeconds = 0;
-        waiting.add((HttpObject) message);
-        proceed();
+        var bytes = (ByteBuf) message;
+        try {
+            consume(input.isReadable() ? input.discardReadBytes().writeBytes(bytes) : bytes);
+        } finally {
+            bytes.release();
+        }
     }
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         if (!channel.isWritable()) return;
         stalledSeconds = 0;
-        if (!exchanges.isEmpty()) exchanges.element().writable();
-        proceed();
+        conversation.writable();
+        consume(input);
     }
 
     /**
@@ -87,7 +89,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (!(event instanceof ChannelInputShutdownEvent)) return;
-        for (Exchange exchange : List.copyOf(exchanges)) exchange.clientLeft();
+        for (Exchange exchange : List.copyOf(conversation.exchanges())) exchange.clientLeft();
         if (posting) reset(channel);
         else channel.close();
     }
@@ -96,8 +98,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     public void channelInactive(ChannelHandlerContext context) {
         server.forget(this);
         closing = true;
-        for (Exchange exchange : List.copyOf(exchanges)) exchange.clientLeft();
-        proceed();
+        for (Exchange exchange : List.copyOf(conversation.exchanges())) exchange.clientLeft();
+        consume(input);
     }
 
     @Override
@@ -110,33 +112,106 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         channel.close();
     }
 
-    /** Does whatever has become possible. Answers call it too, so it must not nest. */
-    void proceed() {
-        if (proceeding) return;
-        proceeding = true;
+    /** Hands a new request to the server. */
+    void serve(Exchange exchange) {
+        posting = exchange.request().isPost;
+        stateSeconds = 0;
         try {
-            for (retire(); !waiting.isEmpty() && accepts(waiting.element()); retire()) {
-                HttpObject next = waiting.remove();
-                try {
-                    if (!closing) handle(next);
-                } finally {
-                    ReferenceCountUtil.release(next);
-                }
-            }
-        } finally {
-            proceeding = false;
+            server.serve(this, exchange);
+        } catch (RuntimeException failure) {
+            refuse(exchange, failure);
         }
-        if (paused == waiting.isEmpty()) {
-            paused = !paused;
-            channel.config().setAutoRead(!paused);
+    }
+
+    void receive(Exchange exchange, ByteBuf piece, boolean last) {
+        try {
+            exchange.receive(piece, last);
+        } catch (RuntimeException failure) {
+            refuse(exchange, failure);
         }
+    }
+
+    void answered(Exchange exchange) {
+        conversation.answered(exchange);
+        consume(input);
+    }
+
+    /** Starts the time limits afresh. */
+    void progressed() {
+        stateSeconds = 0;
+    }
+
+    void switchTo(Conversation next) {
+        conversation = next;
+    }
+
+    /** A buffer to add about so many bytes to, which leave at the next flush. */
+    ByteBuf output(int bytes) {
+        if (output != null && output.readableBytes() >= FULL_OUTPUT_BYTES) flush();
+        ByteBuf buffer = output != null ? output : server.takeOutput();
+        output = buffer != null ? buffer : channel.alloc().ioBuffer(bytes);
+        return output;
+    }
+
+    void write(byte[] bytes) {
+        output(bytes.length).writeBytes(bytes);
+    }
+
+    void send(byte[] bytes) {
+        write(bytes);
+        flush();
+    }
+
+    /** Writes a reply's content from an offset on. A large one has taken room, which it keeps until the client has it. */
+    void writeContent(byte[] content, int offset) {
+        int length = content.length - offset;
+        if (content.length <= ReplyBudget.LARGE_BYTES) {
+            output(length).writeBytes(content, offset, length);
+            return;
+        }
+        passOutputOn();
+        channel.write(Unpooled.wrappedBuffer(content, offset, length)).addListener(_ -> {
+            unreadBytes -= content.length;
+            server.replyBudget().release(content.length);
+        });
+    }
+
+    void flush() {
+        passOutputOn();
+        channel.flush();
+    }
+
+    /** The receipts of a connection's batches mostly come together, and then leave in one packet. */
+    void flushSoon() {
+        if (flushDue) return;
+        flushDue = true;
+        loop.execute(() -> {
+            flushDue = false;
+            flush();
+        });
+    }
+
+    /** Takes no more requests, and closes once the replies so far have left. */
+    void closeAfterReplies() {
+        if (closing) return;
+        closing = true;
+        passOutputOn();
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    boolean isClosing() {
+        return closing;
+    }
+
+    boolean isTrusted() {
+        return trusted;
     }
 
     void tick(int seconds) {
         stateSeconds += seconds;
         silentSeconds = paused ? 0 : silentSeconds + seconds;
         stalledSeconds = channel.isWritable() ? 0 : stalledSeconds + seconds;
-        Exchange current = exchanges.peekLast();
+        Exchange current = conversation.newest();
         boolean crowdsOthersOut = unreadBytes > 0 && server.replyBudget().isShort();
         if (stalledSeconds
                 > (crowdsOthersOut ? Math.min(CROWDING_SECONDS, limits.stalledSeconds()) : limits.stalledSeconds())) {
@@ -159,31 +234,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     /** Under TLS an orderly close would say that a reply is complete. */
     void evict() {
-        if (exchanges.isEmpty()) channel.close();
+        if (conversation.exchanges().isEmpty()) channel.close();
         else reset(channel);
-    }
-
-    boolean secure() {
-        return server.secure();
-    }
-
-    BodyBudget bodyBudget() {
-        return server.bodyBudget();
     }
 
     boolean takeReplyRoom(int bytes) {
         if (!server.replyBudget().tryTake(bytes)) return false;
         unreadBytes += bytes;
         return true;
-    }
-
-    void releaseReplyRoom(int bytes) {
-        unreadBytes -= bytes;
-        server.replyBudget().release(bytes);
-    }
-
-    void countReply(int status) {
-        server.countReply(status);
     }
 
     /** Closes at once, and tells the client that something is missing. */
@@ -200,69 +258,38 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private boolean accepts(HttpObject next) {
-        Exchange last = exchanges.peekLast();
-        if (closing || (last != null && !last.received())) return true;
-        if (!channel.isWritable()) return false;
-        if (last == null) return true;
-        return exchanges.size() < MOST_AT_ONCE
-                && last.keepAlive()
-                && last.isBatch()
-                && next instanceof HttpRequest head
-                && Exchange.isBatch(head);
-    }
-
-    /** Closing with a request unread would reset the connection, and could destroy the answer on its way. */
-    private void retire() {
-        for (Exchange first; (first = exchanges.peek()) != null && first.answered(); ) {
-            if (first.writeReply()) flushReplies();
-            if (!first.received()) return;
-            exchanges.remove();
-            stateSeconds = 0;
-            if (first.keepAlive() || closing) continue;
-            closing = true;
-            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    /** Does whatever has become possible. Answers call it too, so it must not nest. */
+    private void consume(ByteBuf bytes) {
+        if (consuming) return;
+        consuming = true;
+        try {
+            boolean more = true;
+            while (more) more = conversation.advance(closing ? bytes.skipBytes(bytes.readableBytes()) : bytes);
+        } finally {
+            consuming = false;
+        }
+        if (!bytes.isReadable()) input = Unpooled.EMPTY_BUFFER;
+        else if (!input.isReadable())
+            input = Unpooled.buffer(bytes.readableBytes()).writeBytes(bytes);
+        if (paused != conversation.isHoldingBack()) {
+            paused = !paused;
+            channel.config().setAutoRead(!paused);
         }
     }
 
-    /** The receipts of pipelined batches mostly come together, and then leave in one packet. */
-    private void flushReplies() {
-        if (flushing) return;
-        if (exchanges.size() == 1) {
-            channel.flush();
+    /** A write may call back, and write more. */
+    private void passOutputOn() {
+        ByteBuf full = output;
+        output = null;
+        if (full != null) channel.write(full, channel.voidPromise());
+    }
+
+    private static void refuse(Exchange exchange, RuntimeException failure) {
+        if (failure instanceof Refusal refusal) {
+            exchange.refuse(refusal);
             return;
         }
-        flushing = true;
-        loop.execute(() -> {
-            flushing = false;
-            channel.flush();
-        });
-    }
-
-    private void handle(HttpObject message) {
-        if (message instanceof HttpRequest head) {
-            exchanges.add(new Exchange(this, channel, head));
-            posting = head.method().equals(HttpMethod.POST);
-            stateSeconds = 0;
-        }
-        Exchange current = exchanges.getLast();
-        try {
-            if (message.decoderResult().isFailure()) current.breakOff(malformed(message));
-            else if (message instanceof HttpContent piece)
-                current.receive(piece.content(), piece instanceof LastHttpContent);
-            else server.serve(this, current);
-        } catch (Refusal refusal) {
-            current.refuse(refusal);
-        } catch (RuntimeException bug) {
-            LOG.error("A request failed, and no other is affected", bug);
-            current.refuse(new Refusal(500, "the node failed at this request; its log has the cause"));
-        }
-    }
-
-    /** The decoder's own message could quote a token. */
-    private static Refusal malformed(HttpObject message) {
-        return message.decoderResult().cause() instanceof TooLongFrameException
-                ? new Refusal(431, "the request's address or headers are too long")
-                : new Refusal(400, "this is not a well-formed HTTP request");
+        LOG.error("A request failed, and no other is affected", failure);
+        exchange.refuse(new Refusal(500, "the node failed at this request; its log has the cause"));
     }
 }

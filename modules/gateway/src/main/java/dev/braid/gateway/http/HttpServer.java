@@ -2,6 +2,8 @@ package dev.braid.gateway.http;
 
 import dev.braid.platform.Metrics;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelHandlerContext;
@@ -11,8 +13,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
@@ -21,6 +21,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +45,7 @@ public final class HttpServer {
 
     private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(4 << 10, 8 << 10);
 
-    private static final HttpDecoderConfig DECODING =
-            new HttpDecoderConfig().setMaxChunkSize(1 << 20).setInitialBufferSize(256);
+    private static final int READ_BYTES = 64 << 10, READS_PER_PASS = 32;
 
     /** Serves requests. */
     public interface Handler {
@@ -57,6 +57,12 @@ public final class HttpServer {
         /** The server may have dropped a connection unread. */
         default void overloaded() {}
     }
+
+    final KnownHeads knownHeads = new KnownHeads();
+
+    // Every connection on the loop uses this same memory, which so stays in the processor's cache.
+    private final ReusedReceiveBuffer input = new ReusedReceiveBuffer(READ_BYTES, 1, READS_PER_PASS);
+    private final ByteBuf output = Unpooled.directBuffer();
 
     private final HttpLimits limits;
     private final @Nullable Certificate certificate;
@@ -112,12 +118,26 @@ public final class HttpServer {
     }
 
     void serve(HttpConnection connection, Exchange exchange) {
-        if (trusted.size() >= limits.connections() && !trusted.contains(connection)) {
-            exchange.breakOff(new Refusal(429, "this node has too many connections; try another node"));
+        if (trusted.size() >= limits.connections() && !trusted.contains(connection))
+            exchange.breakOff(turnAway(exchange, "this node has too many connections; try another node"));
+        else if (exchange.request().route() instanceof Consumer<Exchange> route) route.accept(exchange);
+        else handler.serve(exchange);
+    }
+
+    /** Tells the handler whose request will get this refusal. */
+    Refusal turnAway(Exchange exchange, String reason) {
+        try {
             handler.turnedAway(exchange);
-        } else {
-            handler.serve(exchange);
+        } catch (Refusal _) {
+            // It would have been refused anyway, so nobody waits for its source.
         }
+        return new Refusal(429, reason);
+    }
+
+    /** An empty buffer, unless some reply in it has yet to leave. */
+    @Nullable
+    ByteBuf takeOutput() {
+        return output.refCnt() > 1 ? null : output.clear().retain();
     }
 
     void trust(HttpConnection connection) {
@@ -160,9 +180,9 @@ public final class HttpServer {
         strangers.add(connection);
         channel.config().setWriteBufferWaterMark(UNSENT_BYTES).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         if (certificate != null) channel.pipeline().addLast(certificate.newHandler(channel.alloc()));
-        if (socketLoop.equals(loop)) channel.pipeline().addLast(new HttpServerCodec(DECODING), connection);
-        else
-            channel.pipeline().addLast(readAhead, new HttpServerCodec(DECODING)).addLast(loop, connection);
+        else if (socketLoop.equals(loop)) channel.config().setRecvByteBufAllocator(input);
+        if (socketLoop.equals(loop)) channel.pipeline().addLast(connection);
+        else channel.pipeline().addLast(readAhead).addLast(loop, connection);
         socketLoop.register(channel);
     }
 

@@ -29,4 +29,8 @@ final class ReadAheadLimit extends ChannelInboundHandlerAdapter {
             loop.execute(steps::release);
         }
     }
+
+    /** The loop has no use for this event, and would wake this thread to hand it back. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {}
 }

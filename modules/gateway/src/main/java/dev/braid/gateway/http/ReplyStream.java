@@ -1,12 +1,13 @@
 package dev.braid.gateway.http;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.handler.codec.http.LastHttpContent;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -16,6 +17,9 @@ import java.util.Queue;
  */
 public final class ReplyStream {
     private static final int SLICE_BYTES = 16 << 10;
+    private static final int CHUNK_FRAME_BYTES = 8;
+    private static final int CRLF = '\r' << 8 | '\n';
+    private static final byte[] LAST_CHUNK = "0\r\n\r\n".getBytes(StandardCharsets.ISO_8859_1);
 
     /** Left alone, the kernel would take megabytes for a stalled console, and call them delivered on time. */
     private static final long MOST_UNSENT_IN_KERNEL_BYTES = 32 << 10;
@@ -30,7 +34,9 @@ public final class ReplyStream {
     }
 
     private final Exchange exchange;
+    private final HttpConnection connection;
     private final Channel channel;
+    private final boolean chunked;
     private final String contentType;
     private final Listener listener;
     private final Queue<ByteBuffer> unsent = new ArrayDeque<>(4);
@@ -40,9 +46,11 @@ public final class ReplyStream {
     private boolean ending;
     private boolean closed;
 
-    ReplyStream(Exchange exchange, Channel channel, String contentType, Listener listener) {
+    ReplyStream(Exchange exchange, HttpConnection connection, String contentType, Listener listener) {
         this.exchange = exchange;
-        this.channel = channel;
+        this.connection = connection;
+        channel = connection.channel;
+        chunked = exchange.request().takesChunks;
         this.contentType = contentType;
         this.listener = listener;
     }
@@ -68,13 +76,13 @@ public final class ReplyStream {
         if (!begun) begin();
         do {
             if (unsentBytes > 0 && channel.isWritable()) writeSlice();
-            channel.flush();
+            connection.flush();
         } while (unsentBytes > 0 && channel.isWritable());
         flushing = false;
         if (ending && unsentBytes == 0 && !closed) {
-            channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(written -> {
-                if (written.isSuccess() && !exchange.hasChunks())
-                    HttpConnection.trySet(channel, ChannelOption.SO_LINGER, -1);
+            ByteBuf end = chunked ? Unpooled.wrappedBuffer(LAST_CHUNK) : Unpooled.EMPTY_BUFFER;
+            channel.writeAndFlush(end).addListener(written -> {
+                if (written.isSuccess() && !chunked) HttpConnection.trySet(channel, ChannelOption.SO_LINGER, -1);
             });
             exchange.finishAnswer();
         }
@@ -118,20 +126,23 @@ public final class ReplyStream {
         else HttpConnection.trySet(channel, ChannelOption.SO_SNDBUF, 16 * SLICE_BYTES);
         // With no chunks the close marks the end. Until the kernel has it all, any close must reset, as this process's
         // death too.
-        if (!exchange.hasChunks()) HttpConnection.trySet(channel, ChannelOption.SO_LINGER, 0);
+        if (!chunked) HttpConnection.trySet(channel, ChannelOption.SO_LINGER, 0);
         exchange.beginStream(contentType);
     }
 
     private void writeSlice() {
         int length = Math.min(unsentBytes, SLICE_BYTES);
-        var slice = channel.alloc().ioBuffer(length, length);
-        while (slice.isWritable()) {
+        ByteBuf slice = connection.output(length + CHUNK_FRAME_BYTES);
+        if (chunked)
+            slice.writeBytes(Integer.toHexString(length).getBytes(StandardCharsets.ISO_8859_1))
+                    .writeShort(CRLF);
+        for (int left = length, count; left > 0; left -= count) {
             ByteBuffer next = unsent.element();
-            int count = Math.min(next.remaining(), slice.writableBytes());
+            count = Math.min(next.remaining(), left);
             slice.writeBytes(next.array(), next.arrayOffset() + next.position(), count);
             if (!next.position(next.position() + count).hasRemaining()) unsent.remove();
         }
         unsentBytes -= length;
-        channel.write(new DefaultHttpContent(slice), channel.voidPromise());
+        if (chunked) slice.writeShort(CRLF);
     }
 }

@@ -1,21 +1,73 @@
 package dev.braid.gateway.http;
 
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A request's method, address and headers. A malformed part throws a {@link Refusal} when it is asked for. */
+/**
+ * A request's method, address and headers. A malformed part throws a {@link Refusal} when it is asked for. Requests that
+ * differ only in their bodies share one of these, so what follows from it is worked out once.
+ */
 public final class Request {
+    /** Stands for a request whose head could not be read. */
+    static final Request UNREADABLE = new Request(new DefaultHttpRequest(HttpVersion.HTTP_1_0, HttpMethod.GET, "/"));
+
+    final boolean keepAlive;
+    final boolean takesChunks;
+    final boolean expectsContinue;
+    final boolean isPost;
+    final boolean isHead;
+
+    /** Batches may be saved in any order, and their replies are whole, so one need not wait for another. */
+    final boolean isBatch;
+
     private final HttpRequest head;
     private final QueryStringDecoder uri;
+    private @Nullable Consumer<Exchange> route;
 
     Request(HttpRequest head) {
         this.head = head;
         uri = new QueryStringDecoder(head.uri());
+        takesChunks = head.protocolVersion().isKeepAliveDefault();
+        keepAlive = takesChunks && HttpUtil.isKeepAlive(head);
+        expectsContinue = HttpUtil.is100ContinueExpected(head);
+        isPost = head.method().equals(HttpMethod.POST);
+        isHead = head.method().equals(HttpMethod.HEAD);
+        isBatch = isPost && head.uri().startsWith("/v1/streams/") && !expectsContinue;
+    }
+
+    /** Has every further request with this head served by the route, in place of the server's handler. */
+    public void routeRepeatsTo(Consumer<Exchange> route) {
+        this.route = route;
+    }
+
+    @Nullable
+    Consumer<Exchange> route() {
+        return route;
+    }
+
+    public boolean asksForWebSocket() {
+        return head.method().equals(HttpMethod.GET)
+                && head.headers().containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true);
+    }
+
+    /** A POST to the same address, with the same headers but for these. */
+    Request asPost(HttpHeaders changed) {
+        HttpHeaders headers = head.headers().copy().remove(HttpHeaderNames.EXPECT);
+        return new Request(
+                new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, head.uri(), headers.setAll(changed)));
     }
 
     public String method() {

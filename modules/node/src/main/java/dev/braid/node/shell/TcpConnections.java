@@ -1,5 +1,6 @@
 package dev.braid.node.shell;
 
+import dev.braid.gateway.http.ReusedReceiveBuffer;
 import dev.braid.platform.Connections;
 import dev.braid.wire.WireReader;
 import io.netty.bootstrap.ServerBootstrap;

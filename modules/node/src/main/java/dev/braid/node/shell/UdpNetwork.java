@@ -1,5 +1,6 @@
 package dev.braid.node.shell;
 
+import dev.braid.gateway.http.ReusedReceiveBuffer;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Network;
 import io.netty.buffer.ByteBuf;

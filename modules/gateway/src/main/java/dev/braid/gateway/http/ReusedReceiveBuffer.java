@@ -1,4 +1,4 @@
-package dev.braid.node.shell;
+package dev.braid.gateway.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -10,7 +10,7 @@ import io.netty.util.UncheckedBooleanSupplier;
  * Reads into the same memory every time, so its sockets' handlers must copy what they keep. That is safe where each read
  * is delivered before the next, which is everywhere but for NIO's datagrams.
  */
-final class ReusedReceiveBuffer extends DefaultMaxMessagesRecvByteBufAllocator {
+public final class ReusedReceiveBuffer extends DefaultMaxMessagesRecvByteBufAllocator {
     private final ByteBuf buffer;
     private final int slotBytes;
 
@@ -18,7 +18,7 @@ final class ReusedReceiveBuffer extends DefaultMaxMessagesRecvByteBufAllocator {
      * @param slotBytes the most that one message takes, or 1 for a stream
      * @param messagesPerPass after so many, the other sockets and the timers get their turn
      */
-    ReusedReceiveBuffer(int bytes, int slotBytes, int messagesPerPass) {
+    public ReusedReceiveBuffer(int bytes, int slotBytes, int messagesPerPass) {
         super(messagesPerPass);
         buffer = Unpooled.directBuffer(bytes, bytes);
         this.slotBytes = slotBytes;

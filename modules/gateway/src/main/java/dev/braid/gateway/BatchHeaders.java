@@ -1,0 +1,56 @@
+package dev.braid.gateway;
+
+import dev.braid.gateway.http.Refusal;
+import dev.braid.gateway.http.Request;
+import dev.braid.ingest.Ingest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a batch's request says apart from its body.
+ *
+ * @param failoverMillis 0 if it declares none
+ * @param nodes the addresses that the sender was given
+ */
+record BatchHeaders(
+        String stream,
+        @Nullable String site,
+        boolean binary,
+        @Nullable String columns,
+        int failoverMillis,
+        @Nullable String idempotencyKey,
+        @Nullable String nodes) {
+    static final String BINARY_TYPE = "application/vnd.braid.batch";
+
+    static BatchHeaders of(Request request, String stream) {
+        String encoding = request.header(HttpHeaderNames.CONTENT_ENCODING);
+        if (encoding != null && !encoding.equalsIgnoreCase("identity"))
+            throw new Refusal(415, "compressed bodies are not read; the binary format is the compact one");
+        return new BatchHeaders(
+                stream,
+                request.parameters().get("site"),
+                isBinary(request),
+                request.header("braid-columns"),
+                failoverMillis(request.header("braid-failover-ms")),
+                request.header("idempotency-key"),
+                request.header("braid-nodes"));
+    }
+
+    /** Any other content type is read as JSON, since plain curl calls everything a form. */
+    static boolean isBinary(Request request) {
+        String type = request.header(HttpHeaderNames.CONTENT_TYPE);
+        return type != null && type.regionMatches(true, 0, BINARY_TYPE, 0, BINARY_TYPE.length());
+    }
+
+    /** A source that declares 0 offers each batch to two nodes at once. */
+    private static int failoverMillis(@Nullable String header) {
+        if (header == null) return 0;
+        try {
+            int millis = Integer.parseInt(header);
+            if (millis >= 0 && millis <= Ingest.MOST_FAILOVER_MILLIS) return Math.max(1, millis);
+        } catch (NumberFormatException _) {
+            // It gets the same refusal as a number out of range.
+        }
+        throw new Refusal(400, "Braid-Failover-Ms must be a whole number from 0 to " + Ingest.MOST_FAILOVER_MILLIS);
+    }
+}

@@ -1,0 +1,26 @@
+package dev.braid.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/** How a connection's bytes become requests, and in which form and order their replies go back. */
+sealed interface Conversation permits HttpConversation, SharedConversation {
+    /** Takes one step, with as many of these bytes as that needs. False if no step is possible. It keeps no reference to them. */
+    boolean advance(ByteBuf input);
+
+    void answered(Exchange exchange);
+
+    /** The client has taken the replies that had piled up. */
+    default void writable() {}
+
+    /** Whether it waits for something other than input, so that none should be read. */
+    boolean isHoldingBack();
+
+    /** Those that are not over yet. */
+    Collection<Exchange> exchanges();
+
+    /** The last of those to begin. */
+    @Nullable
+    Exchange newest();
+}

@@ -1,0 +1,189 @@
+package dev.braid.gateway.http;
+
+import static dev.braid.gateway.http.WebSocketFrames.BINARY;
+import static dev.braid.gateway.http.WebSocketFrames.CLOSE;
+import static dev.braid.gateway.http.WebSocketFrames.CONTINUATION;
+import static dev.braid.gateway.http.WebSocketFrames.PING;
+import static dev.braid.gateway.http.WebSocketFrames.PONG;
+import static dev.braid.gateway.http.WebSocketFrames.TEXT;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A WebSocket that many sources share. Each message is served as a POST with the headers of the handshake, by the same code,
+ * and is answered as soon as it can be, so one slow receipt holds up no other.
+ */
+final class SharedConversation implements Conversation {
+    /** Further ones are refused, and not left unread, since their sources would then seem silent. */
+    private static final int MOST_AT_ONCE = 8192;
+
+    private static final String HANDSHAKE_SUFFIX = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
+    private static final int NORMAL_CLOSURE = 1000, PROTOCOL_ERROR = 1002;
+
+    /** The one header that may change between messages. No JSON begins with its first letter. */
+    private static final Pattern FAILOVER = Pattern.compile("(?i)(braid-failover-ms): *(\\p{Graph}+)");
+
+    private final HttpConnection connection;
+    private final String binaryType;
+    private final WebSocketFrames frames = new WebSocketFrames();
+    private final SequencedSet<Exchange> exchanges = new LinkedHashSet<>();
+    private Request textRequest;
+    private Request binaryRequest;
+    private long begun;
+
+    /** The message that is arriving, and its frame, if it is in the middle of one. */
+    private @Nullable Exchange incoming;
+
+    private WebSocketFrames.@Nullable Header frame;
+
+    private SharedConversation(HttpConnection connection, Request handshake, String binaryType) {
+        this.connection = connection;
+        this.binaryType = binaryType;
+        textRequest = handshake.asPost(typed(Json.CONTENT_TYPE));
+        binaryRequest = handshake.asPost(typed(binaryType));
+    }
+
+    /** Completes the handshake. */
+    static SharedConversation accept(HttpConnection connection, Request request, String binaryType) {
+        String key = request.header(HttpHeaderNames.SEC_WEBSOCKET_KEY);
+        if (key == null || !"13".equals(request.header(HttpHeaderNames.SEC_WEBSOCKET_VERSION)))
+            throw new Refusal(400, "a WebSocket needs Sec-WebSocket-Key, and Sec-WebSocket-Version: 13");
+        connection.send(("HTTP/1.1 101 Switching Protocols\r\nupgrade: websocket\r\nconnection: upgrade\r\n"
+                        + "sec-websocket-accept: " + proofOf(key) + "\r\n\r\n")
+                .getBytes(ISO_8859_1));
+        return new SharedConversation(connection, request, binaryType);
+    }
+
+    @Override
+    public boolean advance(ByteBuf input) {
+        if (connection.isClosing() || isHoldingBack()) return false;
+        if (frame != null && incoming != null) return readPayload(input, frame, incoming);
+        try {
+            WebSocketFrames.Header header = frames.header(input);
+            if (header != null) begin(header, input);
+            return header != null;
+        } catch (Refusal _) {
+            close(PROTOCOL_ERROR);
+            return true;
+        }
+    }
+
+    /** The reply is the POST's own, with two more fields in front. */
+    @Override
+    public void answered(Exchange exchange) {
+        exchanges.remove(exchange);
+        if (exchange.takeReply() instanceof Exchange.Reply reply) {
+            byte[] front =
+                    ("{\"batch\":" + exchange.number + ",\"status\":" + reply.status() + ",").getBytes(ISO_8859_1);
+            int length = front.length + reply.content().length - 1;
+            WebSocketFrames.writeHeader(connection.output(length), TEXT, length).writeBytes(front);
+            connection.writeContent(reply.content(), 1);
+            connection.flushSoon();
+        }
+        if (exchange.endsConnection()) close(NORMAL_CLOSURE);
+    }
+
+    @Override
+    public boolean isHoldingBack() {
+        return !connection.channel.isWritable();
+    }
+
+    @Override
+    public Collection<Exchange> exchanges() {
+        return exchanges;
+    }
+
+    @Override
+    public @Nullable Exchange newest() {
+        return incoming != null || exchanges.isEmpty() ? incoming : exchanges.getLast();
+    }
+
+    private void begin(WebSocketFrames.Header header, ByteBuf input) {
+        switch (header.opcode()) {
+            case TEXT, BINARY -> {
+                if (incoming != null) throw WebSocketFrames.malformed();
+                if (isSetting(header, input)) changeHeader(frames.payload(input).toString(ISO_8859_1));
+                else beginMessage(header);
+            }
+            case CONTINUATION -> {
+                if (incoming == null) throw WebSocketFrames.malformed();
+                frame = header;
+            }
+            case PING -> {
+                ByteBuf echo = frames.payload(input);
+                int length = echo.readableBytes();
+                WebSocketFrames.writeHeader(connection.output(length), PONG, length)
+                        .writeBytes(echo);
+                connection.flushSoon();
+                if (incoming == null) connection.progressed();
+            }
+            case PONG -> frames.payload(input);
+            case CLOSE -> close(NORMAL_CLOSURE);
+            default -> throw WebSocketFrames.malformed();
+        }
+    }
+
+    private boolean isSetting(WebSocketFrames.Header header, ByteBuf input) {
+        if (header.opcode() != TEXT || !header.last() || !frames.isWholeAndShort(input)) return false;
+        return Character.toLowerCase((char) frames.firstByte(input)) == 'b';
+    }
+
+    private void changeHeader(String line) {
+        Matcher header = FAILOVER.matcher(line.strip());
+        if (!header.matches()) throw WebSocketFrames.malformed();
+        textRequest = textRequest.asPost(typed(Json.CONTENT_TYPE).set(header.group(1), header.group(2)));
+        binaryRequest = textRequest.asPost(typed(binaryType));
+    }
+
+    private void beginMessage(WebSocketFrames.Header header) {
+        Request request = header.opcode() == TEXT ? textRequest : binaryRequest;
+        var exchange = new Exchange(connection, request, begun++, header.last() ? header.length() : -1);
+        incoming = exchange;
+        frame = header;
+        exchanges.add(exchange);
+        if (exchanges.size() <= MOST_AT_ONCE) connection.serve(exchange);
+        else exchange.refuse(connection.server.turnAway(exchange, "this connection has too many batches unanswered"));
+    }
+
+    private boolean readPayload(ByteBuf input, WebSocketFrames.Header header, Exchange exchange) {
+        if (!frames.isPayloadOver() && !input.isReadable()) return false;
+        ByteBuf piece = frames.payload(input);
+        if (frames.isPayloadOver()) frame = null;
+        if (frame == null && header.last()) incoming = null;
+        connection.receive(exchange, piece, incoming == null);
+        return true;
+    }
+
+    private void close(int code) {
+        if (connection.isClosing()) return;
+        WebSocketFrames.writeHeader(connection.output(Short.BYTES), CLOSE, Short.BYTES)
+                .writeShort(code);
+        connection.closeAfterReplies();
+    }
+
+    private static HttpHeaders typed(String contentType) {
+        return new DefaultHttpHeaders().set(HttpHeaderNames.CONTENT_TYPE, contentType);
+    }
+
+    private static String proofOf(String key) {
+        try {
+            byte[] hash = MessageDigest.getInstance("SHA-1").digest((key + HANDSHAKE_SUFFIX).getBytes(ISO_8859_1));
+            return Base64.getEncoder().encodeToString(hash);
+        } catch (NoSuchAlgorithmException absent) {
+            throw new IllegalStateException(absent);
+        }
+    }
+}

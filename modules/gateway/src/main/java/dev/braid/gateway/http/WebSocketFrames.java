@@ -1,0 +1,83 @@
+package dev.braid.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The frames of RFC 6455, from a server's side. Netty's decoder holds a frame until it is whole, outside any budget and
+ * unseen. This passes the payload on as it comes, so a message has the limits of any other body.
+ */
+final class WebSocketFrames {
+    static final int CONTINUATION = 0, TEXT = 1, BINARY = 2, CLOSE = 8, PING = 9, PONG = 10;
+
+    /** The longest payload of a control frame, and of any frame with the shortest header. */
+    static final int SHORT_BYTES = 125;
+
+    private static final int FINAL = 0x80, RESERVED = 0x70, OPCODE = 0x0f, MASKED = 0x80;
+    private static final int LENGTH_IN_2_BYTES = 126, LENGTH_IN_8_BYTES = 127;
+
+    /** What precedes a payload. */
+    record Header(int opcode, boolean last, long length) {}
+
+    private long remainingBytes;
+    private int mask;
+
+    /** Null if more bytes are needed. A short frame is read only once it has all come. */
+    @Nullable
+    Header header(ByteBuf input) {
+        if (input.readableBytes() < 2) return null;
+        int at = input.readerIndex();
+        int flags = input.getUnsignedByte(at);
+        int second = input.getUnsignedByte(at + 1);
+        if ((flags & RESERVED) != 0 || (second & MASKED) == 0) throw malformed();
+        int code = second & ~MASKED;
+        int lengthBytes = code == LENGTH_IN_8_BYTES ? 8 : code == LENGTH_IN_2_BYTES ? 2 : 0;
+        if (input.readableBytes() < 2 + lengthBytes + Integer.BYTES + (code <= SHORT_BYTES ? code : 0)) return null;
+        input.skipBytes(2);
+        remainingBytes = lengthBytes == 8 ? input.readLong() : lengthBytes == 2 ? input.readUnsignedShort() : code;
+        if (remainingBytes < 0) throw malformed();
+        mask = input.readInt();
+        var header = new Header(flags & OPCODE, (flags & FINAL) != 0, remainingBytes);
+        if (header.opcode >= CLOSE && (code > SHORT_BYTES || !header.last)) throw malformed();
+        return header;
+    }
+
+    /** As much of the payload as has come, unmasked in place. */
+    ByteBuf payload(ByteBuf input) {
+        int length = (int) Math.min(remainingBytes, input.readableBytes());
+        int at = input.readerIndex();
+        int end = at + length;
+        long twice = (long) mask << 32 | Integer.toUnsignedLong(mask);
+        for (; at + Long.BYTES <= end; at += Long.BYTES) input.setLong(at, input.getLong(at) ^ twice);
+        for (; at < end; at++) {
+            mask = Integer.rotateLeft(mask, Byte.SIZE);
+            input.setByte(at, input.getByte(at) ^ mask);
+        }
+        remainingBytes -= length;
+        return input.readSlice(length);
+    }
+
+    /** Whether the payload is short, not empty, and has all come. */
+    boolean isWholeAndShort(ByteBuf input) {
+        return remainingBytes > 0 && remainingBytes <= Math.min(SHORT_BYTES, input.readableBytes());
+    }
+
+    int firstByte(ByteBuf input) {
+        return (input.getByte(input.readerIndex()) ^ (mask >>> 24)) & 0xff;
+    }
+
+    boolean isPayloadOver() {
+        return remainingBytes == 0;
+    }
+
+    static ByteBuf writeHeader(ByteBuf output, int opcode, int length) {
+        output.writeByte(FINAL | opcode);
+        if (length <= SHORT_BYTES) return output.writeByte(length);
+        if (length <= 0xffff) return output.writeByte(LENGTH_IN_2_BYTES).writeShort(length);
+        return output.writeByte(LENGTH_IN_8_BYTES).writeLong(length);
+    }
+
+    static Refusal malformed() {
+        return new Refusal(400, "this is not a well-formed WebSocket frame");
+    }
+}
