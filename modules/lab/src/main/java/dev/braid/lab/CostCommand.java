@@ -33,6 +33,7 @@ final class CostCommand implements Callable<Integer> {
 
     enum Format {
         JSON25(25, 2_400_000),
+        SHARED25(25, 4_800_000),
         JSON1000(1000, 16_000_000),
         BINARY(1000, 24_000_000);
 
@@ -45,7 +46,7 @@ final class CostCommand implements Callable<Integer> {
         }
     }
 
-    @Parameters(paramLabel = "FORMAT", description = "Any of json25, json1000 and binary (default: all).")
+    @Parameters(paramLabel = "FORMAT", description = "Any of json25, shared25, json1000 and binary (default: all).")
     private List<Format> formats = new ArrayList<>();
 
     @Option(names = "--top-rate", paramLabel = "ROWS", description = "The rows a second of the last step.")
@@ -71,7 +72,8 @@ final class CostCommand implements Callable<Integer> {
         var settings = new ArrayList<>(List.of(
                 "probes.count=" + probes,
                 "probes.rows_per_second=" + Math.round(probes * rowsPerProbe),
-                "probes.binary=" + (format == Format.BINARY)));
+                "probes.binary=" + (format == Format.BINARY),
+                "probes.shared=" + (format == Format.SHARED25)));
         settings.addAll(options.settings);
         return ScenarioFile.parse(LabFiles.resource("cost.yaml"), settings);
     }

@@ -23,6 +23,7 @@ probes:
   join_over: 0
   binary: false
   binary_pct: 0
+  shared: false
   hedge_ms: 50
   failover_ms: 500
   naive_pct: 10

@@ -64,15 +64,21 @@ final class LoadLane {
     }
 
     NodeClient clientOf(String url) {
-        return clients.computeIfAbsent(url, _ -> new NodeClient(loop, URI.create(url)));
+        return clients.computeIfAbsent(
+                url,
+                _ -> settings.shared()
+                        ? new SharedClient(loop, URI.create(url), token)
+                        : new RequestClient(loop, URI.create(url)));
     }
 
-    byte[] requestHead(PlannedSource source, int failoverMillis) {
+    NodeClient.Head requestHead(PlannedSource source, int failoverMillis) {
         String failover = failoverMillis > 0 ? "\r\nBraid-Failover-Ms: " + failoverMillis : "";
-        return ("POST /v1/streams/" + source.stream() + "/batches HTTP/1.1\r\nHost: "
+        String type = encoder.contentType(source);
+        byte[] bytes = ("POST /v1/streams/" + source.stream() + "/batches HTTP/1.1\r\nHost: "
                         + source.site().name() + "\r\nAuthorization: Bearer " + token + failover + "\r\nContent-Type: "
-                        + encoder.contentType(source) + "\r\nContent-Length: ")
+                        + type + "\r\nContent-Length: ")
                 .getBytes(StandardCharsets.US_ASCII);
+        return new NodeClient.Head(source.stream(), !type.endsWith("json"), failoverMillis, bytes);
     }
 
     void at(long epochMillis, Runnable task) {

@@ -29,7 +29,7 @@ final class Sender {
     private final List<Integer> refused = new ArrayList<>();
     private final Map<Integer, List<Long>> lateWindows = new TreeMap<>();
     private byte @Nullable [] nextBody;
-    private byte[] head;
+    private NodeClient.Head head;
     private int declaredMillis;
     private int made;
     private int sent;

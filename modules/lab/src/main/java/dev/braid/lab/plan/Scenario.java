@@ -53,6 +53,7 @@ public record Scenario(
             int joinOver,
             boolean binary,
             int binaryPct,
+            boolean shared,
             int hedgeMs,
             int failoverMs,
             double naivePct,
