@@ -54,6 +54,7 @@ paths:
         - {name: from, in: query, required: true, description: The first window., schema: {type: integer, format: int64}}
         - {name: to, in: query, required: true, description: The last window., schema: {type: integer, format: int64}}
         - {name: sealed, in: query, description: Answers 503 while a window of the range is still open., schema: {type: boolean, default: false}}
+        - {name: arrivals, in: query, description: Adds earlier batches whose late rows arrived in the range., schema: {type: boolean, default: false}}
       responses:
         "200":
           description: One batch on each line
@@ -506,6 +507,7 @@ components:
         rows: {type: array, maxItems: 1000000, items: {type: object, description: The stream's columns}}
         one_off: {type: string, readOnly: true, description: The identity of a one-off request.}
         late_windows: {type: array, readOnly: true, items: {type: integer, format: int64}}
+        arrived: {type: integer, format: int64, readOnly: true, description: The sealed window in which its late rows arrived.}
     Receipt:
       type: object
       required: [saved, late_windows, open_from]
@@ -523,6 +525,7 @@ components:
         window: {type: integer, format: int64}
         late: {type: boolean}
         missing_sources: {type: integer}
+        allowed_lateness_ms: {type: integer, format: int64, description: Present if the query waits for late rows. The deadline is that much later.}
         partial: {type: boolean, description: Present if the window looks back on input that the query never had}
         left_out_sites: {type: array, items: {type: string}}
         tables_lack_sites: {type: array, items: {type: string}, description: The sites that count though a table lacks some of their earlier rows}
@@ -537,6 +540,7 @@ components:
         stale: {type: boolean}
         waiting_for: {type: array, items: {type: string}}
         paused_because: {type: string}
+        allowed_lateness_ms: {type: integer, format: int64}
     Site:
       type: object
       required: [name, region, nodes]

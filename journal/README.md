@@ -15,6 +15,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [ingest-agreement](ingest-agreement.md) | How a trio agrees on a window's batches |
 | [overlapping-batches](overlapping-batches.md) | Letting only one of two overlapping batches count |
 | [batch-identity](batch-identity.md) | Knowing a request again, whichever columns a node knew |
+| [arrivals](arrivals.md) | Giving late rows one agreed window of arrival, and queries that wait for them |
 | [one-offs](one-offs.md) | Requests that cover no time |
 | [closing-on-evidence](closing-on-evidence.md), [window-closing](window-closing.md) | When a site gives up on a silent source |
 | [fencing](fencing.md) | Restarting beside a dead member |

@@ -6,7 +6,7 @@ import { Windows } from './windows.js';
 /** @import { Cluster, Gateway } from './cluster.js' */
 
 /** After a longer break, the present matters more than what was missed, which history still has. */
-const LONGEST_REPLAY_SECONDS = 300;
+const LONGEST_REPLAY_MS = 300_000;
 const MOST_PATIENCE_MS = 60_000;
 
 /**
@@ -84,7 +84,7 @@ export class Feed {
   /** @param {Gateway} gateway @returns {string} this query's part of the request */
   subscribe(gateway) {
     const after = this.windows.newest ?? 0;
-    const resumes = this.#followsOn && this.#cluster.now() / 1000 - after < LONGEST_REPLAY_SECONDS;
+    const resumes = this.#followsOn && this.#cluster.now() - this.windows.dueAt(after) < LONGEST_REPLAY_MS;
     const earlier = this.#subscriptions.get(gateway);
     this.#subscriptions.set(gateway, { gateway, heardAt: 0, waitingFor: [], ...earlier, timed: resumes, after });
     return resumes ? `${this.query}:${after + 1}` : this.query;
@@ -102,12 +102,14 @@ export class Feed {
     if (!subscription) return;
     if (!this.heard.length || (type === 'end' && subscription.gaveWindows)) this.#mayBeAnother = true;
     subscription.heardAt = this.#cluster.now();
-    if (type === 'status')
+    if (type === 'status') {
+      this.windows.latenessMs = data.allowed_lateness_ms ?? 0;
       Object.assign(subscription, {
         stale: data.stale,
         waitingFor: data.waiting_for,
         pausedBecause: data.paused_because,
       });
+    }
     if (type === 'end') this.#end(gateway, data.error);
     if (type !== 'window') return;
     if (data.window > subscription.after) this.refusal = '';

@@ -1,5 +1,5 @@
 import { SILENCE_MS } from './events.js';
-import { DEADLINE_MS, endOf } from './windows.js';
+import { DEADLINE_MS } from './windows.js';
 
 /** @import { Windows } from './windows.js' */
 
@@ -18,13 +18,14 @@ import { DEADLINE_MS, endOf } from './windows.js';
 export function freshness(feed, now, emptyIsGood = false) {
   const { newest, arrivals } = feed.windows;
   if (feed.refusal) return { state: 'stale', cause: `The results have ended: ${feed.refusal}` };
-  if (newest === undefined || now > endOf(newest + 1) + DEADLINE_MS) return overdue(feed, now);
+  if (newest === undefined || now > feed.windows.dueAt(newest + 1) + DEADLINE_MS) return overdue(feed, now);
   if (feed.heard.length && feed.heard.every((line) => line.stale)) return overdue(feed, now);
   const arrival = arrivals.get(newest);
   if (arrival?.late) return { state: 'late', cause: 'The newest window missed its deadline' };
   if (!emptyIsGood && feed.windows.get(newest)?.rows.length === 0)
     return { state: 'empty', cause: 'On time, but the window has no rows' };
-  return { state: 'live', cause: 'Results are on time' };
+  const waits = feed.windows.latenessMs ? `, each after ${feed.windows.latenessMs / 1000} s of allowed lateness` : '';
+  return { state: 'live', cause: `Results are on time${waits}` };
 }
 
 /** @param {Listener} feed @param {number} now @returns {{state: State, cause: string}} */

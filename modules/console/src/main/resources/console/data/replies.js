@@ -9,7 +9,7 @@
  *   sql: string}} Query
  * @typedef {{region: string, query: string, running: boolean, lacks: {stream: string, sites: string[]}[]}} RegionalFeed
  * @typedef {{window: number, late: boolean, missing_sources: number, left_out_sites?: string[], more_rows?: number,
- *   partial?: boolean, rows: Row[]}} Result
+ *   partial?: boolean, allowed_lateness_ms?: number, rows: Row[]}} Result
  * @typedef {{name: string, role: string, read_token: string, node: string, other_gateways: string[],
  *   server_time: number}} Session
  * @typedef {{code: string, problem: string, affects: string, advice: string}} Problem

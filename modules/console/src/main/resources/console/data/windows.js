@@ -22,6 +22,8 @@ export class Windows {
   newest;
   /** The gateways have none before this one. */
   oldest = 0;
+  /** The query's allowed lateness, by which its next window is due later. */
+  latenessMs = 0;
   /** How the first copy of each window came, if the page was listening then. @type {Map<number, Arrival>} */
   arrivals = new Map();
 
@@ -29,6 +31,11 @@ export class Windows {
   #results = new Map();
   #wanted = { from: 0, to: -1 };
   #newestKept = NEWEST_KEPT;
+
+  /** The moment from which a window's delay counts. @param {number} window */
+  dueAt(window) {
+    return endOf(window) + this.latenessMs;
+  }
 
   /** @param {number | undefined} window */
   get(window) {
@@ -71,9 +78,12 @@ export class Windows {
   add(result, arrivedAt) {
     const { window } = result;
     const isNew = this.newest === undefined || window > this.newest;
-    if (isNew) this.newest = window;
+    if (isNew) {
+      this.newest = window;
+      this.latenessMs = result.allowed_lateness_ms ?? 0;
+    }
     if (isNew && arrivedAt !== undefined) {
-      const delayMs = Math.max(0, arrivedAt - endOf(window));
+      const delayMs = Math.max(0, arrivedAt - endOf(window) - (result.allowed_lateness_ms ?? 0));
       this.arrivals.set(window, { delayMs, late: result.late || delayMs > DEADLINE_MS, empty: !result.rows.length });
       for (const old of this.arrivals.keys()) {
         if (old > window - ARRIVALS_KEPT) break;

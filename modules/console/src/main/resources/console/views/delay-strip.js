@@ -1,4 +1,4 @@
-import { DEADLINE_MS, endOf, range } from '../data/windows.js';
+import { DEADLINE_MS, range } from '../data/windows.js';
 import { html, repeat } from '../libraries.js';
 import { clock, count } from './format.js';
 
@@ -15,7 +15,7 @@ const FULL_HEIGHT_MS = 2500;
  * @param {Partial<Place>} past where to look at a window, if not in this view
  */
 export function delayStrip(app, feed, at, past) {
-  const overdue = Math.floor((app.cluster.now() - DEADLINE_MS) / 1000) - 1;
+  const overdue = Math.floor((app.cluster.now() - feed.windows.latenessMs - DEADLINE_MS) / 1000) - 1;
   const present = Math.max(feed.windows.newest ?? 0, overdue);
   const last = at === undefined ? present : Math.min(present, at + MARKS / 2);
   const windows = range(last - MARKS + 1, last);
@@ -53,7 +53,7 @@ function describe(feed, window, now) {
     const words = `${late ? 'late' : 'on time'}, ${count(Math.round(delayMs))} ms${empty ? ', no rows' : ''}`;
     return { kind: `${late ? 'late' : 'on-time'} ${empty ? 'no-rows' : ''}`, words, delayMs };
   }
-  const awaitedAfter = feed.windows.newest ?? Math.floor(feed.startedAt / 1000);
-  if (window > awaitedAfter) return { kind: 'overdue', words: 'overdue', delayMs: now - endOf(window) };
+  const awaitedAfter = feed.windows.newest ?? Math.floor((feed.startedAt - feed.windows.latenessMs) / 1000);
+  if (window > awaitedAfter) return { kind: 'overdue', words: 'overdue', delayMs: now - feed.windows.dueAt(window) };
   return { kind: 'unheard', words: 'the page was not listening', delayMs: 0 };
 }

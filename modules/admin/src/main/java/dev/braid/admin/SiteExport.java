@@ -13,6 +13,7 @@ import dev.braid.frame.BatchParser;
 import dev.braid.frame.RowOrder;
 import dev.braid.frame.Schema;
 import dev.braid.platform.Progress;
+import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
 import java.io.BufferedOutputStream;
@@ -21,6 +22,11 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.zip.GZIPOutputStream;
 
 /** One site's part of {@code braid export}. It goes in pieces, so that a node's failure costs only the piece under way. */
@@ -58,6 +64,9 @@ final class SiteExport {
     long run(Job job) throws IOException {
         Path piece = Files.createTempFile("braid-export", null);
         piece.toFile().deleteOnExit();
+        // Until the last window is sealed, an early piece can't say which of its late rows arrive within the span.
+        if (job.last() - job.first() >= PIECE_WINDOWS) fetch(job, job.last(), job.last(), piece);
+
         long rows = 0;
         for (long first = job.first(); first <= job.last(); first += PIECE_WINDOWS) {
             long last = Math.min(job.last(), first + PIECE_WINDOWS - 1);
@@ -71,14 +80,14 @@ final class SiteExport {
     }
 
     private long fetch(Job job, long first, long last, Path piece) throws IOException {
-        String path = "streams/%s/batches?site=%s&from=%d&to=%d&sealed=true"
+        String path = "streams/%s/batches?site=%s&from=%d&to=%d&sealed=true&arrivals=true"
                 .formatted(Connection.escape(job.stream()), Connection.escape(name), first, last);
         try {
             return nodes.download(path, batches -> {
                 OutputStream file = Files.newOutputStream(piece);
                 // Compressed pieces, one after the other, are one gzip file.
                 try (var out = new BufferedOutputStream(job.compressed() ? new GZIPOutputStream(file) : file)) {
-                    return write(job, batches, Windows.startMillis(first), Windows.endMillis(last), out);
+                    return write(job, batches, first, last, out);
                 }
             });
         } catch (IOException | MalformedException e) {
@@ -89,10 +98,11 @@ final class SiteExport {
         }
     }
 
-    private long write(Job job, InputStream batches, long from, long until, OutputStream out) throws IOException {
-        Schema schema = job.schema();
+    private long write(Job job, InputStream batches, long first, long last, OutputStream out) throws IOException {
         ArrayNode leftOut = spansLeftOut(job);
-        var parser = new BatchParser(schema);
+        if (first == job.first() && !leftOut.isEmpty()) write(emptyBatch(first).set("left_out", leftOut), out);
+
+        var parser = new BatchParser(job.schema());
         long rows = 0;
         try (MappingIterator<ObjectNode> lines =
                 JSON.readerFor(ObjectNode.class).readValues(exactly(batches))) {
@@ -101,21 +111,54 @@ final class SiteExport {
                 if (batch.has("error"))
                     throw new IOException(batch.path("error").asText());
                 if (!filter.admitsSource(batch.path("source"))) continue;
+                List<ObjectNode> parts = parts(batch, job, first, last);
+                if (parts.isEmpty()) continue;
+
                 byte[] whole = JSON.writeValueAsBytes(batch);
-                int kept = trim(batch, from, until);
-                if (kept == 0) continue;
-                batch.put(
-                        "part_of",
-                        RowOrder.identity(
-                                        parser.json(whole, 0, whole.length, -1).batch(), schema)
-                                .toString());
-                if (rows == 0 && !leftOut.isEmpty()) batch.set("left_out", leftOut);
-                out.write(JSON.writeValueAsBytes(batch.put("site", name).put("region", region)));
-                out.write('\n');
-                rows += kept;
+                Digest identity = RowOrder.identity(
+                        parser.json(whole, 0, whole.length, -1).batch(), job.schema());
+                for (ObjectNode part : parts) {
+                    write(part.put("part_of", identity.toString()), out);
+                    rows += part.path("rows").size();
+                }
             }
         }
         return rows;
+    }
+
+    private void write(ObjectNode batch, OutputStream out) throws IOException {
+        out.write(JSON.writeValueAsBytes(batch.put("site", name).put("region", region)));
+        out.write('\n');
+    }
+
+    /** Carries what must be said of a site even if it has no rows. */
+    private static ObjectNode emptyBatch(long window) {
+        ObjectNode batch = JSON.createObjectNode()
+                .put("source", "braid export")
+                .put("from", Windows.startMillis(window))
+                .put("until", Windows.startMillis(window))
+                .put("last", true);
+        batch.putArray("rows");
+        batch.putArray("late_windows");
+        return batch;
+    }
+
+    /**
+     * What a piece takes of a batch, so that no row is in two: the rows of its own windows, and the late rows from before the
+     * whole span that arrived in them, which tables took.
+     */
+    private List<ObjectNode> parts(ObjectNode batch, Job job, long first, long last) {
+        var parts = new ArrayList<ObjectNode>(List.of(cut(batch, first, last, _ -> true)));
+        long arrived = batch.path("arrived").asLong(Long.MAX_VALUE);
+        if (first <= arrived && arrived <= last) {
+            Set<Long> late = batch.path("late_windows")
+                    .valueStream()
+                    .map(JsonNode::asLong)
+                    .collect(Collectors.toSet());
+            parts.add(cut(batch, 0, job.first() - 1, late::contains).put("before_span", true));
+        }
+        parts.removeIf(part -> part.path("rows").isEmpty());
+        return parts;
     }
 
     /** The job's windows that each query gave without this site. */
@@ -143,16 +186,15 @@ final class SiteExport {
         };
     }
 
-    /** Cuts a batch down to this piece's time, so that no row is in two pieces. Returns how many rows stay. */
-    private int trim(ObjectNode batch, long from, long until) {
-        ArrayNode kept = JSON.createArrayNode();
+    private ObjectNode cut(ObjectNode batch, long first, long last, LongPredicate chosenWindows) {
+        ObjectNode part = JSON.createObjectNode().setAll(batch);
+        part.put("from", Math.max(Windows.startMillis(first), batch.path("from").asLong()));
+        part.put("until", Math.min(Windows.endMillis(last), batch.path("until").asLong()));
+        ArrayNode kept = part.putArray("rows");
         for (JsonNode row : batch.path("rows")) {
-            long time = row.elements().next().asLong();
-            if (time >= from && time < until && filter.admitsRow(row)) kept.add(row);
+            long window = Windows.of(row.elements().next().asLong());
+            if (first <= window && window <= last && chosenWindows.test(window) && filter.admitsRow(row)) kept.add(row);
         }
-        batch.put("from", Math.max(from, batch.path("from").asLong()))
-                .put("until", Math.min(until, batch.path("until").asLong()))
-                .set("rows", kept);
-        return kept.size();
+        return part;
     }
 }

@@ -40,6 +40,7 @@ class ExportCommandTest {
     private final List<String> shownMeanwhile = new CopyOnWriteArrayList<>();
     private HttpServer node;
     private volatile boolean hearsPlacer = true;
+    private volatile String batches = BATCH;
     private int status;
 
     @BeforeEach
@@ -50,7 +51,7 @@ class ExportCommandTest {
             String path = exchange.getRequestURI().getPath();
             shownMeanwhile.addAll(List.of(directory.toFile().list((_, name) -> !name.startsWith("."))));
             String answer =
-                    path.endsWith("batches") ? BATCH : path.endsWith("/s") ? STREAM : CATALOG.formatted(address);
+                    path.endsWith("batches") ? batches : path.endsWith("/s") ? STREAM : CATALOG.formatted(address);
             if (path.endsWith("status")) answer = "{\"from_placer\": " + hearsPlacer + "}";
             exchange.sendResponseHeaders(200, 0);
             exchange.getResponseBody().write(answer.getBytes(StandardCharsets.UTF_8));
@@ -83,6 +84,29 @@ class ExportCommandTest {
         assertThat(export("--only=site=ams"))
                 .contains(
                         "\"left_out\":[{\"query\":\"q\",\"from\":100,\"to\":100},{\"query\":\"open\",\"from\":101,\"to\":102}]");
+    }
+
+    @Test
+    void soDoesOneInWhichTheSiteHasNoRows() throws Exception {
+        batches = "\n";
+        assertThat(export("--only=site=ams")).contains("\"rows\":[]", "\"left_out\":[{", "\"site\":\"ams\"");
+    }
+
+    @Test
+    void lateRowsFromBeforeTheSpanAreInItIfTheyArrivedThere() throws Exception {
+        String batch = """
+                {"source":"p","from":98000,"until":101000,"rows":[{"ts":98000},{"ts":99000},{"ts":100000}],\
+                "late_windows":[98,100],"arrived":%d}""";
+        batches = batch.formatted(102);
+        assertThat(export("--only=site=ams").lines().skip(1))
+                .satisfiesExactly(
+                        own -> assertThat(own)
+                                .contains("[{\"ts\":100000}]", "\"arrived\":102")
+                                .doesNotContain("before_span"),
+                        early -> assertThat(early)
+                                .contains("[{\"ts\":98000}]", "\"arrived\":102", "\"before_span\":true"));
+        batches = batch.formatted(103);
+        assertThat(export("--only=site=ams")).doesNotContain("98000");
     }
 
     @Test

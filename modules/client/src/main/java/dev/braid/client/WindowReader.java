@@ -62,6 +62,7 @@ public final class WindowReader implements AutoCloseable {
     private long refusalsInARow;
     private long bufferedChars;
     private long next;
+    private long latenessMillis;
     private int patience = LEAST_PATIENCE;
     private @Nullable IOException failure;
 
@@ -85,7 +86,7 @@ public final class WindowReader implements AutoCloseable {
 
     /** Whether the next window is past its deadline by this machine's clock, whatever the reason. */
     public synchronized boolean stale() {
-        return next != NEWEST && System.currentTimeMillis() > Windows.deadlineMillis(next);
+        return next != NEWEST && System.currentTimeMillis() > Windows.deadlineMillis(next) + latenessMillis;
     }
 
     @Override
@@ -127,12 +128,18 @@ public final class WindowReader implements AutoCloseable {
                     kind = line.substring("event:".length()).strip();
                     statuses = kind.equals("status") ? statuses + 1 : 0;
                     if (scouts && givesUpAfter(statuses)) return;
+                } else if (line.startsWith("data:") && kind.equals("status")) {
+                    noteLateness(Replies.JSON.readTree(line.substring("data:".length())));
                 } else if (line.startsWith("data:")
                         && kind.equals("window")
                         && !offer(Replies.JSON.readTree(line.substring("data:".length())), line.length())) return;
         } finally {
             connection.disconnect();
         }
+    }
+
+    private synchronized void noteLateness(JsonNode event) {
+        latenessMillis = event.path("allowed_lateness_ms").asLong();
     }
 
     private synchronized boolean givesUpAfter(int statuses) {
@@ -154,6 +161,7 @@ public final class WindowReader implements AutoCloseable {
         arrived.add(new Arrival(new Window(window, event.path("late").asBoolean(), event.path("rows"), event), chars));
         bufferedChars += chars;
         next = window + 1;
+        noteLateness(event);
         patience = LEAST_PATIENCE;
         refusing.clear();
         notifyAll();

@@ -5,6 +5,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * A line of an export, with its line feed: the batch as it was sent, and its late windows. It comes in pieces, since it
@@ -14,12 +15,14 @@ public final class ExportLine {
     private final ByteArrayOutputStream out = new ByteArrayOutputStream();
     private final Batch batch;
     private final List<Long> lateWindows;
+    private final OptionalLong arrived;
     private final Rows rows;
     private final ExtraFields extras;
     private final JsonGenerator json = JsonRows.generator(out);
     private int nextRow;
 
-    public ExportLine(Batch batch, Schema schema, List<Long> lateWindows) {
+    public ExportLine(Batch batch, Schema schema, List<Long> lateWindows, OptionalLong arrived) {
+        this.arrived = arrived;
         this.batch = batch;
         this.lateWindows = lateWindows;
         rows = new Rows(schema);
@@ -68,6 +71,7 @@ public final class ExportLine {
         json.writeArrayFieldStart("late_windows");
         for (long window : lateWindows) json.writeNumber(window);
         json.writeEndArray();
+        if (arrived.isPresent()) json.writeNumberField("arrived", arrived.getAsLong());
         json.writeEndObject();
         json.writeRaw('\n');
         json.close();

@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** Writes rows as JSON objects with every column, nulls too. Timestamps are milliseconds since the epoch. */
 public final class JsonRows {
@@ -63,7 +64,7 @@ public final class JsonRows {
 
     /** A whole {@link ExportLine}, for a batch that is known to be small. */
     public static byte[] exportLine(Batch batch, Schema schema, List<Long> lateWindows) {
-        return new ExportLine(batch, schema, lateWindows).next(Integer.MAX_VALUE);
+        return new ExportLine(batch, schema, lateWindows, OptionalLong.empty()).next(Integer.MAX_VALUE);
     }
 
     static JsonGenerator generator(OutputStream out) {

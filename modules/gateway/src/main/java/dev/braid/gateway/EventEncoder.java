@@ -1,9 +1,12 @@
 package dev.braid.gateway;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import dev.braid.gateway.http.Json;
 import dev.braid.gateway.http.Refusal;
 import dev.braid.gateway.http.ReplyStream;
 import dev.braid.results.ResultWindow;
+import dev.braid.wire.Windows;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -18,6 +21,7 @@ final class EventEncoder {
     private @Nullable List<String> lastWaitingFor;
     private @Nullable String lastPausedBecause;
     private boolean lastStale;
+    private long lastLateness;
     private byte[] status = new byte[0];
 
     private static final byte[] WINDOW_TAIL = "}\n\n".getBytes(StandardCharsets.US_ASCII);
@@ -42,18 +46,22 @@ final class EventEncoder {
         return windowHead;
     }
 
-    void status(boolean stale, List<String> waitingFor, @Nullable String pausedBecause, ReplyStream out) {
+    void status(
+            boolean stale, List<String> waitingFor, @Nullable String pausedBecause, long lateness, ReplyStream out) {
         if (stale != lastStale
+                || lateness != lastLateness
                 || !waitingFor.equals(lastWaitingFor)
                 || !Objects.equals(pausedBecause, lastPausedBecause)) {
             lastPausedBecause = pausedBecause;
             lastStale = stale;
+            lastLateness = lateness;
             lastWaitingFor = List.copyOf(waitingFor);
             status = event("status", Json.object(json -> {
                 json.writeStringField("query", query);
                 json.writeBooleanField("stale", stale);
                 Json.texts(json, "waiting_for", waitingFor);
                 if (pausedBecause != null) json.writeStringField("paused_because", pausedBecause);
+                writeLateness(json, lateness);
             }));
         }
         out.write(status);
@@ -73,6 +81,7 @@ final class EventEncoder {
             json.writeBooleanField("late", late);
             json.writeNumberField("missing_sources", window.missingSources());
             if (window.partial()) json.writeBooleanField("partial", true);
+            writeLateness(json, window.latenessWindows());
             if (!window.leftOutSites().isEmpty()) Json.texts(json, "left_out_sites", window.leftOutSites());
             if (!window.keptInTables().isEmpty()) Json.texts(json, "kept_in_tables", window.keptInTables());
             if (!window.tablesLackSites().isEmpty()) Json.texts(json, "tables_lack_sites", window.tablesLackSites());
@@ -81,6 +90,10 @@ final class EventEncoder {
         String unclosed = new String(fields, 0, fields.length - 1, StandardCharsets.UTF_8);
         return ("event: window\nid: " + window.window() + "\ndata: " + unclosed + ",\"rows\":")
                 .getBytes(StandardCharsets.UTF_8);
+    }
+
+    private static void writeLateness(JsonGenerator json, long windows) throws IOException {
+        if (windows > 0) json.writeNumberField("allowed_lateness_ms", windows * Windows.LENGTH_MILLIS);
     }
 
     private static byte[] event(String type, byte[] json) {

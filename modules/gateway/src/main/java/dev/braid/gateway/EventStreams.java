@@ -207,7 +207,12 @@ final class EventStreams {
 
             @Override
             public void status(boolean stale, List<String> waitingFor) {
-                encoder.status(stale, waitingFor, stale ? feed.pausedBecause() : null, reply);
+                encoder.status(
+                        stale,
+                        waitingFor,
+                        stale ? feed.pausedBecause() : null,
+                        feed.latenessWindows(feed.nextWindow()),
+                        reply);
             }
 
             @Override

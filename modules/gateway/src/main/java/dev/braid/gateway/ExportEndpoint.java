@@ -188,6 +188,12 @@ final class ExportEndpoint {
         }
 
         private void onPage(List<ExportOutcome.SavedBatch> batches) {
+            if (!batches.stream().allMatch(saved -> saved.batch().fits(schema))) {
+                fail(new Refusal(
+                        503, "the export is incomplete: the stream has gained a column since this node began it"));
+                return;
+            }
+
             ownPageBytes = batches.stream()
                     .mapToLong(saved -> saved.batch().bytes().length)
                     .sum();
@@ -229,7 +235,7 @@ final class ExportEndpoint {
                 ExportLine current = line;
                 if (current == null) {
                     ExportOutcome.SavedBatch saved = page.remove();
-                    current = new ExportLine(saved.batch(), schema, saved.lateWindows());
+                    current = new ExportLine(saved.batch(), schema, saved.lateWindows(), saved.arrived());
                 }
                 pieces.add(current.next(STEP_BYTES));
                 bytes += pieces.getLast().length;

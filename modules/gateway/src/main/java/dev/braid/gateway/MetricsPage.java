@@ -70,10 +70,12 @@ final class MetricsPage {
             boolean stopped = !query.isOpen() || (feed != null && feed.endedBecause() != null);
             metrics.gauge(STOPPED, "Whether the query has been stopped", () -> stopped ? 1 : 0, "query", query.name());
             if (feed == null || stopped) continue;
-            long waitingMillis = Math.max(0, backend.loop().wallMillis() - Windows.endMillis(feed.nextWindow()));
+            long next = feed.nextWindow();
+            long waitingMillis =
+                    Math.max(0, backend.loop().wallMillis() - Windows.endMillis(next + feed.latenessWindows(next)));
             metrics.gauge(
                     OVERDUE,
-                    "How long ago the next window ended; over 2 is stale",
+                    "How long ago the next window was due; over 2 is stale",
                     () -> (double) waitingMillis / 1000,
                     "query",
                     query.name());

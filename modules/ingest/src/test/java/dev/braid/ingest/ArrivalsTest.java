@@ -39,6 +39,17 @@ class ArrivalsTest {
     }
 
     @Test
+    void rowsFromBeforeATriosFirstWindowReachADelayedLogToo() {
+        site = new TestSite(1).start();
+        Batch batch = late("a", site.firstWindow - 10, 6);
+        site.save(0, batch);
+        long first = site.firstWindow - TestSite.LATENESS;
+        TestSite.Sealed window = site.run(3000).delayed.get(TestSite.SITE).get(first);
+        assertThat(window.batches()).containsExactly(batch.digest());
+        assertThat(window.arrivals().get(batch.digest())).containsExactly(first - 4, first - 3, first - 2, first - 1);
+    }
+
+    @Test
     void aSourceWhoseBacklogCameInTimeIsNotMissingFromADelayedWindow() {
         site.addProbes(4, false);
         site.run(5000).probes.getFirst().fallSilent(3000);

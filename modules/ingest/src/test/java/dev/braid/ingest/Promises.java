@@ -106,7 +106,7 @@ final class Promises {
                             .computeIfAbsent(batch.digest(), _ -> new ArrayList<>())
                             .add(window);
         });
-        for (long window = site.firstWindow; window <= last; window++) {
+        for (long window = site.firstWindow - TestSite.LATENESS; window <= last; window++) {
             // Windows that are sealed in a rush may expire before they are due.
             if (site.keepWindows <= last - window && !isDelayedEverywhere(site, window)) continue;
             var held = new HashSet<Digest>();

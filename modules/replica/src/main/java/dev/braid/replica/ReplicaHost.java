@@ -50,7 +50,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +70,9 @@ public final class ReplicaHost implements Replicas {
     private static final int MOST_STAND_INS = 8;
     private static final double MOST_LOAD_TO_STAND_IN = 0.6;
 
+    /** A trio's log as the queries with one allowed lateness read it. */
+    private record LogView(String trio, long lateness) {}
+
     private final Platform platform;
     private final NodeId self;
     private final Ingest ingest;
@@ -82,7 +84,7 @@ public final class ReplicaHost implements Replicas {
     private final Map<Partition, Long> retired = new LinkedHashMap<>();
 
     private final Set<Partition> standIns = new LinkedHashSet<>();
-    private final Map<String, SiteStages> trios = new TreeMap<>();
+    private final Map<LogView, SiteStages> trios = new LinkedHashMap<>();
     private final FencedStreams streams;
     private final TableHost tables;
     private final SharedStreams shared =
@@ -362,21 +364,24 @@ public final class ReplicaHost implements Replicas {
 
     private void followTrios(Dataflow flow) {
         Topology topology = flow.catalog().topology();
-        for (Map.Entry<String, SiteStages> trio : new TreeMap<>(trios).entrySet()) {
-            boolean member = trio.getValue().log().equals(ingest.sealedLog(trio.getKey()));
+        for (Map.Entry<LogView, SiteStages> trio : new LinkedHashMap<>(trios).entrySet()) {
+            boolean member = ingest.sealedLog(trio.getKey().trio()) instanceof SealedLog log
+                    && trio.getValue().log().equals(log.delayedBy(trio.getKey().lateness()));
             trio.getValue().keepOnly(partition -> member && usable(partition) != null);
             if (!member) trios.remove(trio.getKey());
         }
         for (Trio trio : topology.trios()) {
             SealedLog log = trio.members().contains(self) ? ingest.sealedLog(trio.name()) : null;
             if (log == null) continue;
-            SiteStages stages =
-                    trios.computeIfAbsent(trio.name(), _ -> new SiteStages(context, topology.site(trio.site()), log));
+            Function<LogView, SiteStages> begin =
+                    view -> new SiteStages(context, topology.site(trio.site()), log.delayedBy(view.lateness()));
             for (Query query : flow.catalog().queriesAndJobs())
                 for (int stage = 0; stage < query.plan().stages().size(); stage++) {
                     var partition = new Partition(query.id(), stage, trio.name(), 0, 1);
                     if (usable(partition) != null && flow.isSitePartition(query, partition))
-                        stages.add(query, partition, codeOf(query), failure -> giveUp(partition, failure));
+                        trios.computeIfAbsent(
+                                        new LogView(trio.name(), query.plan().latenessWindows()), begin)
+                                .add(query, partition, codeOf(query), failure -> giveUp(partition, failure));
                 }
         }
     }
@@ -386,8 +391,7 @@ public final class ReplicaHost implements Replicas {
         StreamName name = StreamName.parse(key);
         if (name == null) return null;
         FrameStreams.Source source = openReplica(name, outlet);
-        if (source == null && trios.get(name.partition().zone()) instanceof SiteStages stages)
-            source = stages.open(name, outlet);
+        for (SiteStages stages : trios.values()) if (source == null) source = stages.open(name, outlet);
         return source != null ? source : shared.open(name, outlet);
     }
 

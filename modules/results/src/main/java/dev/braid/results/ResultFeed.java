@@ -17,6 +17,11 @@ public interface ResultFeed {
     /** The first window that has not arrived yet. */
     long nextWindow();
 
+    /** The allowed lateness of the version that gives a window, by which that is due later. */
+    default long latenessWindows(long window) {
+        return 0;
+    }
+
     /** Why no window from {@link #nextWindow()} on will ever come, if the query was dropped or stopped. */
     @Nullable
     String endedBecause();

@@ -113,7 +113,11 @@ public final class ResultKeeper implements Results {
     @Override
     public long safeBeforeWindow() {
         long safe = serving ? Long.MAX_VALUE : 0;
-        for (Kept each : kept.values()) safe = Math.min(safe, each.version().safeBefore());
+        for (Kept each : kept.values()) {
+            // A query that runs behind would otherwise hide the holes in the others' newest windows.
+            long lateness = each.version().query().plan().latenessWindows();
+            safe = Math.min(safe - lateness, each.version().safeBefore()) + lateness;
+        }
         return safe;
     }
 

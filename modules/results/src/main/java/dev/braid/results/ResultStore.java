@@ -35,6 +35,7 @@ final class ResultStore {
     private final List<String> keptInTables;
     private final List<String> tablesLackSites;
     private final long wholeFrom;
+    private final long latenessWindows;
     private final WindowCache recent;
 
     /** History that found the disk full, on its way to a console. */
@@ -47,6 +48,7 @@ final class ResultStore {
         leftOutSites = query.leftOutSites();
         keptInTables = query.sitesKeptInTables(topology);
         tablesLackSites = query.sitesLackingInTables();
+        latenessWindows = query.plan().latenessWindows();
         wholeFrom = query.wholeFromWindow();
     }
 
@@ -145,6 +147,7 @@ final class ResultStore {
                 moreRows,
                 keptInTables,
                 tablesLackSites,
-                window < wholeFrom);
+                window < wholeFrom,
+                latenessWindows);
     }
 }

@@ -9,6 +9,7 @@ import java.util.List;
  * @param moreRows how many further rows were cut off because the result was too large
  * @param keptInTables those of the sites left out whose earlier rows may count all the same
  * @param tablesLackSites the sites that count, though tables lack some of their earlier rows
+ * @param latenessWindows how much later than usual it was due
  */
 public record ResultWindow(
         long window,
@@ -18,8 +19,9 @@ public record ResultWindow(
         long moreRows,
         List<String> keptInTables,
         List<String> tablesLackSites,
-        boolean partial) {
+        boolean partial,
+        long latenessWindows) {
     public ResultWindow(long window, int missingSources, List<String> leftOutSites, byte[] rowsJson) {
-        this(window, missingSources, leftOutSites, rowsJson, 0, List.of(), List.of(), false);
+        this(window, missingSources, leftOutSites, rowsJson, 0, List.of(), List.of(), false, 0);
     }
 }

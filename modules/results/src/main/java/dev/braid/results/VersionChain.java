@@ -61,6 +61,14 @@ final class VersionChain implements ResultFeed {
     }
 
     @Override
+    public long latenessWindows(long window) {
+        for (VersionFeed version : versions)
+            if (window < version.query().endWindow() || version.equals(versions.getLast()))
+                return version.query().plan().latenessWindows();
+        return 0;
+    }
+
+    @Override
     public @Nullable String endedBecause() {
         if (versions.isEmpty()) return DROPPED;
         VersionFeed current = current();

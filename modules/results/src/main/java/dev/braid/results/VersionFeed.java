@@ -9,7 +9,6 @@ import dev.braid.replica.flow.Horizons;
 import dev.braid.replica.flow.Producer;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.protocol.ReplicaMessage;
-import dev.braid.wire.Windows;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -165,8 +164,7 @@ final class VersionFeed implements FrameReceiver.Listener {
         // A stall may end in a forced suspension, whose cut is only as good as what the nodes remember.
         if (syncedAt != next) results.store.sync(() -> {});
         syncedAt = next;
-        if (context.loop.nanos() - arrivalNanos >= QUIET_NANOS
-                || Windows.of(context.loop.wallMillis()) > next + FAR_WINDOWS) pollPeer();
+        if (context.loop.nanos() - arrivalNanos >= QUIET_NANOS || present() > next + FAR_WINDOWS) pollPeer();
         Producer stage = context.finalStage(query);
         if (stage == null || receiver == null || stage.senders().isEmpty()) return true;
         receiver.lookAhead(CATCH_UP_WINDOWS);
@@ -258,8 +256,7 @@ final class VersionFeed implements FrameReceiver.Listener {
     @Override
     public void gone(long window) {
         if (window != next) return;
-        long present = Windows.of(context.loop.wallMillis());
-        skipTo(Math.min(window + skipWindows, Math.max(window + 1, present)));
+        skipTo(Math.min(window + skipWindows, Math.max(window + 1, present())));
         skipWindows = Math.min(2 * skipWindows, FAR_WINDOWS);
     }
 
@@ -301,7 +298,11 @@ final class VersionFeed implements FrameReceiver.Listener {
     }
 
     private boolean lateByClock() {
-        return context.loop.wallMillis() > Windows.endMillis(next) + OVERDUE_MILLIS;
+        return context.loop.wallMillis() > query.plan().dueMillis(next) + OVERDUE_MILLIS;
+    }
+
+    private long present() {
+        return query.plan().windowAt(context.loop.wallMillis());
     }
 
     private void pollPeer() {

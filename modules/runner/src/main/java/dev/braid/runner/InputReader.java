@@ -73,7 +73,7 @@ final class InputReader {
     private void readBinary(String name, byte[] bytes) {
         try {
             if (bytes.length > MOST_BINARY_BYTES) throw new MalformedException("a batch may have at most 16 MiB");
-            add(batches.binary(bytes));
+            add(batches.binary(bytes), ExportNotes.NONE);
         } catch (MalformedException e) {
             throw new MalformedException(name + ": " + e.getMessage());
         }
@@ -98,18 +98,15 @@ final class InputReader {
         BatchTexts.read(text, line -> {
             byte[] bytes = line.getBytes(StandardCharsets.UTF_8);
             // There is no present here to give a row without a time, so it gets one that is refused.
-            ParsedBatch parsed = batches.json(bytes, 0, bytes.length, -1);
-            add(parsed);
-            timeline.leftOut.noteFrom(
-                    line, file.feed(parsed.region(), parsed.site()).site());
+            add(batches.json(bytes, 0, bytes.length, -1), ExportNotes.of(line));
         });
     }
 
-    private void add(ParsedBatch parsed) {
+    private void add(ParsedBatch parsed, ExportNotes notes) {
         if (!parsed.rejected().isEmpty()) {
             ParsedBatch.Rejection first = parsed.rejected().getFirst();
             throw new MalformedException("row " + first.row() + " of the batch: " + first.error());
         }
-        timeline.addOnce(file.feed(parsed.region(), parsed.site()), schema, parsed);
+        timeline.addOnce(file.feed(parsed.region(), parsed.site()), schema, parsed, notes);
     }
 }

@@ -1,9 +1,7 @@
 package dev.braid.runner;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.braid.wire.MalformedException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,18 +14,9 @@ final class LeftOutSites {
 
     private final Set<Span> spans = new HashSet<>();
 
-    void noteFrom(String batchLine, String site) {
-        if (!batchLine.contains("\"left_out\"")) return;
-        try {
-            for (JsonNode span : JSON.readTree(batchLine).path("left_out"))
-                spans.add(new Span(
-                        span.path("query").asText(),
-                        site,
-                        span.path("from").asLong(),
-                        span.path("to").asLong()));
-        } catch (JsonProcessingException e) {
-            throw new MalformedException("not valid JSON: " + e.getOriginalMessage());
-        }
+    void note(ExportNotes notes, String site) {
+        if (notes.leftOut() instanceof List<ExportNotes.LeftOut> leftOut)
+            for (ExportNotes.LeftOut span : leftOut) spans.add(new Span(span.query(), site, span.from(), span.to()));
     }
 
     static JsonNode json(List<String> sites) {

@@ -67,8 +67,12 @@ final class RowBatcher implements Format.Sink {
     void flush() {
         loose.forEach((key, rows) -> timeline.add(
                 key.feed(),
-                Batch.of(key.source(), Windows.startMillis(key.window()), Windows.endMillis(key.window()), false, rows),
-                List.of()));
+                Batch.of(
+                        key.source(),
+                        Windows.startMillis(key.window()),
+                        Windows.endMillis(key.window()),
+                        false,
+                        rows)));
         loose.clear();
         looseRows = 0;
     }

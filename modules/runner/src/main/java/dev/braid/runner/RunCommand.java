@@ -10,6 +10,7 @@ import dev.braid.platform.Progress;
 import dev.braid.platform.Tool;
 import dev.braid.sql.ReferenceRun;
 import dev.braid.wire.MalformedException;
+import dev.braid.wire.Windows;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -32,7 +33,7 @@ public final class RunCommand implements Tool {
     /** Input that spans more than a month is more likely to hold a wrong timestamp than to be meant. */
     private static final long MOST_WINDOWS_UNASKED = 31 * 24 * 3600;
 
-    private record Variant(String query, List<String> without) {}
+    private record Variant(String query, long lateness, List<String> without) {}
 
     @Spec
     CommandSpec spec;
@@ -125,15 +126,15 @@ public final class RunCommand implements Tool {
         plans.forEach((name, plan) -> {
             for (List<String> sites : leftOut.within(name, first, last))
                 runs.put(
-                        new Variant(name, sites),
+                        new Variant(name, plan.latenessWindows(), sites),
                         clusterLimits
                                 ? ReferenceRun.asInCluster(plan, timeline.regions(), first)
                                 : new ReferenceRun(plan, timeline.regions(), first));
         });
         var progress = new Progress("Computed", last - first + 1);
         for (long window = first; window <= last && !out.checkError(); window++) {
-            List<ReferenceRun.Input> inputs = timeline.inputs(window);
-            runs.forEach((variant, run) -> printNext(variant, run, inputs, leftOut, out));
+            runs.forEach((variant, run) ->
+                    printNext(variant, run, timeline.inputs(run.window(), variant.lateness(), first), leftOut, out));
             progress.add(1);
         }
     }
@@ -151,6 +152,9 @@ public final class RunCommand implements Tool {
             if (!without.equals(leftOut.of(name, window)) || (skipEmpty && rows.equals("[]"))) return;
             out.print("{\"query\":\"" + name + "\",\"window\":" + window + ",\"late\":false,\"missing_sources\":0"
                     + (run.isPartial(window) ? ",\"partial\":true" : "")
+                    + (variant.lateness() > 0
+                            ? ",\"allowed_lateness_ms\":" + Windows.startMillis(variant.lateness())
+                            : "")
                     + (without.isEmpty() ? "" : ",\"left_out_sites\":" + LeftOutSites.json(without))
                     + (result.moreRows() > 0 ? ",\"more_rows\":" + result.moreRows() : "") + ",\"rows\":" + rows
                     + "}\n");

@@ -2,6 +2,7 @@ package dev.braid.runner;
 
 import dev.braid.frame.Batch;
 import dev.braid.frame.JsonRows;
+import dev.braid.frame.LateRows;
 import dev.braid.frame.ParsedBatch;
 import dev.braid.frame.RowOrder;
 import dev.braid.frame.Rows;
@@ -16,28 +17,36 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** All input, as the batches that count in each window. */
+/** All input, as the batches that count in each window and the late rows that arrive in it. */
 final class Timeline {
     /** One stream at one site. */
     record Feed(String stream, String region, String site) {}
 
     private record Seen(Feed feed, Digest batch) {}
 
+    /** What the lines of one batch have said so far. An export from before its arrival can't tell that. */
+    private static final class Whole {
+        final List<Part> parts = new ArrayList<>(1);
+        long arrived = Long.MAX_VALUE;
+    }
+
+    private record Part(Feed feed, Batch batch, List<Long> lateWindows, Whole whole) {}
+
     /** What the lists and maps around a batch take, roughly. */
     private static final int OVERHEAD_BYTES = 300;
 
     final LeftOutSites leftOut = new LeftOutSites();
 
-    private final NavigableMap<Long, Map<Feed, List<Batch>>> byWindow = new TreeMap<>();
-    private final Map<Seen, List<Batch>> parts = new HashMap<>();
+    private final NavigableSet<Long> windows = new TreeSet<>();
+    private final Map<Long, List<Part>> byWindow = new HashMap<>();
+    private final Map<Long, List<Whole>> byArrival = new HashMap<>();
+    private final Map<Seen, Whole> wholes = new HashMap<>();
     private final Map<String, String> regionBySite = new HashMap<>();
     private final long from;
     private final long to;
@@ -55,24 +64,32 @@ final class Timeline {
      * A batch as a source sent it, or a part that an export cut from one. Its rows count once, however often and in whatever
      * order and parts they come.
      */
-    void addOnce(Feed feed, Schema schema, ParsedBatch parsed) {
-        for (Batch batch : parsed.batch().parts()) addOnce(feed, schema, parsed, batch);
+    void addOnce(Feed feed, Schema schema, ParsedBatch parsed, ExportNotes notes) {
+        leftOut.note(notes, feed.site());
+        for (Batch batch : parsed.batch().parts()) addOnce(feed, schema, parsed, notes, batch);
     }
 
-    private void addOnce(Feed feed, Schema schema, ParsedBatch parsed, Batch batch) {
-        if (!overlaps(batch)) return;
-        Digest whole = Objects.requireNonNullElseGet(parsed.partOf(), () -> RowOrder.identity(batch, schema));
-        List<Batch> earlier = parts.computeIfAbsent(new Seen(feed, whole), _ -> new ArrayList<>(1));
-        Batch rest = without(batch, earlier, schema);
-        if (rest == null) return;
-        earlier.add(rest);
-        add(feed, rest, parsed.lateWindows());
+    private void addOnce(Feed feed, Schema schema, ParsedBatch parsed, ExportNotes notes, Batch batch) {
+        boolean arrivesInSpan =
+                notes.arrived() instanceof Long arrived && arrived >= from && Windows.of(batch.from()) <= to;
+        if (!overlaps(batch) && !arrivesInSpan) return;
+        if (!notes.beforeSpan()) cover(batch);
+
+        Digest identity = Objects.requireNonNullElseGet(parsed.partOf(), () -> RowOrder.identity(batch, schema));
+        Whole whole = wholes.computeIfAbsent(new Seen(feed, identity), _ -> new Whole());
+        if (notes.arrived() instanceof Long arrived && whole.arrived == Long.MAX_VALUE) {
+            whole.arrived = arrived;
+            byArrival.computeIfAbsent(arrived, _ -> new ArrayList<>()).add(whole);
+        }
+        if (without(batch, whole.parts, schema) instanceof Batch rest)
+            add(new Part(feed, rest, parsed.lateWindows(), whole));
     }
 
     /** Null if nothing is left. Equal rows of one batch are cut or kept together, so a row's values tell whether it has come. */
-    private static @Nullable Batch without(Batch batch, List<Batch> earlier, Schema schema) {
+    private static @Nullable Batch without(Batch batch, List<Part> earlier, Schema schema) {
         var known = new Rows(schema);
-        for (Batch part : earlier) if (part.from() < batch.until() && batch.from() < part.until()) part.appendTo(known);
+        for (Part part : earlier)
+            if (part.batch.from() < batch.until() && batch.from() < part.batch.until()) part.batch.appendTo(known);
         if (known.size() == 0) return batch;
         var texts = new HashSet<Digest>();
         for (int row = 0; row < known.size(); row++) texts.add(Digest.of(JsonRows.object(known, row)));
@@ -84,8 +101,17 @@ final class Timeline {
         return rest.size() == 0 ? null : Batch.of(batch.source(), batch.from(), batch.until(), batch.last(), rest);
     }
 
-    void add(Feed feed, Batch batch, List<Long> lateWindows) {
+    /** Rows that came one by one. */
+    void add(Feed feed, Batch batch) {
         if (!overlaps(batch)) return;
+        cover(batch);
+        add(new Part(feed, batch, List.of(), new Whole()));
+    }
+
+    private void add(Part part) {
+        Feed feed = part.feed;
+        Batch batch = part.batch;
+        part.whole.parts.add(part);
         // Plans finish a site's groups and joins in its region.
         String region = regionBySite.computeIfAbsent(feed.site(), _ -> feed.region());
         if (!region.equals(feed.region()))
@@ -95,33 +121,55 @@ final class Timeline {
         long last = Math.min(to, Windows.of(batch.until() - 1));
         for (long window = Math.max(from, Windows.of(batch.from())); window <= last && bytesLeft >= 0; window++) {
             bytesLeft -= OVERHEAD_BYTES;
-            Map<Feed, List<Batch>> feeds = byWindow.computeIfAbsent(window, _ -> new LinkedHashMap<>());
-            if (countsLate || !lateWindows.contains(window))
-                feeds.computeIfAbsent(feed, _ -> new ArrayList<>()).add(batch);
+            byWindow.computeIfAbsent(window, _ -> new ArrayList<>()).add(part);
         }
         if (bytesLeft < 0)
             throw new MalformedException("the input doesn't fit in memory; take a part with --from and --to, "
                     + "or give Java more, as in BRAID_JAVA_OPTS=-Xmx16g");
     }
 
+    private void cover(Batch batch) {
+        if (!overlaps(batch)) return;
+        windows.add(Math.max(from, Windows.of(batch.from())));
+        windows.add(Math.min(to, Windows.of(batch.until() - 1)));
+    }
+
     private boolean overlaps(Batch batch) {
         return batch.until() > batch.from() && Windows.of(batch.from()) <= to && Windows.of(batch.until() - 1) >= from;
     }
 
-    /** The windows that some batch covers. */
+    /** The windows in which some batch begins or ends. */
     NavigableSet<Long> windows() {
-        return byWindow.navigableKeySet();
+        return windows;
     }
 
     Set<String> regions() {
         return new TreeSet<>(regionBySite.values());
     }
 
-    List<ReferenceRun.Input> inputs(long window) {
-        var inputs = new ArrayList<ReferenceRun.Input>();
-        byWindow.getOrDefault(window, Map.of())
-                .forEach((feed, batches) ->
-                        inputs.add(new ReferenceRun.Input(feed.site(), feed.region(), feed.stream(), batches)));
-        return inputs;
+    /**
+     * What a query with an allowed lateness reads in a window.
+     *
+     * @param first the run's first window
+     */
+    List<ReferenceRun.Input> inputs(long window, long lateness, long first) {
+        var inputs = new LinkedHashMap<Feed, ReferenceRun.Input>();
+        for (Part part : byWindow.getOrDefault(window, List.of()))
+            if (countsLate || part.whole.arrived <= window + lateness || !part.lateWindows.contains(window))
+                inputs.computeIfAbsent(part.feed, Timeline::empty).batches().add(part.batch);
+
+        for (Whole whole : byArrival.getOrDefault(window + lateness, List.of()))
+            for (Part part : whole.parts) {
+                LateRows uncounted = new LateRows(part.batch, part.lateWindows).before(countsLate ? first : window);
+                if (!uncounted.windows().isEmpty())
+                    inputs.computeIfAbsent(part.feed, Timeline::empty)
+                            .arrivals()
+                            .add(uncounted);
+            }
+        return List.copyOf(inputs.values());
+    }
+
+    private static ReferenceRun.Input empty(Feed feed) {
+        return new ReferenceRun.Input(feed.site(), feed.region(), feed.stream(), new ArrayList<>(), new ArrayList<>());
     }
 }

@@ -97,6 +97,43 @@ class RunCommandTest {
     }
 
     @Test
+    void aQueryWithAnAllowedLatenessCountsTheRowsThatHadArrivedByThen() throws IOException {
+        file("q.sql", """
+                CREATE STREAM s (ts TIMESTAMP, n BIGINT);
+                CREATE QUERY q WITH (allowed_lateness = '5 s') AS SELECT SUM(n) AS total FROM s
+                """);
+        String batch = """
+                {"source":"%s","from":100000,"until":101000,"rows":[{"ts":100500,"n":%d}],"late_windows":[100]%s}
+                """;
+        // The first export was made before anything had arrived.
+        String early = batch.formatted("a", 1, "") + batch.formatted("c", 100, "");
+        String later = batch.formatted("a", 1, ",\"arrived\":105") + batch.formatted("b", 10, ",\"arrived\":106");
+        assertThat(run("--input", "s=" + file("1.jsonl", early), "--input", "s=" + file("2.jsonl", later)))
+                .isEqualTo("""
+                        {"query":"q","window":100,"late":false,"missing_sources":0,"allowed_lateness_ms":5000,"rows":[{"total":1}]}
+                        """);
+        assertThat(run("--input", "s=" + file("3.jsonl", batch.formatted("a", 1, ",\"arrived\":\"soon\""))))
+                .contains("line 1", "arrived");
+    }
+
+    @Test
+    void aTableTakesALateRowWhenItArrivesUnlessItHasANewerOne() throws IOException {
+        file("q.sql", """
+                CREATE STREAM s (ts TIMESTAMP, k BIGINT, n BIGINT);
+                CREATE QUERY q AS WITH t AS (SELECT ts, k, n FROM s) SELECT SUM(n) AS total FROM LATEST(TABLE t, DESCRIPTOR(ts), DESCRIPTOR(k))
+                """);
+        String export = """
+                {"source":"a","from":100000,"until":104000,"rows":[{"ts":100000,"k":1,"n":1}],"late_windows":[]}
+                {"source":"b","from":50000,"until":51000,"rows":[{"ts":50000,"k":1,"n":10},{"ts":50000,"k":2,"n":100}],\
+                "late_windows":[50],"arrived":102,"before_span":true}
+                """;
+        assertThat(run("--input", "s=" + file("s.jsonl", export))
+                        .lines()
+                        .map(line -> line.replaceFirst(".*total\":", "")))
+                .containsExactly("null}]}", "1}]}", "1}]}", "101}]}");
+    }
+
+    @Test
     void aBatchThatComesAgainWithItsRowsInAnotherOrderCountsOnce() throws IOException {
         String batch = "{\"source\":\"a\",\"from\":1800000000000,\"until\":1800000001000,\"rows\":[%s,%s]}\n";
         String one = "{\"ts\":1800000000600,\"n\":1}", two = "{\"ts\":1800000000600,\"n\":2}";

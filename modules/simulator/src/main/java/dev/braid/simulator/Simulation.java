@@ -7,6 +7,7 @@ import dev.braid.cluster.Topology;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.Planner;
 import dev.braid.simulator.check.AftermathCheck;
+import dev.braid.simulator.check.ArrivalWatch;
 import dev.braid.simulator.check.ExportCheck;
 import dev.braid.simulator.check.ResultCheck;
 import dev.braid.simulator.check.TableCheck;
@@ -66,7 +67,7 @@ WHERE rtt_us > 50000 GROUP BY region;
 CREATE QUERY slow_regions AS SELECT region, COUNT(*) AS n FROM pings WHERE rtt_us > 50000 GROUP BY region;
 """;
 
-    /** Also a table that every region looks into, a regional one that a later stage looks back on, and two that are nearly the same. */
+    /** Also a table that every region looks into, a regional one that a later stage looks back on, two that are nearly the same, and two that wait for late rows. */
     private static final String TABLES = QueryOperations.newest("total", "") + """
 CREATE QUERY peaks AS
 WITH counts AS (SELECT THIS_SECOND() AS ts, region, prefix, COUNT(*) AS n FROM pings GROUP BY region, prefix),
@@ -79,6 +80,12 @@ CREATE VIEW kinds AS SELECT ts, family, parity FROM (SELECT ts, FAMILY(prefix) A
 JOIN families f ON f.ip = r.ip JOIN parities p ON p.odd = r.odd;
 CREATE QUERY by_family AS WITH t AS (SELECT ts, family, parity FROM kinds) SELECT * FROM LATEST(TABLE t, DESCRIPTOR(ts), DESCRIPTOR(family));
 CREATE QUERY by_parity AS WITH t AS (SELECT ts, parity, family FROM kinds) SELECT * FROM LATEST(TABLE t, DESCRIPTOR(ts), DESCRIPTOR(parity));
+CREATE QUERY patient_newest WITH (allowed_lateness = '2 s') AS
+WITH times AS (SELECT ts, target, rtt_us FROM measurements)
+SELECT COUNT(*) AS targets, MAX(ts) AS newest FROM LATEST(TABLE times, DESCRIPTOR(ts), DESCRIPTOR(target)) WHERE rtt_us < 50000;
+CREATE QUERY patient_counts WITH (allowed_lateness = '3 s') AS
+WITH counts AS (SELECT MAX(ts) AS ts, target, COUNT(*) AS n FROM measurements GROUP BY target)
+SELECT COUNT(*) AS targets, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTOR(ts), DESCRIPTOR(target));
 CREATE QUERY routed AS
 WITH changes AS (SELECT ts, prefix, kind, origin_as FROM route_changes),
      routes AS (SELECT * FROM LATEST(TABLE changes, DESCRIPTOR(ts), DESCRIPTOR(prefix)) WHERE kind = 'announce')
@@ -86,8 +93,17 @@ SELECT p.region, COUNT(*) AS n, SUM(r.origin_as) AS origins
 FROM pings p JOIN routes r ON LONGEST_MATCH(r.prefix, p.prefix) GROUP BY p.region;
 """;
 
-    /** Most runs also have a final stage that reads the sites directly, tables, or a stage with unbounded history. */
-    private static final List<String> OTHER_SHAPES = List.of("", "", TABLES, """
+    /** Two queries that wait for late rows and share their stages, and one that waits less and reads the sites directly. */
+    private static final String PATIENT = """
+CREATE QUERY patient WITH (allowed_lateness = '4 s', regional_feeds = 'standby') AS
+SELECT region, COUNT(*) AS n FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '3' SECOND) GROUP BY region;
+CREATE QUERY patient_slow WITH (allowed_lateness = '4 s') AS
+SELECT region, MAX(rtt_us) AS most FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '3' SECOND)
+WHERE rtt_us > 50000 GROUP BY region;
+CREATE QUERY patient_rows WITH (allowed_lateness = '1 s') AS SELECT site, rtt_us FROM pings WHERE rtt_us > 90000;
+""";
+    /** Most runs also have a final stage that reads the sites directly, an allowed lateness, tables, or a stage with unbounded history. */
+    private static final List<String> OTHER_SHAPES = List.of("", PATIENT, TABLES, """
 CREATE QUERY slowest AS SELECT site, rtt_us FROM pings WHERE rtt_us > 93000;
 """, """
 CREATE QUERY busiest AS
@@ -148,6 +164,8 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
         cluster.onChange((_, after) -> after.queries().stream()
                 .filter(query -> query.isRegionalFeed() && !query.isOpen())
                 .forEach(feed -> endedFeeds.put(feed.id(), feed)));
+        var arrivals = new ArrivalWatch(cluster, sources);
+        arrivals.start();
         followNewQueries();
         world.runFor(Duration.ofSeconds(2));
 
@@ -182,7 +200,7 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
                 () -> "some batches are not saved");
         awaitRecovery();
         new ExportCheck(cluster, firstWindow - 1, Windows.of(world.millis()) - ON_TIME_WINDOWS).run(sources);
-        new ResultCheck(cluster, sources, deliveries).run(endedFeeds.values());
+        new ResultCheck(cluster, sources, deliveries, arrivals).run(endedFeeds.values());
         texts.run(deliveries);
         int batches = sources.stream().mapToInt(source -> source.batches.size()).sum();
         long bytes = world.network()

@@ -18,7 +18,6 @@ import dev.braid.control.messaging.Seconds;
 import dev.braid.control.table.CheckpointHolders;
 import dev.braid.platform.Warning;
 import dev.braid.replica.flow.Dataflow;
-import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -77,7 +76,7 @@ final class Diagnosis {
                 add(
                         "query-stopped",
                         query.name() + " was stopped: " + query.stoppedBecause(),
-                        Windows.startMillis(query.endWindow()),
+                        query.plan().dueMillis(query.endWindow() - 1),
                         "It gives no more windows",
                         "Remove the cause, then replace or drop the query",
                         List.of(query.name()));
@@ -277,7 +276,7 @@ final class Diagnosis {
             List<NodeId> nodes = replicas.stream().map(Replica::node).toList();
             long live = nodes.stream().filter(node -> !isAway(node)).count();
             // The history that a new version replays was never due.
-            long due = Windows.of(view.millis()) - query.firstWindow();
+            long due = view.present(query.plan()) - query.firstWindow();
             long behind = replicas.stream()
                     .flatMapToLong(replica -> Lag.replicaBehind(view, query, ReplicaId.of(replica)).stream())
                     .map(windows -> Math.min(windows, due))

@@ -207,7 +207,7 @@ final class SiteChanges {
                                         .to(
                                                 query.plan(),
                                                 Zones.trios(state.topology(), query.plan()),
-                                                context.window(),
+                                                context.view().present(query.plan()),
                                                 query.inputFromWindow())
                                 instanceof TableChoice.Start start
                         && !Collections.disjoint(

@@ -108,10 +108,15 @@ public record ClusterState(
 
     /** The oldest window that a new version can read, with a margin so that every trio hears of it before that input expires. */
     public long oldestInput(long presentWindow) {
+        return oldestInput(presentWindow, 0);
+    }
+
+    /** With an allowed lateness it may begin before the cluster did, since late rows can reach those windows. */
+    public long oldestInput(long presentWindow, long latenessWindows) {
         long formed =
                 catalog.feeds().stream().mapToLong(Feed::firstWindow).min().orElse(0);
         long kept = presentWindow - catalog.keepWindows() + Math.min(600, catalog.keepWindows() / 2);
-        return Math.max(Math.max(formed, expiredBeforeWindow), kept);
+        return Math.max(Math.max(formed - latenessWindows, expiredBeforeWindow), kept);
     }
 
     /** Whether some operation waits only for the nodes' next reports. */

@@ -57,14 +57,17 @@ public final class InitialCatalog {
                 draft.definitions = draft.definitions.binding(
                         Definitions.key(query.sql(), query.plan()),
                         draft.definitions.all().size());
+                long first = firstWindow - query.plan().latenessWindows();
+                draft.keepInput(query.plan(), first);
                 draft.queries.add(TableChoice.withEmptyTables(
-                                draft.newVersion(query.name(), query.sql(), query.plan(), firstWindow, firstWindow))
+                                draft.newVersion(query.name(), query.sql(), query.plan(), first, first))
                         .with(Priority.PROTECTED));
             } else draft.define(declaration, outliner);
         }
         for (SharedJob job : jobs) {
             Query fused = job.query();
-            Query query = draft.newVersion(fused.name(), fused.sql(), fused.plan(), firstWindow, firstWindow);
+            long first = firstWindow - fused.plan().latenessWindows();
+            Query query = draft.newVersion(fused.name(), fused.sql(), fused.plan(), first, first);
             draft.sharedJobs.add(new SharedJob(query.with(fused.priority()), job.members(), job.served()));
         }
         draft.replicas.addAll(replicas);

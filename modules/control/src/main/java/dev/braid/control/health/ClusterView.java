@@ -1,6 +1,7 @@
 package dev.braid.control.health;
 
 import dev.braid.catalog.Partition;
+import dev.braid.catalog.Query;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
@@ -14,6 +15,7 @@ import dev.braid.control.messaging.ControlChannel;
 import dev.braid.control.messaging.MessageKind;
 import dev.braid.control.messaging.ReportGroups;
 import dev.braid.control.messaging.Seconds;
+import dev.braid.operators.plan.QueryPlan;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
@@ -250,6 +252,26 @@ public final class ClusterView {
         Seen seen = nodes.get(node);
         if (seen == null) return 0;
         return Math.max(0, Windows.of(millisAt(seen.reportNanos)) - nextWindow);
+    }
+
+    /** The same for a replica, whose query may run behind on purpose. */
+    public long windowsBehind(ReplicaId copy, long nextWindow) {
+        Query query = store.state().findQuery(copy.partition().query());
+        return windowsBehind(
+                copy.node(), nextWindow + (query == null ? 0 : query.plan().latenessWindows()));
+    }
+
+    /** The window whose input a plan's query is gathering now. */
+    public long present(QueryPlan plan) {
+        return plan.windowAt(millis());
+    }
+
+    /** The window that a query will be at after so many more. Its versions may differ in their allowed lateness. */
+    public long ahead(List<Query> chain, long windows) {
+        return chain.stream()
+                .mapToLong(version -> Math.min(present(version.plan()) + windows, version.endWindow()))
+                .max()
+                .orElse(Windows.of(millis()) + windows);
     }
 
     public NodeReport.Details details(NodeId node) {

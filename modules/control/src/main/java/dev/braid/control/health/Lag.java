@@ -113,7 +113,9 @@ public final class Lag {
                 behind.add(
                         standing.nextWindow() >= query.endWindow()
                                 ? 0
-                                : view.windowsBehind(node, standing.nextWindow()));
+                                : view.windowsBehind(
+                                        node,
+                                        standing.nextWindow() + query.plan().latenessWindows()));
         }
         return behind.build().min();
     }
@@ -123,7 +125,7 @@ public final class Lag {
         Replicas.Report report = view.report(copy);
         if (report == null || report.nextWindow() == 0) return OptionalLong.empty();
         return OptionalLong.of(
-                report.nextWindow() >= query.endWindow() ? 0 : view.windowsBehind(copy.node(), report.nextWindow()));
+                report.nextWindow() >= query.endWindow() ? 0 : view.windowsBehind(copy, report.nextWindow()));
     }
 
     /** An older report that all was well must not hide a newer one that it isn't. */
@@ -150,7 +152,7 @@ public final class Lag {
                         : 0)
                 .sorted()
                 .toArray();
-        long present = Windows.of(view.millis());
+        long present = view.present(version.plan());
         if (safe.length == 0) return present;
         return Math.max(safe[Math.max(0, safe.length - 2)], Math.min(safe[safe.length - 1], present) - keepWindows);
     }

@@ -92,7 +92,7 @@ final class Cutovers {
     /** Whether a node is silent, and may have given the first window of a chain that no other is known to have. */
     boolean mayBeAhead(ClusterState state, List<Query> chain, NodeId node) {
         long cut = firstNotGiven(state, chain, 0, false);
-        return view.report(node) == null && isInDoubt(node, Windows.startMillis(cut));
+        return view.report(node) == null && isInDoubt(node, cut + leastLateness(chain));
     }
 
     private boolean hasHeard(NodeId node, Handover handover) {
@@ -129,7 +129,7 @@ final class Cutovers {
         List<Query> ending =
                 chain.stream().filter(query -> query.endWindow() > end).toList();
         List<Node> inDoubt = state.topology().nodes().stream()
-                .filter(node -> isInDoubt(node.id(), Windows.startMillis(end)))
+                .filter(node -> isInDoubt(node.id(), end + leastLateness(ending)))
                 .toList();
         if (inDoubt.stream()
                 .noneMatch(node -> state.topology().site(node.site()).consoles())) return null;
@@ -168,7 +168,8 @@ final class Cutovers {
     private long reached(ClusterState state, Query query, boolean broken, Map<Partition, Long> given) {
         long reached = finishedBefore(given, query, query.finalStage(), "");
         // A failed replica gives no more, not even what it had finished, and it counts the window that failed.
-        if (broken) reached = someConsoleRemembers(state, reached - 1) ? 0 : reached - 1;
+        if (broken)
+            reached = someConsoleRemembers(state, reached - 1 + query.plan().latenessWindows()) ? 0 : reached - 1;
         for (Node node : state.topology().nodes()) {
             NodeReport report = view.health(node.id()) == Health.UNREACHABLE ? null : view.lastReport(node.id());
             Results.Standing standing = report == null ? null : report.standing(query.id());
@@ -178,12 +179,12 @@ final class Cutovers {
         return Math.min(Math.max(reached, query.firstWindow()), query.endWindow());
     }
 
-    /** Whether some console node can say for itself if it has had this window. */
+    /** Whether some console node can say for itself what it has had since this window began. */
     private boolean someConsoleRemembers(ClusterState state, long window) {
         return state.topology().sites().stream()
                 .filter(Site::consoles)
                 .flatMap(site -> site.nodes().stream())
-                .anyMatch(node -> view.report(node.id()) != null && !isInDoubt(node.id(), Windows.startMillis(window)));
+                .anyMatch(node -> view.report(node.id()) != null && !isInDoubt(node.id(), window));
     }
 
     /** How far each partition's foremost replica has come, among the nodes that are up. */
@@ -213,7 +214,8 @@ final class Cutovers {
         for (NodeId mate : ReportGroups.matesOf(node, state.topology())) {
             NodeReport report = view.report(mate);
             Testimony testimony = report == null ? null : report.testimony(node);
-            if (testimony == null || testimony.firstWindow(reportedMillis(mate)) > window) return List.of();
+            if (testimony == null || testimony.firstWindow(reportedMillis(mate)) > window + leastLateness(ending))
+                return List.of();
             testimonies.add(testimony);
         }
         return testimonies;
@@ -223,7 +225,17 @@ final class Cutovers {
         return view.millis() - Seconds.toMillis(view.reportAgeNanos(node));
     }
 
-    private boolean isInDoubt(NodeId node, long windowMillis) {
+    /** None of these versions gives a window sooner than so many later. */
+    private static long leastLateness(List<Query> versions) {
+        return versions.stream()
+                .mapToLong(query -> query.plan().latenessWindows())
+                .min()
+                .orElse(0);
+    }
+
+    /** Whether a node may have passed on what was gathered in this window by the clock, and not be able to say so. */
+    private boolean isInDoubt(NodeId node, long window) {
+        long windowMillis = Windows.startMillis(window);
         NodeReport report = view.report(node);
         if (report == null)
             return view.millis() - Seconds.toMillis(view.silentNanos(node)) > windowMillis - LOOK_AHEAD_MILLIS;

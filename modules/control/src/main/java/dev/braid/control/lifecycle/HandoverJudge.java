@@ -10,7 +10,6 @@ import dev.braid.control.catalog.Handover;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Health;
-import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -99,7 +98,7 @@ public final class HandoverJudge {
         if (doubted && handover.successor() != null) return OptionalLong.empty();
         // An end that is still ahead needs nobody's memory. A planned hold may have been published after its window.
         boolean ahead = doubted || !handover.urgent();
-        long earliest = Math.max(handover.earliestEnd(), ahead ? Windows.of(view.millis()) + 1 : 0);
+        long earliest = Math.max(handover.earliestEnd(), ahead ? view.ahead(chain, 1) : 0);
         return OptionalLong.of(
                 ahead
                         ? cutovers.firstNotReached(state, chain, earliest)

@@ -91,7 +91,7 @@ public final class Handovers {
     boolean mayPlan(ClusterState state, Query query, List<String> admits) {
         if (!patience.mayTryAgain()
                 || !judge.silentConsoleSites(state, query.name()).isEmpty()) return false;
-        long end = Math.max(Windows.of(view.millis()) + LEAD_WINDOWS, query.firstWindow());
+        long end = Math.max(view.ahead(state.chain(query.name()), LEAD_WINDOWS), query.firstWindow());
         var renewal = Handover.planned(query.name(), new Handover.Renew(query, admits), end, 0);
         return !query.hasUnboundedHistory()
                 || new Successors(view, state, new Draft(state), renewal, end).obstacle() == null;
@@ -178,9 +178,11 @@ public final class Handovers {
     /** From there on every query counts the group's new trios. One that is still to start counts them in all its windows. */
     private long firstWindowOfNewcomers(ClusterState state, List<Handover> group, long[] ends) {
         long first = Windows.of(view.millis());
-        for (int i = 0; i < ends.length; i++)
-            if (ends[i] > state.chain(group.get(i).name()).getFirst().inputFromWindow())
-                first = Math.max(first, ends[i]);
+        for (int i = 0; i < ends.length; i++) {
+            List<Query> chain = state.chain(group.get(i).name());
+            if (ends[i] > chain.getFirst().inputFromWindow())
+                first = Math.max(first, ends[i] + chain.getLast().plan().latenessWindows());
+        }
         return first;
     }
 

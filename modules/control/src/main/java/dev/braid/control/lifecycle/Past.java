@@ -7,7 +7,6 @@ import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.operators.plan.LookBack;
 import dev.braid.operators.plan.QueryPlan;
-import dev.braid.wire.Windows;
 import java.util.List;
 
 /**
@@ -33,7 +32,7 @@ public final class Past {
 
     /** How much later a replacement should begin, so that it has replayed its past by then. */
     static long leadWindows(ClusterView view, ClusterState state, Query old, QueryPlan plan) {
-        long now = Windows.of(view.millis());
+        long now = view.ahead(state.chain(old.name()), 0);
         return Math.min(LONGEST_LEAD_WINDOWS, (now - inputFrom(view, state, old, plan, now)) / REPLAY_SPEED);
     }
 

@@ -63,7 +63,8 @@ public final class QuerySites {
                     || freeEarlier(state, draft, query)) continue;
             List<String> silent = silentSites(state, query);
             var absent = new ArrayList<>(silent);
-            absent.addAll(notBack(view, state, query, historyFrom(query, Windows.of(view.millis()) + leadOf(query))));
+            absent.addAll(notBack(
+                    view, state, query, historyFrom(query, view.ahead(state.chain(query.name()), leadOf(query)))));
             List<String> wanted = draft.triosFor(query.plan(), absent);
             if (wanted.isEmpty()) continue;
             boolean outdated = !wanted.equals(query.trios())
@@ -77,7 +78,7 @@ public final class QuerySites {
 
     /** Goes on with the draft's sites, from far enough ahead that the successor gathers its history as it happens. */
     private void renewAhead(ClusterState state, Draft draft, Query query, List<String> admits) {
-        long ready = Windows.of(view.millis()) + leadOf(query) + handovers.extraLeadWindows();
+        long ready = view.ahead(state.chain(query.name()), leadOf(query) + handovers.extraLeadWindows());
         long end = Math.max(ready, query.firstWindow());
         Handovers.begin(
                 state, draft, Handover.planned(query.name(), new Handover.Renew(query, admits), end, draft.version));
@@ -211,7 +212,7 @@ public final class QuerySites {
                 if (state.running().stream()
                         .anyMatch(version -> Zones.misses(version, site, stream)
                                 && !version.leftOutSites().contains(site.name())
-                                && !hasSealedBefore(site, version.endWindow()))) continue;
+                                && !hasSealedAllOf(site, version))) continue;
                 Site edited = draft.topology.site(site.name());
                 var streams = new ArrayList<>(edited.streams());
                 streams.add(stream);
@@ -219,8 +220,9 @@ public final class QuerySites {
             }
     }
 
-    private boolean hasSealedBefore(Site site, long window) {
-        return site.trios().stream().allMatch(trio -> Lag.sealedBefore(view, trio) >= window);
+    private boolean hasSealedAllOf(Site site, Query version) {
+        long lateness = version.plan().latenessWindows();
+        return site.trios().stream().allMatch(trio -> Lag.sealedBefore(view, trio) - lateness >= version.endWindow());
     }
 
     /**

@@ -120,7 +120,7 @@ public final class RegionalFeeds {
 
     /** Only a region that is whole gets a feed. One that was stopped would only stop again, unless its plan has changed. */
     private boolean mayStart(Draft draft, @Nullable Query ended, QueryPlan plan) {
-        long now = Windows.of(view.millis());
+        long now = view.present(plan);
         if (ended != null
                 && ((ended.firstWindow() <= now && ended.endWindow() >= now)
                         || (ended.stoppedBecause() != null && QueryCodec.isSamePlan(ended.plan(), plan)))) return false;
@@ -129,7 +129,7 @@ public final class RegionalFeeds {
     }
 
     private void start(ClusterState state, Draft draft, Query parent, String name, QueryPlan plan) {
-        long now = Windows.of(view.millis());
+        long now = view.present(plan);
         long first = Math.max(now, Successors.firstWithItsText(state, parent).firstWindow());
         if (!(new TableChoice(view, state, draft, parent)
                         .to(plan, draft.triosFor(plan), first, parent.inputFromWindow())

@@ -9,7 +9,6 @@ import dev.braid.control.catalog.Refusal;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.table.TableChoice;
 import dev.braid.operators.plan.QueryPlan;
-import dev.braid.wire.Windows;
 import java.util.List;
 
 /** Begins the handovers that give a running query, and its feeds, a new text. */
@@ -73,7 +72,8 @@ final class Replacements {
 
     private Handover replacement(
             ClusterState state, Draft draft, Query old, String sql, QueryPlan plan, long earliest) {
-        long ready = Windows.of(view.millis()) + Handovers.LEAD_WINDOWS + Past.leadWindows(view, state, old, plan);
+        long ready =
+                view.ahead(state.chain(old.name()), Handovers.LEAD_WINDOWS + Past.leadWindows(view, state, old, plan));
         long wish =
                 Math.max(Math.max(ready, Successors.firstWithItsText(state, old).firstWindow()), earliest);
         long from = new TableChoice(view, state, draft, old)

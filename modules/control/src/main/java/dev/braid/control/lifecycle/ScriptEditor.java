@@ -146,10 +146,11 @@ public final class ScriptEditor {
     private void start(
             Draft draft, Planner.DeclaredQuery declared, QueryPlan plan, @Nullable Query stopped, OptionalLong from) {
         String name = declared.name();
-        long first = from.orElse(Windows.of(view.millis()));
         long oldest = Math.max(
-                state.oldestInput(Windows.of(view.millis())),
+                state.oldestInput(Windows.of(view.millis()), plan.latenessWindows()),
                 Lag.keptFrom(view, state.catalog(), plan, draft.triosFor(plan)));
+        // With an allowed lateness it begins that far back, so that it gives windows at once.
+        long first = from.orElse(Math.min(Math.max(view.present(plan), oldest), Windows.of(view.millis())));
         if (from.isPresent() && first < oldest)
             throw new Refusal(422, "the oldest window that " + name + " can start from is " + oldest);
         // A mended query goes on where it stopped, and one that was dropped must not seem to.
@@ -164,9 +165,7 @@ public final class ScriptEditor {
         };
 
         Query created = draft.newVersion(name, declared.sql(), start.plan(), first, start.inputFromWindow());
-        if (from.isPresent()
-                && first < draft.safeBeforeWindow
-                && !start.tables().isEmpty()) checkInputStays(created);
+        if (stopped == null && first < draft.safeBeforeWindow && !start.tables().isEmpty()) checkInputStays(created);
         start.add(draft, stopped == null ? created : created.with(stopped.priority()));
     }
 
@@ -174,7 +173,7 @@ public final class ScriptEditor {
     private long clearOfEarlierVersions(String name, long window) {
         long first = window;
         for (Query version : state.catalog().queries())
-            if (version.name().equals(name) && version.firstWindow() <= first)
+            if (version.name().equals(name) && version.firstWindow() <= Math.max(first, view.present(version.plan())))
                 first = Math.max(first, version.endWindow() + 1);
         return first;
     }

@@ -14,7 +14,6 @@ import dev.braid.operators.plan.QueryPlan;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.Horizons;
-import dev.braid.wire.Windows;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -78,7 +77,7 @@ public final class Sharing {
         for (SharedJob other : List.copyOf(draft.sharedJobs))
             if (other.served().isEmpty() && !Collections.disjoint(other.members(), ids)) draft.removeJob(other.id());
         // It gathers its history as that happens.
-        long first = Windows.of(view.millis()) + LEAD_WINDOWS + Horizons.lookBack(proposal.plan());
+        long first = view.present(proposal.plan()) + LEAD_WINDOWS + Horizons.lookBack(proposal.plan());
         draft.sharedJobs.add(proposal.family().newJob(draft.takeQueryId(), proposal.plan(), first));
     }
 
@@ -106,7 +105,7 @@ public final class Sharing {
         return report != null
                 && report.caughtUp()
                 && report.nextWindow() > query.firstWindow()
-                && view.windowsBehind(replica.node(), report.nextWindow()) <= Lag.ON_TIME_WINDOWS;
+                && view.windowsBehind(ReplicaId.of(replica), report.nextWindow()) <= Lag.ON_TIME_WINDOWS;
     }
 
     /** Plans off the loop, whenever the queries or the jobs have changed. */

@@ -35,7 +35,7 @@ final class CatchUpTracker {
             ReplicaId copy = ReplicaId.of(replica);
             Replicas.Report report = view.report(copy);
             if (report == null || report.nextWindow() == 0) continue;
-            long behind = view.windowsBehind(copy.node(), report.nextWindow());
+            long behind = view.windowsBehind(copy, report.nextWindow());
             Mark mark = marks.getOrDefault(copy, new Mark(behind, loop.nanos() - LATELY_NANOS));
             newMarks.put(
                     copy,

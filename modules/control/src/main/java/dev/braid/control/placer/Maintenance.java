@@ -154,7 +154,7 @@ final class Maintenance {
                 || !(use.reserve() instanceof Baseline reserve)) return null;
         boolean wasRebuilt = baseline.isBeginning() || !baseline.absentSites().isEmpty();
         long oldest =
-                Math.max(state.catalog().inputKeptFrom(query.plan()), Windows.of(view.millis()) - 2 * keepWindows);
+                Math.max(state.catalog().inputKeptFrom(query.plan()), view.present(query.plan()) - 2 * keepWindows);
         return wasRebuilt && reserve.inputFromWindow() >= oldest ? reserve : null;
     }
 

@@ -17,7 +17,6 @@ import dev.braid.control.table.CheckpointHolders;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
 import dev.braid.wire.Digest;
-import dev.braid.wire.Windows;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -265,13 +264,13 @@ final class Migrations {
     private boolean awaitsInput(ReplicaId twin) {
         return view.report(twin) instanceof Replicas.Report report
                 && report.caughtUp()
-                && view.windowsBehind(twin.node(), report.nextWindow()) > Lag.ON_TIME_WINDOWS;
+                && view.windowsBehind(twin, report.nextWindow()) > Lag.ON_TIME_WINDOWS;
     }
 
     /** A version that starts well ahead has read nothing yet, so there is nothing to catch up with. */
     private boolean hasNotBegun(ClusterState state, Partition partition) {
         Query query = state.findQuery(partition.query());
-        return query != null && query.inputFromWindow() > Windows.of(view.millis());
+        return query != null && query.inputFromWindow() > view.present(query.plan());
     }
 
     private boolean isAhead(ReplicaId twin, Replicas.Report joiner) {

@@ -14,7 +14,6 @@ import dev.braid.control.table.Baselines;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Failure;
 import dev.braid.results.Results;
-import dev.braid.wire.Windows;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,13 +35,12 @@ final class Retirement {
     }
 
     void advance(ClusterState state, Draft draft) {
-        long now = Windows.of(view.millis());
         List<Query> running = state.running();
         endedNanos.keySet().removeIf(id -> running.stream().noneMatch(query -> query.id() == id));
         for (Query query : state.catalog().queries()) {
             if (query.isOpen() || state.findHandover(query.name()) != null) continue;
             if (!running.contains(query)) {
-                if (query.endWindow() < now - draft.keepWindows
+                if (query.endWindow() < view.present(query.plan()) - draft.keepWindows
                         && !awaitsMend(state, query)
                         && state.catalog().keptCheckpoints().stream()
                                 .noneMatch(kept -> kept.partition().query() == query.id())) draft.queries.remove(query);
@@ -150,7 +148,7 @@ final class Retirement {
             if (standing == null || standing.nextWindow() < query.endWindow()) return false;
             if (standing.safeBeforeWindow() >= query.endWindow() || query.endWindow() == query.firstWindow()) safe++;
         }
-        long sinceEnd = Windows.of(view.millis()) - query.endWindow();
+        long sinceEnd = view.present(query.plan()) - query.endWindow();
         if (gateways == 0) return sinceEnd > 0;
         // Its replicas hold back every log, so they don't wait for a second copy of results that are past their time.
         return safe >= (sinceEnd > state.catalog().keepWindows() ? 1 : Math.min(2, gateways));

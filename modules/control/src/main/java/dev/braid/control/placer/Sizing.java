@@ -314,7 +314,7 @@ public final class Sizing {
                                 report.stateBytes(),
                                 node.heapBytes(),
                                 report.caughtUp()
-                                        && view.windowsBehind(replica.node(), report.nextWindow())
+                                        && view.windowsBehind(ReplicaId.of(replica), report.nextWindow())
                                                 > Lag.ON_TIME_WINDOWS),
                         (a, b) -> a.heat() <= b.heat() ? a : b);
         }

@@ -42,7 +42,7 @@ final class StragglerDetector {
         for (Replica replica : state.catalog().replicas()) {
             Replicas.Report report = view.report(ReplicaId.of(replica));
             if (report == null || !replica.serving() || report.nextWindow() == 0) continue;
-            long behind = view.windowsBehind(replica.node(), report.nextWindow());
+            long behind = view.windowsBehind(ReplicaId.of(replica), report.nextWindow());
             paces.computeIfAbsent(replica.partition(), _ -> new ArrayList<>())
                     .add(new Pace(replica, behind, report.workNanosPerWindow()));
         }

@@ -58,7 +58,9 @@ final class BaselineChoice {
                 .distinct()
                 .toList();
         keptFrom = Math.max(
-                Math.min(state.catalog().inputKeptFrom(plan), state.oldestInput(Windows.of(view.millis()))),
+                Math.min(
+                        state.catalog().inputKeptFrom(plan),
+                        state.oldestInput(Windows.of(view.millis()), plan.latenessWindows())),
                 Lag.keptFrom(view, state.catalog(), plan, trios));
     }
 

@@ -77,7 +77,7 @@ public final class TableChoice {
         if (wouldEmptyATable(planned, uses))
             return new Obstacle(
                     "a LATEST table of " + Objects.requireNonNull(follows).name()
-                            + " would start empty, since the new text gives it more columns, or changes which rows reach it, as a filter inside it does;"
+                            + " would start empty, since the new text gives it more columns, or changes which rows reach it, as a filter inside it or another allowed_lateness does;"
                             + " keep the table as it was, or drop the query first and send its rows again");
 
         QueryPlan plan = withBaselines(planned, uses);

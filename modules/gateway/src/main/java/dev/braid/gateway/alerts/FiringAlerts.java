@@ -90,7 +90,7 @@ final class FiringAlerts implements WindowSubscriber {
 
     @Override
     public void window(ResultWindow window, boolean late) {
-        newestEndMillis = Windows.endMillis(window.window());
+        newestEndMillis = Windows.endMillis(window.window() + window.latenessWindows());
         clock.hasPassed(newestEndMillis);
         boolean recent = isRecent(newestEndMillis, clock.millis());
         skipped.add(window.moreRows());

@@ -128,7 +128,7 @@ public final class Subscription {
     }
 
     private boolean overdue() {
-        return loop.wallMillis() > Windows.deadlineMillis(next);
+        return loop.wallMillis() > Windows.deadlineMillis(next + feed.latenessWindows(next));
     }
 
     private void end(String reason) {

@@ -210,7 +210,8 @@ class FiringAlertsTest {
                                 7,
                                 List.of(),
                                 List.of(),
-                                false),
+                                false,
+                                0),
                         false);
         assertThat(skipped).isEqualTo(7);
     }
@@ -219,7 +220,7 @@ class FiringAlertsTest {
     void anAlertFromAPartialWindowSaysSo() {
         byte[] rows = "[{\"site\":\"ams\"}]".getBytes(StandardCharsets.UTF_8);
         for (boolean partial : List.of(true, false))
-            assertThat(Alert.of("q", new ResultWindow(FIRST, 0, List.of(), rows, 0, List.of(), List.of(), partial)))
+            assertThat(Alert.of("q", new ResultWindow(FIRST, 0, List.of(), rows, 0, List.of(), List.of(), partial, 0)))
                     .singleElement()
                     .matches(alert -> alert.annotations().containsKey("braid_partial") == partial);
     }

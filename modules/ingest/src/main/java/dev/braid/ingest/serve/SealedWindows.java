@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Hands sealed windows to site stages, fetching from a peer whatever this member missed. */
 public final class SealedWindows implements SealedLog {
+    private static final Seal EMPTY = new Seal(BatchSet.of(List.of()), List.of());
     private static final int MAX_FETCHING_READS = 8;
 
     /** A window's batches are loaded this much at a time, and if there is more, long ones keep only the window's rows. */
@@ -71,7 +72,12 @@ public final class SealedWindows implements SealedLog {
 
     @Override
     public long oldestKept() {
-        return Math.max(ledger.firstWindow(), ledger.oldestKept());
+        return oldestKept(0);
+    }
+
+    /** Late rows can reach windows from before the trio's first, if those wait long enough. */
+    private long oldestKept(long lateness) {
+        return Math.max(ledger.firstWindow() - lateness, ledger.oldestKept());
     }
 
     @Override
@@ -134,7 +140,7 @@ public final class SealedWindows implements SealedLog {
     /** False if the read has to wait for a peer. */
     private boolean attempt(Read read) {
         if (isOver(read)) return true;
-        Seal seal = ledger.seal(read.window);
+        Seal seal = read.window < ledger.firstWindow() ? EMPTY : ledger.seal(read.window);
         List<Entry> entries = seal == null ? null : entries(read.window, read.stream, seal.batches());
         if (seal == null || entries == null) {
             fetch(read.window, seal);
@@ -197,7 +203,7 @@ public final class SealedWindows implements SealedLog {
 
     private boolean isOver(Read read) {
         if (retired) return true;
-        if (read.window >= oldestKept()) return false;
+        if (read.window >= oldestKept(read.lateness)) return false;
         read.gone.run();
         return true;
     }
@@ -265,7 +271,7 @@ public final class SealedWindows implements SealedLog {
 
         @Override
         public long oldestKept() {
-            return log.oldestKept();
+            return log.oldestKept(lateness);
         }
 
         @Override

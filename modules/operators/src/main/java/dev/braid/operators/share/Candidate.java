@@ -33,7 +33,7 @@ public final class Candidate {
     }
 
     /**
-     * Queries with the same family can share. They have the same stages and edges, and their sites group rows by the same
+     * Queries with the same family can share. They have the same allowed lateness, stages and edges, and their sites group rows by the same
      * keys, or by any that take few values, since such work is mostly the scan. Null if this one can't share.
      */
     public @Nullable String family() {
@@ -77,6 +77,7 @@ public final class Candidate {
 
     private String describeFamily() {
         var parts = new ArrayList<Object>();
+        if (plan.latenessWindows() > 0) parts.add(plan.latenessWindows());
         for (int index = 0; index < programs.size(); index++) {
             Stage stage = plan.stages().get(index);
             var groupings = new TreeSet<String>();

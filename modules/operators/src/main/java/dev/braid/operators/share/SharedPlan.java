@@ -7,6 +7,7 @@ import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Op;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.Program;
+import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import dev.braid.wire.Windows;
@@ -193,7 +194,9 @@ public final class SharedPlan {
                     stage.splittable(),
                     new Program(operators, List.of(), List.of()).encode()));
         }
-        return new QueryPlan(Program.ENCODING_VERSION, members.getFirst().plan().output(), List.copyOf(fused));
+        QueryPlan any = members.getFirst().plan();
+        var options = new QueryOptions(QueryOptions.RegionalFeeds.OFF, 0, any.latenessWindows());
+        return new QueryPlan(Program.ENCODING_VERSION, any.output(), List.copyOf(fused), options);
     }
 
     /** Adds one query's operators to the fused stages, a stage at a time. */

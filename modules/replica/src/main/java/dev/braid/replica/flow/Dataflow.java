@@ -113,11 +113,11 @@ public final class Dataflow {
         return false;
     }
 
-    /** The first window for which a zone has frames. Earlier ones count as empty. */
+    /** The first window for which a zone has frames. Earlier ones count as empty, and no late row can reach them. */
     public long firstFrame(Query query, int stage, String zone) {
         long first = query.inputFromWindow();
         return query.plan().stages().get(stage).stream() instanceof String stream
-                ? Math.max(first, firstRows(zone, stream))
+                ? Math.max(first, firstRows(zone, stream) - query.plan().latenessWindows())
                 : first;
     }
 

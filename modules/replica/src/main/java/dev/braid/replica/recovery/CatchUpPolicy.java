@@ -3,6 +3,7 @@ package dev.braid.replica.recovery;
 import dev.braid.replica.output.Outlets;
 import dev.braid.replica.run.Pace;
 import dev.braid.replica.run.StageContext;
+import java.util.function.LongSupplier;
 
 /**
  * Judges whether anybody is waiting for a replica that is behind. Getting it wrong one way floods links that carry live
@@ -25,6 +26,7 @@ final class CatchUpPolicy {
     private static final long START_ANYWAY_NANOS = 3_000_000_000L;
 
     private final StageContext context;
+    private final LongSupplier liveEdge;
     private long troubleSinceNanos;
     private long observedNanos;
     private long wokenNanos;
@@ -32,7 +34,8 @@ final class CatchUpPolicy {
     private long wantedSinceNanos;
     private boolean wantedIsNeeded;
 
-    CatchUpPolicy(StageContext context) {
+    CatchUpPolicy(StageContext context, LongSupplier liveEdge) {
+        this.liveEdge = liveEdge;
         this.context = context;
         observedNanos = context.loop().nanos() - 2 * DOUBT_NANOS;
         wokenNanos = observedNanos;
@@ -80,7 +83,7 @@ final class CatchUpPolicy {
         }
         if (!decided(twins) && !holdsUp && next == gives) return Pace.PROBING;
         boolean alone = wanted != Outlets.NONE && twins.allAnswered() && twins.servingNext() == 0;
-        boolean recent = gives > context.liveEdge() - NEEDED_WINDOWS;
+        boolean recent = gives > liveEdge.getAsLong() - NEEDED_WINDOWS;
         return recent && !passed && (holdsUp || alone || stuck()) ? Pace.URGENT_CATCH_UP : Pace.BACKGROUND_CATCH_UP;
     }
 

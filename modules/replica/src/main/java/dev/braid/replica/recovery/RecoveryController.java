@@ -70,7 +70,7 @@ public final class RecoveryController {
         this.listener = listener;
         loop = assignment.context.loop();
         outlets = assignment.outlets;
-        policy = new CatchUpPolicy(assignment.context);
+        policy = new CatchUpPolicy(assignment.context, assignment::liveEdge);
         snapshotsFromNanos = startedNanos = loop.nanos();
         progress = new CatchUpProgress(assignment.stage.historyWindows());
         Metrics metrics = assignment.context.platform().metrics();
@@ -95,7 +95,7 @@ public final class RecoveryController {
     /** A query that is only just beginning has no history to ask anybody about. */
     public void startIfNew() {
         long first = Horizons.firstNeeded(assignment.query(), assignment.partition.stage());
-        if (assignment.context.liveEdge() <= first + SLACK_WINDOWS && spool.end() == 0) replayTo(first, Pace.LIVE);
+        if (assignment.liveEdge() <= first + SLACK_WINDOWS && spool.end() == 0) replayTo(first, Pace.LIVE);
     }
 
     /** Follows the catalog. */
@@ -122,9 +122,9 @@ public final class RecoveryController {
             if (leavesToTwin(twins)) return;
             long target = twins.next() > 0 ? twins.next() : wanted;
             // A twin that lacks input gives no more windows for now, and the placer wants one to compare.
-            if (twins.next() > 0 && target < assignment.context.liveEdge() - SLACK_WINDOWS) target--;
+            if (twins.next() > 0 && target < assignment.liveEdge() - SLACK_WINDOWS) target--;
             if (target == Outlets.NONE) target = Math.max(reached, spool.end());
-            if (target == 0 && isUnreadJob()) target = assignment.context.liveEdge();
+            if (target == 0 && isUnreadJob()) target = assignment.liveEdge();
             // Nobody reads a joiner yet, so it can wait until every donor has answered, and for slices that lack their
             // own input.
             boolean mayWait = twins.donors().isEmpty()
@@ -156,7 +156,7 @@ public final class RecoveryController {
 
     /** For how many windows to come the live run will only fill its history, after it has started over. */
     public long windowsToFill() {
-        return live != null && isFillingHistory() ? Math.max(0, live.gives() - assignment.context.liveEdge()) : 0;
+        return live != null && isFillingHistory() ? Math.max(0, live.gives() - assignment.liveEdge()) : 0;
     }
 
     private boolean isFillingHistory() {
@@ -176,7 +176,7 @@ public final class RecoveryController {
     private void startOver(TwinStatus twins) {
         LOG.info("{} gains too slowly on its twin, and drops its backlog", assignment);
         // The twin's answer may be a window old, and a window that has ended would come on top of the next.
-        long present = Math.clamp(assignment.context.liveEdge(), twins.servingNext(), twins.servingNext() + 1);
+        long present = Math.clamp(assignment.liveEdge(), twins.servingNext(), twins.servingNext() + 1);
         replayTo(present + assignment.stage.historyWindows(), Pace.LIVE);
         startedOver = true;
     }
@@ -222,7 +222,7 @@ public final class RecoveryController {
     private boolean leavesToTwin(TwinStatus twins) {
         if (twins.servingNext() == 0 || loop.nanos() - startedNanos > PATIENCE_NANOS) return false;
         if (assignment.unbounded() || assignment.stage.historyWindows() <= 2 * SLACK_WINDOWS) return false;
-        boolean late = twins.servingNext() < assignment.context.liveEdge() - SLACK_WINDOWS;
+        boolean late = twins.servingNext() < assignment.liveEdge() - SLACK_WINDOWS;
         if (late && loop.load() > FULL_LOAD && assignment.dataflow().isServed(assignment.partition)) return true;
         return twins.twinWillGive()
                 && twins.donors().isEmpty()
@@ -248,13 +248,13 @@ public final class RecoveryController {
 
     /** By how many windows a twin that is near the present leads. */
     private long lag(TwinStatus twins) {
-        boolean present = twins.servingNext() > assignment.context.liveEdge() - 2 * SLACK_WINDOWS;
+        boolean present = twins.servingNext() > assignment.liveEdge() - 2 * SLACK_WINDOWS;
         return live != null && present ? twins.servingNext() - live.next() : 0;
     }
 
     private boolean behind(StageRun run) {
         long wanted = outlets.firstWanted(run.next());
-        return loop.wallMillis() > Windows.endMillis(run.next()) + OVERDUE_MILLIS
+        return loop.wallMillis() > assignment.query().plan().dueMillis(run.next()) + OVERDUE_MILLIS
                 || (wanted != Outlets.NONE && wanted >= run.next() + SLACK_WINDOWS && run.stalled());
     }
 

@@ -6,7 +6,6 @@ import dev.braid.operators.vector.Limits;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Failure;
 import dev.braid.replica.flow.QueryCode;
-import dev.braid.wire.Windows;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -48,7 +47,7 @@ public final class Worker {
 
     /** Whether work on a window may count as live, if somebody waits for it. */
     public boolean mayBeLive(long window) {
-        return code.isProtected() || window >= Windows.of(loop.wallMillis()) - LIVE_WINDOWS;
+        return code.isProtected() || window >= code.query().plan().windowAt(loop.wallMillis()) - LIVE_WINDOWS;
     }
 
     /** Work that isn't {@code awaited} runs one priority lower. */

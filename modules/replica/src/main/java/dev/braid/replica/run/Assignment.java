@@ -82,6 +82,11 @@ public final class Assignment {
     }
 
     /** What its newest run held after its last step. */
+    /** The query's window that is under way by this node's clock. The clock may be wrong, so this steers effort and never content. */
+    public long liveEdge() {
+        return query.plan().windowAt(context.loop().wallMillis());
+    }
+
     public long stateBytes() {
         return stateBytes;
     }

@@ -12,7 +12,6 @@ import dev.braid.replica.resources.MemoryBudget;
 import dev.braid.replica.resources.WorkMeter;
 import dev.braid.replica.transfer.SnapshotFetches;
 import dev.braid.replica.transfer.SnapshotShelf;
-import dev.braid.wire.Windows;
 
 /** What a node gives every stage that it runs. */
 public record StageContext(
@@ -33,10 +32,5 @@ public record StageContext(
 
     public void send(NodeId to, Messenger.Priority priority, ReplicaMessage message) {
         messenger.send(to, Messenger.Channel.REPLICA, priority, message.encode());
-    }
-
-    /** The window under way by this node's clock. The clock may be wrong, so this steers effort and never content. */
-    public long liveEdge() {
-        return Windows.of(loop().wallMillis());
     }
 }

@@ -222,7 +222,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     /** Has other nodes stand in for producers whose replicas are all silent. */
     public void seekStandIns() {
         for (ZoneInput input : inputs) {
-            boolean late = input.window() == next && assignment.context.liveEdge() > next - input.edge.lagWindows();
+            boolean late = input.window() == next && assignment.liveEdge() > next - input.edge.lagWindows();
             input.reviewStandIns(assignment.context.poller(), late && next < limit());
         }
     }
@@ -370,11 +370,12 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
             completeWindow = next;
             completeNanos = loop.nanos();
         }
-        return next < assignment.context.liveEdge() || (begun && loop.nanos() - completeNanos >= WINDOW_NANOS);
+        return next < assignment.liveEdge() || (begun && loop.nanos() - completeNanos >= WINDOW_NANOS);
     }
 
     private void wakeAtWindowsEnd() {
-        long millis = Math.clamp(Windows.endMillis(next) - loop.wallMillis(), 0, Windows.LENGTH_MILLIS);
+        long millis =
+                Math.clamp(assignment.query().plan().dueMillis(next) - loop.wallMillis(), 0, Windows.LENGTH_MILLIS);
         timer = loop.schedule(millis * 1_000_000, () -> {
             timer = null;
             pump();

@@ -172,6 +172,10 @@ final class SiteStage {
         private boolean busy;
         private long last;
 
+        boolean feedsTable() {
+            return feedsTable;
+        }
+
         /** Keeps the track for a window that is being read. */
         void claim(long window) {
             if (equals(live) && window > last + SLACK_WINDOWS) servingFrom = window;

@@ -168,6 +168,8 @@ public final class SiteStages {
             for (SiteStage.Track track : tracks) track.compute(window, urgent, released);
         };
         Runnable gone = () -> tracks.forEach(SiteStage.Track::gone);
-        log.read(read.window, read.stream, reply, gone);
+        if (tracks.stream().anyMatch(SiteStage.Track::feedsTable))
+            log.readWithArrivals(read.window, read.stream, reply, gone);
+        else log.read(read.window, read.stream, reply, gone);
     }
 }

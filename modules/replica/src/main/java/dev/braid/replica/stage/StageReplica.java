@@ -164,7 +164,7 @@ public final class StageReplica {
         long next = live == null ? 0 : live.next();
         long needsFrom =
                 assignment.unbounded() ? restartPoints.startFor(Long.MAX_VALUE / 2) : assignment.replayStart(next);
-        if (hasLostState()) needsFrom = assignment.context.liveEdge();
+        if (hasLostState()) needsFrom = assignment.liveEdge();
         // A replica that only ever jumps ahead must not look on time, and a frame under way can't be called back.
         long given = Math.max(producedBefore, live != null && live.finishing() ? next + 1 : 0);
         return new Replicas.Report(
@@ -204,14 +204,12 @@ public final class StageReplica {
     }
 
     private boolean hasLostState() {
-        return assignment.unbounded()
-                && recovery.live() == null
-                && !restartPoints.reaches(assignment.context.liveEdge());
+        return assignment.unbounded() && recovery.live() == null && !restartPoints.reaches(assignment.liveEdge());
     }
 
     /** Consumers take up to two windows to notice that a replica has restarted, and until then its twin is alone. */
     private boolean isProven(StageRun live) {
-        boolean idle = live.next() > assignment.context.liveEdge() || live.next() >= assignment.limit();
+        boolean idle = live.next() > assignment.liveEdge() || live.next() >= assignment.limit();
         return idle
                 || (live.settled() && digests.size() >= PROVING_WINDOWS && loop.nanos() - startNanos >= PROVING_NANOS);
     }
@@ -249,7 +247,7 @@ public final class StageReplica {
             if (!woken) live.seekStandIns();
             trimSpool(live.next());
             calm &= live.next() >= assignment.limit()
-                    || loop.wallMillis() < Windows.endMillis(live.next()) + EXPECTED_MILLIS;
+                    || loop.wallMillis() < assignment.query().plan().dueMillis(live.next()) + EXPECTED_MILLIS;
         }
         spool.flush();
 

@@ -84,7 +84,7 @@ final class Compaction {
         if (busy || worker.isStopped() || requests.isEmpty() || (next < window && next >= log.sealedBefore())) return;
         busy = true;
         if (changes != null) merge(requests.remove(), changes);
-        else if (next < window) log.read(next, source.stream(), this::gather, this::fail);
+        else if (next < window) log.readWithArrivals(next, source.stream(), this::gather, this::fail);
         else
             work(this::changedParts, parts -> {
                 changes = parts;

@@ -86,7 +86,9 @@ public final class TableHost {
                     if (!stage.reach().includes(site.region(), site.name())) continue;
                     Table read = code.apply(query).tableOf(table);
                     var name = TableName.of(read, trio.name());
-                    long first = Math.max(name.firstWindow(), flow.firstSeal(trio.name()));
+                    long first = Math.max(
+                            name.firstWindow(),
+                            flow.firstSeal(trio.name()) - query.plan().latenessWindows());
                     var source = new TableSource(
                             table, code.apply(query), Objects.requireNonNull(stage.stream()), site, first);
                     tableFor(name, source, log).follow(mates, catalog.keepWindows());

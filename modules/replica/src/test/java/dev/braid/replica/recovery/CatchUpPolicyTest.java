@@ -6,6 +6,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.replica.output.Outlets;
 import dev.braid.replica.run.Pace;
 import dev.braid.replica.run.StageContext;
+import dev.braid.wire.Windows;
 import dev.braid.world.World;
 import java.time.Duration;
 import java.util.List;
@@ -27,9 +28,9 @@ class CatchUpPolicyTest {
                         platform -> context =
                                 new StageContext(platform, self, null, null, null, null, null, null, null, null, null))
                 .start();
-        policy = new CatchUpPolicy(context);
+        policy = new CatchUpPolicy(context, () -> Windows.of(context.loop().wallMillis()));
         world.runFor(Duration.ofSeconds(10));
-        next = context.liveEdge() - 10;
+        next = Windows.of(context.loop().wallMillis()) - 10;
         twins = new TwinStatus(
                 true, true, next + 10, next + 10, null, List.of(), false, false, List.of(new NodeId("twin")));
     }

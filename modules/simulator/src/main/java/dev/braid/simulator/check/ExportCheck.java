@@ -52,7 +52,7 @@ public final class ExportCheck {
         private final NodeId node;
         private final List<SentBatch> sent;
         private final String name;
-        private final Map<Digest, List<Long>> exported = new HashMap<>();
+        private final Map<Digest, ExportOutcome.SavedBatch> exported = new HashMap<>();
         private List<SentBatch> acknowledged = List.of();
 
         Export(NodeId node, List<SentBatch> sent) {
@@ -90,21 +90,26 @@ public final class ExportCheck {
                     .run(() -> pages.next(
                             page -> {
                                 for (ExportOutcome.SavedBatch saved : page)
-                                    if (exported.put(saved.batch().digest(), saved.lateWindows()) != null)
+                                    if (exported.put(saved.batch().digest(), saved) != null)
                                         throw new Violation(
                                                 "exported-twice",
                                                 name + ": a batch of "
                                                         + saved.batch().source());
-                                if (page.isEmpty()) compare();
+                                if (page.isEmpty()) compare(pages.sealedBefore());
                                 else readPage(pages);
                             },
                             this::retry));
         }
 
-        private void compare() {
+        private void compare(long sealedBefore) {
             for (SentBatch batch : acknowledged) {
-                List<Long> late = exported.get(batch.batch.digest());
-                if (late == null) throw new Violation("lost-batch", name + " lacks " + batch);
+                ExportOutcome.SavedBatch saved = exported.get(batch.batch.digest());
+                if (saved == null) throw new Violation("lost-batch", name + " lacks " + batch);
+                if (batch.arrivedIn < sealedBefore && saved.arrived().orElse(0) != batch.arrivedIn)
+                    throw new Violation(
+                            "export-differs",
+                            name + " has " + batch + " arrive in " + saved.arrived() + ", against " + batch.arrivedIn);
+                List<Long> late = saved.lateWindows();
                 if (!late.equals(Objects.requireNonNull(batch.receipt).lateWindows()))
                     throw new Violation(
                             "export-differs",

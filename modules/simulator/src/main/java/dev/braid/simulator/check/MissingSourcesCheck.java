@@ -1,10 +1,12 @@
 package dev.braid.simulator.check;
 
 import dev.braid.catalog.Query;
+import dev.braid.frame.Batch;
 import dev.braid.operators.plan.Stage;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.simulator.cluster.Violation;
+import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -39,12 +41,13 @@ final class MissingSourcesCheck {
         for (ResultWindow got : windows) {
             long window = got.window();
             String what = query.name() + " window " + window + " misses " + got.missingSources() + " sources";
-            List<SimulatedSource> lapsed =
-                    read.stream().filter(source -> has(lapses, source, window)).toList();
+            List<SimulatedSource> lapsed = read.stream()
+                    .filter(source -> has(lapses, source, window) && !hasMadeUp(source, window, query))
+                    .toList();
             if (got.missingSources() < lapsed.size())
                 throw new Violation("gave-up-silently", what + ", but lacks rows of the awaited " + names(lapsed));
             List<SimulatedSource> late = read.stream()
-                    .filter(source -> has(lateWindows, source, window))
+                    .filter(source -> has(lateWindows, source, window) && !hasMadeUp(source, window, query))
                     .toList();
             List<SimulatedSource> gone = unspent.stream()
                     .filter(source -> source.isGoneIn(window) && !late.contains(source))
@@ -57,6 +60,17 @@ final class MissingSourcesCheck {
             unspent.removeAll(gone.subList(0, Math.max(0, got.missingSources() - late.size())));
             unspent.removeIf(source -> lapsed.contains(source) && !late.contains(source));
         }
+    }
+
+    /** Whether batches that cover all of the window came within the query's allowed lateness. */
+    private static boolean hasMadeUp(SimulatedSource source, long window, Query query) {
+        long lateness = query.plan().latenessWindows();
+        if (lateness == 0 || source.batches.getFirst().batch.from() > Windows.startMillis(window)) return false;
+        Batch last = source.batches.getLast().batch;
+        return (last.last() || last.until() >= Windows.endMillis(window))
+                && source.batches.stream()
+                        .filter(sent -> sent.firstWindow() <= window && window <= sent.lastWindow())
+                        .allMatch(sent -> sent.countsIn(window, lateness));
     }
 
     /** Whether a window of the stage depends on the source's rows of that same second. */

@@ -6,8 +6,8 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Table;
 import dev.braid.catalog.TableUse;
 import dev.braid.cluster.Site;
-import dev.braid.frame.Batch;
 import dev.braid.frame.JsonRows;
+import dev.braid.frame.LateRows;
 import dev.braid.operators.plan.StageTable;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.results.ResultWindow;
@@ -37,20 +37,27 @@ public final class ResultCheck {
     private final Catalog catalog;
     private final MissingSourcesCheck missingSources;
     private final Deliveries deliveries;
-    private final Map<Long, Map<Feeder, List<Batch>>> counted = new HashMap<>();
+    private final Map<Long, List<SentBatch>> byWindow = new HashMap<>(), byArrival = new HashMap<>();
 
     public ResultCheck(SimulatedCluster cluster, List<SimulatedSource> sources, Deliveries deliveries) {
+        this(cluster, sources, deliveries, new ArrivalWatch(cluster, sources));
+    }
+
+    public ResultCheck(
+            SimulatedCluster cluster, List<SimulatedSource> sources, Deliveries deliveries, ArrivalWatch arrivals) {
+        arrivals.finish();
         this.cluster = cluster;
         catalog = cluster.catalog();
         missingSources = new MissingSourcesCheck(sources);
         this.deliveries = deliveries;
         for (SimulatedSource source : sources)
-            for (SentBatch sent : source.batches)
+            for (SentBatch sent : source.batches) {
                 for (long window = sent.firstWindow(); window <= sent.lastWindow(); window++)
-                    if (!Objects.requireNonNull(sent.receipt).lateWindows().contains(window))
-                        counted.computeIfAbsent(window, _ -> new LinkedHashMap<>())
-                                .computeIfAbsent(new Feeder(sent.site, sent.stream), _ -> new ArrayList<>())
-                                .add(sent.batch);
+                    byWindow.computeIfAbsent(window, _ -> new ArrayList<>()).add(sent);
+                byArrival
+                        .computeIfAbsent(sent.arrivedIn, _ -> new ArrayList<>())
+                        .add(sent);
+            }
     }
 
     public void run() {
@@ -140,6 +147,8 @@ public final class ResultCheck {
                                 + new String(got.rowsJson(), StandardCharsets.UTF_8));
             if (got.partial() != reference.isPartial(got.window()))
                 throw new Violation("wrong-partial", what + (got.partial() ? " is whole" : " lacks some of its past"));
+            if (got.latenessWindows() != query.plan().latenessWindows())
+                throw new Violation("wrong-lateness", what + " claims a lateness of " + got.latenessWindows());
             if (!got.leftOutSites().equals(query.leftOutSites()))
                 throw new Violation(
                         "wrong-sites",
@@ -169,14 +178,25 @@ public final class ResultCheck {
                         .filter(input -> !absent.contains(input.site()))
                         .toList();
             }
-        return counted.getOrDefault(window, Map.of()).entrySet().stream()
-                .filter(input ->
-                        !query.leftOutSites().contains(input.getKey().site().name()))
-                .map(input -> new ReferenceRun.Input(
-                        input.getKey().site().name(),
-                        input.getKey().site().region(),
-                        input.getKey().stream(),
-                        input.getValue()))
+        long lateness = query.plan().latenessWindows();
+        var inputs = new LinkedHashMap<Feeder, ReferenceRun.Input>();
+        for (SentBatch sent : byWindow.getOrDefault(window, List.of()))
+            if (sent.countsIn(window, lateness)) inputOf(sent, inputs).batches().add(sent.batch);
+        for (SentBatch sent : byArrival.getOrDefault(window + lateness, List.of())) {
+            var late = new LateRows(
+                    sent.batch, Objects.requireNonNull(sent.receipt).lateWindows());
+            if (late.windows().getFirst() < window)
+                inputOf(sent, inputs).arrivals().add(late.before(window));
+        }
+        return inputs.values().stream()
+                .filter(input -> !query.leftOutSites().contains(input.site()))
                 .toList();
+    }
+
+    private static ReferenceRun.Input inputOf(SentBatch sent, Map<Feeder, ReferenceRun.Input> inputs) {
+        return inputs.computeIfAbsent(
+                new Feeder(sent.site, sent.stream),
+                _ -> new ReferenceRun.Input(
+                        sent.site.name(), sent.site.region(), sent.stream, new ArrayList<>(), new ArrayList<>()));
     }
 }

@@ -1,5 +1,6 @@
 package dev.braid.simulator.client;
 
+import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Site;
 import dev.braid.gateway.live.Subscription;
@@ -11,6 +12,7 @@ import dev.braid.simulator.cluster.Violation;
 import dev.braid.wire.Windows;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,7 +57,16 @@ public final class Console {
 
     /** Whether it still waits for a window that is past its deadline. */
     public boolean isLagging() {
-        return !superseded && cluster.world.millis() > Windows.deadlineMillis(next) && next < endWindow();
+        return !superseded && cluster.world.millis() > deadlineMillis(cluster.catalog()) && next < endWindow();
+    }
+
+    /** That of the next window, which is the later the more lateness its version allows. */
+    private long deadlineMillis(Catalog catalog) {
+        long lateness = 0;
+        for (Query version : catalog.queries())
+            if (version.name().equals(query) && version.firstWindow() <= next)
+                lateness = version.plan().latenessWindows();
+        return Windows.deadlineMillis(next + lateness);
     }
 
     private long endWindow() {
@@ -85,14 +96,19 @@ public final class Console {
         private final SimulatedCluster.Running node;
         private long heardNanos = cluster.world.nanos();
         private @Nullable Subscription subscription;
+        private LongUnaryOperator latenessAtNode = _ -> 0;
 
         Connection(SimulatedCluster.Running node) {
             this.node = node;
             node.loop().schedule(0, () -> {
                 ResultFeed feed = node.member().results().feed(query);
                 if (connection != this) return;
-                if (feed == null) connection = null;
-                else subscription = node.subscriptions().subscribe(feed, next, this);
+                if (feed == null) {
+                    connection = null;
+                    return;
+                }
+                latenessAtNode = feed::latenessWindows;
+                subscription = node.subscriptions().subscribe(feed, next, this);
             });
         }
 
@@ -108,7 +124,7 @@ public final class Console {
         @Override
         public void window(ResultWindow window, boolean late) {
             if (window.window() != next) throw new Violation("out-of-order", Console.this + ", got " + window.window());
-            if (late != node.loop().wallMillis() > Windows.deadlineMillis(next))
+            if (late != node.loop().wallMillis() > Windows.deadlineMillis(next + window.latenessWindows()))
                 throw new Violation(
                         "late-untrue",
                         Console.this + ", got it with late " + late + " at "
@@ -120,7 +136,7 @@ public final class Console {
 
         @Override
         public void status(boolean stale, List<String> waitingFor) {
-            if (stale != node.loop().wallMillis() > Windows.deadlineMillis(next))
+            if (stale != node.loop().wallMillis() > Windows.deadlineMillis(next + latenessAtNode.applyAsLong(next)))
                 throw new Violation(
                         "stale-untrue",
                         Console.this + ", was told stale " + stale + " at "

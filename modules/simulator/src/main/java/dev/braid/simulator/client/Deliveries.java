@@ -27,7 +27,9 @@ public final class Deliveries {
                     "consoles-disagree",
                     query + " window " + window.window() + " was " + describe(first) + ", and at " + site + " "
                             + describe(window));
-        delays.putIfAbsent(new Arrival(query, window.window(), site), nowMillis - Windows.endMillis(window.window()));
+        delays.putIfAbsent(
+                new Arrival(query, window.window(), site),
+                nowMillis - Windows.endMillis(window.window() + window.latenessWindows()));
     }
 
     public SortedMap<Long, ResultWindow> of(String query) {

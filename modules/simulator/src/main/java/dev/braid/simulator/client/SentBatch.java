@@ -6,6 +6,7 @@ import dev.braid.frame.Batch;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.simulator.cluster.Violation;
 import dev.braid.wire.Windows;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A batch that a source made, and the first receipt that it got. */
@@ -14,6 +15,8 @@ public final class SentBatch {
     public final String stream;
     public final Batch batch;
     public SaveOutcome.@Nullable Saved receipt;
+    /** The window in which its late rows arrived, once that is known. */
+    public long arrivedIn = Long.MAX_VALUE;
 
     SentBatch(Site site, String stream, Batch batch) {
         this.site = site;
@@ -27,6 +30,12 @@ public final class SentBatch {
 
     public long lastWindow() {
         return Windows.of(batch.until() - 1);
+    }
+
+    /** Whether its rows count in one of its windows, for a query with this allowed lateness. */
+    public boolean countsIn(long window, long lateness) {
+        return arrivedIn <= window + lateness
+                || !Objects.requireNonNull(receipt).lateWindows().contains(window);
     }
 
     /** Every receipt of a batch must say the same, and no valid batch may be refused. True if this one settles it. */

@@ -49,13 +49,19 @@ public final class QueryOperations {
         client.request(
                 "create query",
                 "POST queries" + start,
-                "CREATE QUERY " + droppable.getLast() + " AS " + client.dice.one(BODIES));
+                "CREATE QUERY " + droppable.getLast() + " WITH (" + lateness() + ") AS " + client.dice.one(BODIES));
     }
 
     private void replace() {
-        String query = client.dice.one(List.of("region_health", "anomalies WITH (regional_feeds = 'standby')"));
+        String query = client.dice
+                .one(List.of("region_health WITH (%s)", "anomalies WITH (regional_feeds = 'standby', %s)"))
+                .formatted(lateness());
         client.request(
                 "replace query", "POST queries", "CREATE OR REPLACE QUERY " + query + " AS " + client.dice.one(BODIES));
+    }
+
+    private String lateness() {
+        return "allowed_lateness = '" + client.dice.one(List.of(0, 0, 0, 2, 12)) + " s'";
     }
 
     /** Queries of a table that trios keep and of one that checkpoints do, whose versions differ in a column's name and a filter on the key. */

@@ -2,6 +2,7 @@ package dev.braid.sql.script;
 
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryOptions.RegionalFeeds;
+import dev.braid.wire.Windows;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
@@ -16,6 +17,7 @@ final class QuerySyntax {
     private final Set<String> given = new HashSet<>();
     private RegionalFeeds regionalFeeds = QueryOptions.DEFAULT.regionalFeeds();
     private long leaveOutAfterMillis = QueryOptions.DEFAULT.leaveOutAfterMillis();
+    private long latenessWindows = QueryOptions.DEFAULT.latenessWindows();
     private RankingMode ranking = RankingMode.AUTO;
 
     private QuerySyntax(SqlTokens in) {
@@ -25,7 +27,7 @@ final class QuerySyntax {
     static Statement.Query query(SqlTokens in, Supplier<Statement.Select> select) {
         var syntax = new QuerySyntax(in);
         if (in.skip("WITH")) in.list(syntax::option);
-        var options = new QueryOptions(syntax.regionalFeeds, syntax.leaveOutAfterMillis, 0);
+        var options = new QueryOptions(syntax.regionalFeeds, syntax.leaveOutAfterMillis, syntax.latenessWindows);
         return new Statement.Query(options, syntax.ranking, select.get());
     }
 
@@ -41,10 +43,15 @@ final class QuerySyntax {
                 leaveOutAfterMillis = StreamSyntax.millis(in);
                 if (leaveOutAfterMillis < LEAST_SILENCE_MILLIS) throw key.at().refuse(name + " must be at least '5 s'");
             }
+            case "allowed_lateness" -> {
+                long millis = StreamSyntax.millis(in);
+                if (millis % Windows.LENGTH_MILLIS != 0) throw key.at().refuse(name + " must be whole seconds");
+                latenessWindows = millis / Windows.LENGTH_MILLIS;
+            }
             default ->
                 throw key.at()
                         .refuse("unknown option " + key.describe()
-                                + "; there are regional_feeds, leave_out_after and rank_first");
+                                + "; there are allowed_lateness, regional_feeds, leave_out_after and rank_first");
         }
         return name;
     }

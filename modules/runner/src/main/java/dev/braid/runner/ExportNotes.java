@@ -1,0 +1,39 @@
+package dev.braid.runner;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.braid.wire.MalformedException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a line of an export says about the cluster, beside its batch.
+ *
+ * @param arrived the window in which its late rows arrived
+ * @param beforeSpan it is in the file only because they did so within the exported span
+ */
+@JsonIgnoreProperties(ignoreUnknown = true)
+record ExportNotes(
+        @Nullable Long arrived,
+        @JsonProperty("before_span") boolean beforeSpan,
+        @JsonProperty("left_out") @Nullable List<LeftOut> leftOut) {
+    static final ExportNotes NONE = new ExportNotes(null, false, null);
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    /** The windows that a query gave without the line's site. */
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    record LeftOut(@JsonProperty(required = true) String query, long from, long to) {}
+
+    static ExportNotes of(String line) {
+        // Few lines have any, and this parser is several times slower than the batches' own.
+        if (!line.contains("\"arrived\"") && !line.contains("\"left_out\"")) return NONE;
+        try {
+            return JSON.readValue(line, ExportNotes.class);
+        } catch (JsonProcessingException e) {
+            throw new MalformedException(
+                    "arrived, before_span or left_out is not as an export writes it: " + e.getOriginalMessage());
+        }
+    }
+}
