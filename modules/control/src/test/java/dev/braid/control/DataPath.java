@@ -103,6 +103,16 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
     }
 
     @Override
+    public List<Kept> keptCheckpoints() {
+        return catalog == null
+                ? List.of()
+                : catalog.keptCheckpoints().stream()
+                        .filter(checkpoint -> checkpoint.holders().contains(self))
+                        .map(checkpoint -> new Kept(checkpoint.partition(), checkpoint.window()))
+                        .toList();
+    }
+
+    @Override
     public List<Report> reports() {
         var reports = new ArrayList<Report>();
         startedMillis.forEach((partition, started) -> {
@@ -129,7 +139,7 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
                     100,
                     rig.failures.containsKey(self) ? 0 : rig.stateBytes / partition.slices(),
                     Math.max(0, next - 30),
-                    caughtUp ? List.of(next) : List.of(),
+                    caughtUp ? List.of(next / 60 * 60 - 60, next / 60 * 60) : List.of(),
                     rig.outgrown.test(partition)
                             ? new Failure(Failure.Kind.OVER_LIMIT, "too big")
                             : rig.failures.containsKey(self) ? Failure.broken(rig.failures.get(self)) : null));

@@ -65,6 +65,12 @@ class PlacerTest {
     @Test
     void deadTwinsKeepAStateThatCannotBeRebuiltUntilTheyReturn() {
         rig.ok("POST", "queries", "table:routes");
+        // Until then, the logs could rebuild it.
+        rig.ok("PUT", "retention", "{\"retention_s\": 60}");
+        rig.await(
+                "its first input to expire",
+                300,
+                () -> rig.catalog().safeBeforeWindow() > rig.query("routes").firstWindow());
         var table = new Partition(4, 1, "europe", 0, 1);
         List<NodeId> twins = rig.serving(table);
         rig.catchUpMillis = node -> twins.contains(node) ? 2000 : Long.MAX_VALUE;

@@ -4,8 +4,10 @@ import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.frame.Type;
+import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.Outline;
 import dev.braid.operators.plan.Planner;
+import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.SqlException;
@@ -66,7 +68,15 @@ final class Plans implements Planner {
         var stages = new ArrayList<Stage>();
         var reach = shape.equals("nowhere") ? new Stage.Reach(List.of("typo"), null) : Stage.Reach.EVERYWHERE;
         stages.add(new Stage(
-                Stage.Scope.SITE, shape.equals("unfed") ? "more" : "pings", reach, List.of(), 0, false, new byte[200]));
+                Stage.Scope.SITE,
+                shape.equals("unfed") ? "more" : "pings",
+                reach,
+                List.of(),
+                0,
+                false,
+                shape.equals("table")
+                        ? program(new Operator.Scan(Schema.of(new Field("ts", Type.TIMESTAMP, false))))
+                        : new byte[200]));
         if (!shape.equals("direct"))
             add(
                     stages,
@@ -86,6 +96,17 @@ final class Plans implements Planner {
     private static void add(List<Stage> stages, Stage.Scope scope, int history) {
         boolean splittable = scope != Stage.Scope.FINAL;
         var edge = new Stage.Edge(stages.size() - 1, scope == Stage.Scope.REGION, splittable, 0);
-        stages.add(new Stage(scope, null, Stage.Reach.EVERYWHERE, List.of(edge), history, splittable, new byte[200]));
+        byte[] program = history == Stage.UNBOUNDED
+                ? program(
+                        new Operator.Input(0),
+                        new Operator.Merge(0, List.of(0)),
+                        new Operator.Latest(1, List.of(0), List.of(), null))
+                : new byte[200];
+        stages.add(new Stage(scope, null, Stage.Reach.EVERYWHERE, List.of(edge), history, splittable, program));
+    }
+
+    /** The placer reads the programs that lead to a table. */
+    private static byte[] program(Operator... operators) {
+        return new Program(List.of(operators), List.of(), List.of()).encode();
     }
 }

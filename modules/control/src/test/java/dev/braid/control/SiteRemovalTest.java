@@ -8,6 +8,7 @@ import dev.braid.cluster.Location;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
+import dev.braid.control.table.Baselines;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,7 +83,7 @@ class SiteRemovalTest {
         rig.machine(LAST).kill();
         long died = Windows.of(rig.world.millis());
         rig.run(100);
-        assertThat(rig.catalog().safeBeforeWindow()).isLessThanOrEqualTo(died);
+        assertThat(rig.catalog().safeBeforeWindow()).isLessThanOrEqualTo(Baselines.inputNeeded(rig.query("t")));
         rig.run(250);
         assertThat(rig.serving(rig.query("t").finalPartition())).contains(LAST);
         assertThat(rig.catalog().safeBeforeWindow()).isGreaterThan(died + 30);
