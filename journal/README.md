@@ -48,6 +48,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [key-ranges](key-ranges.md) | Splits that copy state, and incremental checkpoints |
 | [retained-frames](retained-frames.md) | Splits and repairs that don't read the log again |
 | [stand-ins](stand-ins.md) | When both replicas of a stage die |
+| [replacements](replacements.md) | A new text's past, `partial`, and what a regional feed lacks |
 | [suspension](suspension.md) | Changing which sites feed a query |
 | [regional-feeds](regional-feeds.md) | Results while a site is lost, and streams that grow |
 | [console-labels](console-labels.md), [console](console.md) | The web console, and what it may claim |
@@ -69,6 +70,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | File | Subject |
 | --- | --- |
 | [catalog](catalog.md) | Agreeing on the catalog |
+| [query-life](query-life.md) | A query's states, pending operations, and passes that run in any order |
 | [placement](placement.md) | Where replicas run, and how they move |
 | [placer-liveness](placer-liveness.md) | Why a large cluster never finished its splits |
 | [joiners](joiners.md) | Why new slices never caught up, what a split costs, and two scenarios that failed |

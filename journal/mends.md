@@ -11,15 +11,26 @@ that last step alone. Mending it would have turned the hang into a 410, and the 
 | Use the mates' testimony, as a suspension does | Pledges bind only a query that reads three sites. The failing case had one. They also run five windows ahead, so a node that dies of the failure stays in doubt. |
 | Have the stop, or the mend, wait until no node is in doubt | A node that has restarted stays in doubt for good, and a function that ends its process restarts two. One dead node would block the repair of a query. |
 | End at the present, and say 410 at once | Every console loses windows, in the common case, to protect a rare one. |
-| **End at the first window that no console node is known to have** | Chosen |
+| **End at the first window that no console node is known to have** | Chosen, and then given the proofs below |
 
 The stop still waits until every console node that is not down, at every site that the query reads, has heard of the hold. The replicas' own progress counts only if no console
 node remembers the time: a failed replica gives nothing more, not even what it had finished, so its figure could leave a gap too.
 
-**What it gives up.** A node that nobody hears, that still gets all its input, and whose own final replica escaped the failure, could have run past the stop. Its consoles then have right rows of
-the old text for windows that others get from the new. It warns `results-overran`, and the guarantees say so. A failure that every replica meets can't cause this.
+**That was wrong in one case.** A node that nobody hears, that still gets all its input, and whose own final replica escaped the failure, runs past the stop. Its consoles then had the old text's rows
+for windows that others got from the new. It was first accepted as rare, but a fault may cost only time. `MendTest.aMendGivesNoWindowThatConsolesOutOfReachHadFromTheOldText` shows it. An end now needs one of four proofs, tried in turn:
 
-A gap is still possible in a catalog of 0.4, and where a waiting replacement's tables can't begin sooner. There a console node now concludes that the windows were never given once all have
+| Proof | The end |
+| --- | --- |
+| No console node is in doubt | The first window that none has |
+| A window's own input makes a stage fail, so no node can get past it | That window. This covers limits, operators' faults and a function's stack overflow, but not a full heap or a missing jar. |
+| Those in doubt are at one site, which finishes no window alone | Where the replicas elsewhere are |
+| One of the query's trios obeys the hold, so the silent starve | The present. The windows between get 410. |
+
+With none of them the stop waits. The failing window is noted in the catalog: a first try read it from the reports, and lost it when every node restarted during the hold.
+The last case costs windows, and waiting would not cure it, since a node that has restarted may be on an old disk and stays in doubt for good. A stack overflow counts as the input's fault only because
+a function's outcome must depend on its arguments alone.
+
+A gap is also possible in a catalog of 0.4, and where a waiting replacement's tables can't begin sooner. There a console node now concludes that the windows were never given once all have
 been asked and most lack everything from there on.
 
 The script that showed the fault now has the mend begin 0 windows after the failure, on real processes. Tests: `MendTest`, and `ChangeTest` in `results`.

@@ -12,6 +12,7 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.EncodedCatalog;
 import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.PendingScript;
+import dev.braid.control.catalog.PendingStop;
 import dev.braid.control.consensus.InitialCatalog;
 import dev.braid.control.consensus.Members;
 import dev.braid.wire.MalformedException;
@@ -78,12 +79,12 @@ class EncodedCatalogTest {
         var script = new PendingScript(2, List.of("worst"), "CREATE VIEW v AS SELECT 'é'");
         EncodedCatalog begun = edit(old, draft -> {
             draft.forcedSites.add("oceania1");
-            draft.failures.put(3L, "too large");
+            draft.failures.put(3L, new PendingStop("too large", 180));
             draft.scripts.add(script);
         });
         ClusterState read = EncodedCatalog.apply(null, begun.changesSince(0)).state();
         assertThat(read.forcedSites()).containsExactly("oceania1");
-        assertThat(read.failures()).containsExactly(Map.entry(3L, "too large"));
+        assertThat(read.failures()).containsExactly(Map.entry(3L, new PendingStop("too large", 180)));
         assertThat(read.scripts()).containsExactly(script);
 
         EncodedCatalog ended = edit(begun, draft -> {

@@ -7,4 +7,15 @@ public sealed class QueryLimitException extends RuntimeException permits TooBigE
     public QueryLimitException(String reason) {
         super(reason);
     }
+
+    /** For a cause that another node may be spared, such as a missing jar or a full heap. */
+    public static QueryLimitException ofThisNode(String message, Throwable cause) {
+        var failure = new QueryLimitException(message);
+        failure.initCause(cause);
+        return failure;
+    }
+
+    public boolean isOfThisNode() {
+        return getCause() != null;
+    }
 }

@@ -1,7 +1,13 @@
 package dev.braid.replica;
 
-/** Why a node doesn't run some work that it should. */
-public record Failure(Kind kind, String reason) {
+import dev.braid.catalog.Query;
+
+/**
+ * Why a node doesn't run some work that it should.
+ *
+ * @param causeWindow the window whose own input makes the stage fail on any node, or {@link Query#OPEN} if another node might get past it
+ */
+public record Failure(Kind kind, String reason, long causeWindow) {
     private static final String SUSPICION = "a node's JVM kept dying inside the Java function ";
 
     /** Sent by ordinal. */
@@ -14,6 +20,10 @@ public record Failure(Kind kind, String reason) {
         SHORT_OF_MEMORY,
         /** It is paused while more important work needs the processors, or as a {@linkplain #isSuspicion suspect}. */
         SHORT_OF_CPU
+    }
+
+    public Failure(Kind kind, String reason) {
+        this(kind, reason, Query.OPEN);
     }
 
     public static Failure broken(String reason) {

@@ -60,7 +60,7 @@ final class Failures {
     void add(Query query, Partition partition, Failure failure, long heldBytes) {
         Stage stage = query.plan().stages().get(partition.stage());
         if (failure.kind() == Failure.Kind.OVER_LIMIT && !stage.canBeResliced())
-            failure = Failure.broken(failure.reason());
+            failure = new Failure(Failure.Kind.BROKEN, failure.reason(), failure.causeWindow());
         var entry = new Entry(query, partition, failure, heldBytes, loop.wallMillis());
         if (failure.isSuspicion()) {
             LOG.warn("The query {} pauses: {}", query.name(), failure.reason());

@@ -226,8 +226,7 @@ final class VersionFeed implements FrameReceiver.Listener {
         if (overran)
             warnings.add(new Warning(
                     "results-overran",
-                    where + " had run past the end of a version that was stopped or cut by force, at window "
-                            + query.endWindow(),
+                    where + " had run past the cut of a forced suspension, at window " + query.endWindow(),
                     troubleMillis,
                     "its consoles may have seen other rows than the rest for those windows",
                     "have those consoles read again from that window"));

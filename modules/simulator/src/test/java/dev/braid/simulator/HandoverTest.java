@@ -146,6 +146,25 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
     }
 
     @Test
+    void aReplacementOfALargeQueryBeginsWithItsSlicesAndGathersMuchOfItsPastLive() {
+        String text =
+                "CREATE OR REPLACE QUERY q AS SELECT target, SUM(rtt_us) AS total, COUNT(DISTINCT rtt_us) AS kinds"
+                        + " FROM LAGGED(TABLE measurements, DESCRIPTOR(ts), INTERVAL '20' SECOND) GROUP BY target ORDER BY total DESC LIMIT ";
+        create(text + 1);
+        int stage = newest().finalStage() - 1;
+        request("PUT slices/q", "{\"stage\": " + stage + ", \"slices\": 2}");
+        run(10);
+        request("PUT slices/q", "{\"stage\": " + stage + ", \"slices\": 1}");
+        for (Site site : topology.sites()) startSource(site, new Traffic(250, 2500, 250));
+        run(8);
+        long asked = Windows.of(world.millis());
+        assertThat(submit(text + 2)).isBetween(asked + 7, asked + 24);
+        assertThat(cluster.catalog().placement().ofZone(newest().id(), stage, ""))
+                .isNotEmpty()
+                .allMatch(replica -> replica.partition().slices() == 2);
+    }
+
+    @Test
     void aMendedQueryHasItsPast() {
         create(EVERY_PAIR);
         burst();

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -80,6 +81,31 @@ public class MendTest extends TableScenario {
         assertThat(mend().firstWindow()).isEqualTo(failed);
         console = new Console(cluster, site("s0"), 0, "q", failed - 1, deliveries);
         keysAfter(10);
+    }
+
+    @Test
+    void aMendGivesNoWindowThatConsolesOutOfReachHadFromTheOldText() {
+        start("(SELECT * FROM measurements WHERE site = 's1')");
+        var beyond = new Console(cluster, site("s1"), 0, "q", newest().firstWindow(), deliveries);
+        Requests.ok(cluster, ASKED, "POST sites/s1/suspend", "");
+        Predicate<Machine> inside = machine -> machine.name().startsWith("s1-");
+        Runnable heal = world.network().cut(inside, inside.negate());
+        run(10);
+        Machine crashed = finalReplicas().stream()
+                .map(replica -> cluster.machine(replica.node()))
+                .filter(inside.negate())
+                .findFirst()
+                .orElseThrow();
+        crashOutOfMemory(crashed);
+        run(25);
+        assertThat(beyond.nextWindow()).isGreaterThan(console.nextWindow() + 25);
+
+        heal.run();
+        await(() -> newest().stoppedBecause() != null, 30);
+        Requests.ok(cluster, ASKED, "POST sites/s1/resume", "");
+        assertThat(mend().firstWindow())
+                .isGreaterThanOrEqualTo(deliveries.of("q").lastKey() + 1);
+        assertThat(cluster.catalog().queries().getFirst().endWindow()).isEqualTo(beyond.nextWindow());
     }
 
     @Test

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A dead replica is replaced within 15 s, whatever else is going on. */
 class RepairTimeTest extends TableScenario {
@@ -115,7 +114,6 @@ CREATE QUERY targets AS SELECT COUNT(*) AS n FROM (
     }
 
     @Test
-    @ExpectedToFail("Its twin is at that site, so no state can be copied, and the dead node's disk stays in reserve")
     void ofATableWhileASiteThatFeedsItIsCutOff() {
         form(QUERIES + TABLE_QUERY);
         cutOff("s0");

@@ -100,14 +100,17 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
     /** Has q stopped, as when it has run a node out of memory. */
     void stopQuery() {
         Query running = newest();
-        Machine crashed = cluster.machine(new NodeId("s0-1"));
-        crashed.losePower();
-        Map<String, byte[]> files = crashed.disk().copy();
-        files.put(CrashNote.FILE, new CrashNote(Dataflow.fileName(running), "it ran a node out of memory").encode());
-        crashed.disk().restore(files);
-        crashed.start();
+        crashOutOfMemory(cluster.machine(new NodeId("s0-1")));
         assertThat(world.runUntil(() -> cluster.catalog().replicasFor(running).isEmpty(), Duration.ofSeconds(60)))
                 .isTrue();
+    }
+
+    void crashOutOfMemory(Machine crashed) {
+        crashed.losePower();
+        Map<String, byte[]> files = crashed.disk().copy();
+        files.put(CrashNote.FILE, new CrashNote(Dataflow.fileName(newest()), "it ran a node out of memory").encode());
+        crashed.disk().restore(files);
+        crashed.start();
     }
 
     Query newest() {

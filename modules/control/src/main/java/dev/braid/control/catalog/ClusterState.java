@@ -45,7 +45,7 @@ public record ClusterState(
         List<ServedRequest> servedRequests,
         List<SiteSilence> silences,
         List<String> forcedSites,
-        SortedMap<Long, String> failures,
+        SortedMap<Long, PendingStop> failures,
         List<PendingScript> scripts) {
 
     public Topology topology() {

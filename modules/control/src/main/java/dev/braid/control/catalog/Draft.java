@@ -44,7 +44,7 @@ public final class Draft {
     public final List<ServedRequest> servedRequests;
     public final List<SiteSilence> silences;
     public final SortedSet<String> forcedSites;
-    public final SortedMap<Long, String> failures;
+    public final SortedMap<Long, PendingStop> failures;
     public final List<PendingScript> scripts;
     public Definitions definitions;
     public Topology topology;

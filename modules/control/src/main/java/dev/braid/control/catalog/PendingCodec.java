@@ -86,15 +86,18 @@ final class PendingCodec {
         return new PendingScript(in.varint(), Fields.readTexts(in), in.text());
     }
 
-    static void writeFailures(WireWriter out, SortedMap<Long, String> failures) {
+    static void writeFailures(WireWriter out, SortedMap<Long, PendingStop> failures) {
         out.list(
                 failures.entrySet(),
-                (_, failure) -> out.varint(failure.getKey()).text(failure.getValue()));
+                (_, failure) -> out.varint(failure.getKey())
+                        .text(failure.getValue().reason())
+                        .varint(failure.getValue().impossibleWindow()));
     }
 
-    static SortedMap<Long, String> readFailures(WireReader in) {
-        var failures = new TreeMap<Long, String>();
-        for (int left = in.bounded(in.remaining()); left > 0; left--) failures.put(in.varint(), in.text());
+    static SortedMap<Long, PendingStop> readFailures(WireReader in) {
+        var failures = new TreeMap<Long, PendingStop>();
+        for (int left = in.bounded(in.remaining()); left > 0; left--)
+            failures.put(in.varint(), new PendingStop(in.text(), in.varint()));
         return Collections.unmodifiableSortedMap(failures);
     }
 }

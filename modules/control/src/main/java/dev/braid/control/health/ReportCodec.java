@@ -129,7 +129,9 @@ final class ReportCodec {
         Fields.writeOptional(
                 out,
                 report.failure(),
-                (_, failure) -> out.varint(failure.kind().ordinal()).text(failure.reason()));
+                (_, failure) -> out.varint(failure.kind().ordinal())
+                        .text(failure.reason())
+                        .varint(failure.causeWindow()));
     }
 
     private static Replicas.Report readReplica(WireReader in) {
@@ -144,7 +146,7 @@ final class ReportCodec {
                 in.varint(),
                 in.varint(),
                 in.list(WireReader::varint),
-                Fields.readOptional(in, _ -> new Failure(in.oneOf(Failure.Kind.values()), in.text())));
+                Fields.readOptional(in, _ -> new Failure(in.oneOf(Failure.Kind.values()), in.text(), in.varint())));
     }
 
     private static void writeDetails(WireWriter out, NodeReport.Details details) {

@@ -67,13 +67,30 @@ final class Cutovers {
         }
         // Consoles that miss a planned end must starve there, which they do once one trio of the query obeys the hold.
         // Nodes that their mates call down may only be cut off from them, and two members of a trio seal by themselves.
-        return !consolesUntold
-                || handover.urgent()
-                || state.triosOf(chain.getLast()).stream()
-                        .anyMatch(trio -> isMostOf(trio, member -> hasHeard(member, handover))
-                                && trio.members().stream()
-                                        .allMatch(member ->
-                                                view.health(member) == Health.DOWN || hasHeard(member, handover)));
+        return !consolesUntold || handover.urgent() || isStarved(state, chain.getLast(), handover);
+    }
+
+    /** Whether one of a version's trios obeys the hold, so that no node can finish a window past the present. */
+    boolean isStarved(ClusterState state, Query version, Handover handover) {
+        return state.triosOf(version).stream()
+                .anyMatch(trio -> isMostOf(trio, member -> hasHeard(member, handover))
+                        && trio.members().stream()
+                                .allMatch(member -> view.health(member) == Health.DOWN || hasHeard(member, handover)));
+    }
+
+    boolean someConsoleIsSilent(ClusterState state) {
+        return state.topology().sites().stream()
+                .filter(Site::consoles)
+                .flatMap(site -> site.nodes().stream())
+                .anyMatch(node -> view.report(node.id()) == null);
+    }
+
+    /** Whether every console node can say for itself if it has had this window. */
+    boolean allConsolesRemember(ClusterState state, List<Query> chain, long window) {
+        return state.topology().sites().stream()
+                .filter(Site::consoles)
+                .flatMap(site -> site.nodes().stream())
+                .noneMatch(node -> isInDoubt(node.id(), window + leastLateness(chain)));
     }
 
     /** Whether enough nodes are up to {@linkplain #isConfirmed confirm} a planned end. */

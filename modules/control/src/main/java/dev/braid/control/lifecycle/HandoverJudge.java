@@ -7,6 +7,7 @@ import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Handover;
+import dev.braid.control.catalog.PendingStop;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Health;
@@ -89,10 +90,8 @@ public final class HandoverJudge {
         List<Query> chain = state.chain(handover.name());
         if (!cutovers.isConfirmed(state, chain, handover, awaitedSites(state, chain, handover.silentSites())))
             return OptionalLong.empty();
-        boolean broken = handover.stoppedBecause() != null;
-        // A broken version would never reach an end that lies ahead, so every console would lack the windows up to it.
+        if (handover.purpose() instanceof Handover.Stop) return endOfFailed(state, chain, handover);
         boolean doubted = handover.urgent()
-                && !broken
                 && !isForced(state, handover)
                 && doubt(state, handover.name(), handover.successor() != null) != null;
         if (doubted && handover.successor() != null) return OptionalLong.empty();
@@ -102,7 +101,26 @@ public final class HandoverJudge {
         return OptionalLong.of(
                 ahead
                         ? cutovers.firstNotReached(state, chain, earliest)
-                        : cutovers.firstNotGiven(state, chain, earliest, broken));
+                        : cutovers.firstNotGiven(state, chain, earliest, false));
+    }
+
+    /**
+     * A mend begins at this end, so no console may have had that window, even through a node that is silent or has restarted. A broken
+     * version gives no more, so a later end leaves a gap. See journal/mends.md.
+     */
+    private OptionalLong endOfFailed(ClusterState state, List<Query> chain, Handover handover) {
+        long known = cutovers.firstNotGiven(state, chain, handover.earliestEnd(), true);
+        if (cutovers.allConsolesRemember(state, chain, known)) return OptionalLong.of(known);
+        for (Query failed : chain)
+            if (state.failures().get(failed.id()) instanceof PendingStop stop
+                    && failed.firstWindow() <= known
+                    && stop.impossibleWindow() < failed.endWindow())
+                return OptionalLong.of(Math.max(known, stop.impossibleWindow()));
+        if (doubt(state, handover.name(), false) == null)
+            return OptionalLong.of(cutovers.firstNotGiven(state, chain, handover.earliestEnd(), false));
+        boolean mayRunOn = cutovers.someConsoleIsSilent(state) && !cutovers.isStarved(state, chain.getLast(), handover);
+        long ahead = Math.max(handover.earliestEnd(), view.ahead(chain, 1));
+        return mayRunOn ? OptionalLong.empty() : OptionalLong.of(cutovers.firstNotReached(state, chain, ahead));
     }
 
     /** Only an operator's suspension can be forced, and never a query's own choice to leave a site out. */

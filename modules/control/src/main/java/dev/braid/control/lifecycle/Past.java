@@ -3,10 +3,12 @@ package dev.braid.control.lifecycle;
 import dev.braid.catalog.Query;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.operators.plan.LookBack;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.replica.Replicas;
 import java.util.List;
 
 /**
@@ -14,10 +16,12 @@ import java.util.List;
  * expired. See journal/replacements.md.
  */
 public final class Past {
-    /** How many windows a new version is expected to replay in a second, beside the old one. If it is slower, its windows wait. */
-    private static final int REPLAY_SPEED = 10;
-
-    private static final int LONGEST_LEAD_WINDOWS = 120;
+    /** How many windows a small version is expected to replay in a second, beside the old one. If it is slower, its windows wait. */
+    private static final double REPLAY_SPEED = 10;
+    /** Nobody knows what room a link has until it is full, so a replica's replay counts on 1 Mbit/s. */
+    private static final double SPARE_BYTES_PER_SECOND = 125_000;
+    /** No replacement waits longer than this only to spare the links. */
+    private static final double LONGEST_CAUTION_WINDOWS = 120;
 
     private Past() {}
 
@@ -33,7 +37,22 @@ public final class Past {
     /** How much later a replacement should begin, so that it has replayed its past by then. */
     static long leadWindows(ClusterView view, ClusterState state, Query old, QueryPlan plan) {
         long now = view.ahead(state.chain(old.name()), 0);
-        return Math.min(LONGEST_LEAD_WINDOWS, (now - inputFrom(view, state, old, plan, now)) / REPLAY_SPEED);
+        long past = now - inputFrom(view, state, old, plan, now);
+        double affordableSpeed = SPARE_BYTES_PER_SECOND / (double) Math.max(1, mostInputBytes(view, state, old));
+        // The windows of the wait itself come live.
+        double cautious = Math.min(LONGEST_CAUTION_WINDOWS, (double) past / (1 + affordableSpeed));
+        return (long) Math.max(cautious, (double) past / REPLAY_SPEED);
+    }
+
+    /** The most that one of a version's replicas takes in for a window. The next text is taken to be like it. */
+    private static long mostInputBytes(ClusterView view, ClusterState state, Query version) {
+        return state.chain(version.name()).stream()
+                .flatMap(running -> state.catalog().replicasFor(running).stream())
+                .mapToLong(replica -> view.report(ReplicaId.of(replica)) instanceof Replicas.Report report
+                        ? report.inputBytesPerWindow()
+                        : 0)
+                .max()
+                .orElse(0);
     }
 
     /** The oldest input of the versions that lead up to this one without a gap. They stay for as long as their windows do. */

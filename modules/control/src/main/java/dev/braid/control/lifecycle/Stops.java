@@ -1,17 +1,19 @@
 package dev.braid.control.lifecycle;
 
+import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.SharedJob;
-import dev.braid.catalog.StopReasons;
 import dev.braid.cluster.Node;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Handover;
+import dev.braid.control.catalog.PendingStop;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.QueryLife.Event;
 import dev.braid.replica.Failure;
 import dev.braid.replica.Replicas;
+import dev.braid.replica.flow.Horizons;
 import dev.braid.results.Results;
 import java.util.HashMap;
 import java.util.List;
@@ -35,23 +37,28 @@ public final class Stops {
         judge = new HandoverJudge(view);
     }
 
-    /** Notes that a version or a shared job has failed. The first reason stays, unless another disputes an earlier window. */
+    /** Notes that a version or a shared job has failed. */
     public static void note(ClusterState state, Draft draft, long id, String reason) {
-        if (!canFail(state, id)) return;
-        draft.failures.merge(
-                id,
-                reason,
-                (first, next) -> StopReasons.disputedWindow(next) < StopReasons.disputedWindow(first) ? next : first);
+        if (canFail(state, id)) draft.failures.merge(id, new PendingStop(reason, Query.OPEN), PendingStop::and);
+    }
+
+    private static void noteBroken(ClusterState state, Draft draft, Partition partition, Failure failure) {
+        long id = partition.query();
+        if (!canFail(state, id) || !(state.findQuery(id) instanceof Query failed)) return;
+        long impossible = failure.causeWindow() == Query.OPEN
+                ? Query.OPEN
+                : Horizons.firstResultNeeding(failed.plan(), partition.stage(), failure.causeWindow());
+        draft.failures.merge(id, new PendingStop(failure.reason(), impossible), PendingStop::and);
     }
 
     /** Notes the failures that nodes report, and acts on all whose turn has come. */
     public void advance(ClusterState state, Draft draft) {
         noteReported(state, draft);
         draft.failures.keySet().removeIf(id -> !canFail(state, id));
-        draft.failures.forEach((id, reason) -> {
-            if (state.catalog().findJob(id) instanceof SharedJob job) sharing.dissolve(draft, job, reason);
+        draft.failures.forEach((id, failure) -> {
+            if (state.catalog().findJob(id) instanceof SharedJob job) sharing.dissolve(draft, job, failure.reason());
             else if (state.findQuery(id) instanceof Query version && draft.queries.contains(version))
-                stop(state, draft, version, reason);
+                stop(state, draft, version, failure.reason());
         });
     }
 
@@ -91,7 +98,8 @@ public final class Stops {
                 boolean confirmed = failure.isSuspicion()
                         && (!firstToSuspect.computeIfAbsent(id, _ -> node).equals(node)
                                 || state.topology().nodes().size() == 1);
-                if (confirmed || failure.kind() == Failure.Kind.BROKEN) note(state, draft, id, failure.reason());
+                if (confirmed || failure.kind() == Failure.Kind.BROKEN)
+                    noteBroken(state, draft, replica.partition(), failure);
             }
             for (Results.Standing standing : report.standings())
                 if (standing.failure() != null) note(state, draft, standing.query(), standing.failure());

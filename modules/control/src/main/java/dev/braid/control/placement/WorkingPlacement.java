@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -160,11 +161,12 @@ public final class WorkingPlacement {
         return Arrays.stream(first).max().orElse(0);
     }
 
-    /** A version that only changes the sites does the same work as the one before it. */
+    /** A version that changes the sites does the same work as the one before it. A new text with the same stages is taken to, since it needs its whole past at once. */
     private void inheritSlices(Query query) {
         Catalog catalog = facts.state().catalog();
         for (Query earlier : catalog.queriesAndJobs()) {
-            if (earlier.id() == query.id() || !earlier.sql().equals(query.sql())) continue;
+            if (earlier.id() == query.id()
+                    || !(earlier.sql().equals(query.sql()) || isReplacedByItsLike(earlier, query))) continue;
             for (Slot slot : slotsOf(catalog.runnerOf(earlier, 0)))
                 if (slot.partition().slices() > 1)
                     sliceCounts.put(
@@ -174,6 +176,13 @@ public final class WorkingPlacement {
                                     slot.partition().zone()),
                             slot.partition().slices());
         }
+    }
+
+    private static boolean isReplacedByItsLike(Query earlier, Query later) {
+        Function<Query, List<Object>> shape = version -> version.plan().stages().stream()
+                .<Object>map(stage -> List.of(stage.scope(), stage.splittable()))
+                .toList();
+        return earlier.name().equals(later.name()) && shape.apply(earlier).equals(shape.apply(later));
     }
 
     /** A table takes as much room under a new version as under those that read it already. A stopped version's checkpoints tell its slices. */

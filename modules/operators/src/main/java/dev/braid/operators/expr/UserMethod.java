@@ -39,7 +39,8 @@ final class UserMethod extends RowKernel {
                         && method.getParameterCount() == call.args().size()) found.add(method);
             if (found.size() == 1) return new UserMethod(found.getFirst(), call);
         } catch (ClassNotFoundException | LinkageError e) {
-            throw new QueryLimitException(name + " can't be loaded on this node (" + e + "). Install its jar on all.");
+            throw QueryLimitException.ofThisNode(
+                    name + " can't be loaded on this node (" + e + "). Install its jar on all.", e);
         }
         throw new QueryLimitException(name + " must name exactly one public static method marked @UserFunction");
     }
@@ -96,13 +97,15 @@ final class UserMethod extends RowKernel {
             // So does a class that can't be loaded. A library may have wrapped either.
             Throwable cause = e.getCause();
             for (int depth = 0; cause != null && depth < MOST_CAUSES; depth++) {
-                if (cause instanceof VirtualMachineError || cause instanceof LinkageError)
+                if (cause instanceof StackOverflowError)
                     throw new QueryLimitException(method.getName() + " failed: " + cause);
+                if (cause instanceof VirtualMachineError || cause instanceof LinkageError)
+                    throw QueryLimitException.ofThisNode(method.getName() + " failed: " + cause, cause);
                 cause = cause.getCause();
             }
             return null;
         } catch (IllegalAccessException | LinkageError e) {
-            throw new QueryLimitException(method.getName() + " can't be called: " + e);
+            throw QueryLimitException.ofThisNode(method.getName() + " can't be called: " + e, e);
         } finally {
             watcher().returned();
         }

@@ -1,6 +1,8 @@
 package dev.braid.replica.flow;
 
 import dev.braid.catalog.Query;
+import dev.braid.operators.plan.Operator;
+import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import java.util.Arrays;
@@ -21,6 +23,15 @@ public final class Horizons {
     public static long limit(Query query, int stage) {
         long limit = limit(query);
         return limit == Query.OPEN ? limit : limit - leastLag(query.plan(), stage);
+    }
+
+    /** The first result that needs a stage's frame of this window, or {@link Query#OPEN} if results may do without it. */
+    public static long firstResultNeeding(QueryPlan plan, int stage, long window) {
+        boolean hasOptionalInputs = plan.stages().stream()
+                .flatMap(each -> Program.decode(each.program()).operators().stream())
+                .anyMatch(operator -> operator instanceof Operator.Join join && join.keepsAllUpTo() > 0);
+        boolean mayBeSkipped = hasOptionalInputs && stage < plan.stages().size() - 1;
+        return mayBeSkipped ? Query.OPEN : window + leastLag(plan, stage);
     }
 
     private static long leastLag(QueryPlan plan, int stage) {

@@ -95,7 +95,8 @@ public final class RecoveryController {
     /** A query that is only just beginning has no history to ask anybody about. */
     public void startIfNew() {
         long first = Horizons.firstNeeded(assignment.query(), assignment.partition.stage());
-        if (assignment.liveEdge() <= first + SLACK_WINDOWS && spool.end() == 0) replayTo(first, Pace.LIVE);
+        if (assignment.liveEdge() <= first + SLACK_WINDOWS && spool.end() == 0)
+            replayTo(first, isPreparing() ? Pace.PROBING : Pace.LIVE);
     }
 
     /** Follows the catalog. */
@@ -140,6 +141,10 @@ public final class RecoveryController {
         long replayHandicap = before.right() ? 0 : before.gives() - restartPoints.startFor(before.gives());
         if (policy.decided(twins)) moveTo(target, target - before.fetchesFrom() - SLACK_WINDOWS, replayHandicap, twins);
         if (!before.equals(live)) return;
+        if (isPreparing()) {
+            before.pace(before.next() < assignment.liveEdge() - SLACK_WINDOWS ? Pace.BACKGROUND_CATCH_UP : Pace.LIVE);
+            return;
+        }
         Pace pace = assignment.joins()
                 ? policy.joinersPace(before.next(), before.gives(), twins, progress.eases())
                 : policy.pace(before.next(), before.gives(), twins, progress.eases());
@@ -147,6 +152,11 @@ public final class RecoveryController {
         if ((tooSlow || isFillingHistory()) && lag(twins) <= LIVE_LAG_WINDOWS) before.pace(Pace.LIVE);
         else if (tooSlow && mayStartOver(before)) startOver(twins);
         else before.pace(pace);
+    }
+
+    /** Whether its version's first window is some way off. Consumers already ask for that, but nobody waits for the replay yet. */
+    private boolean isPreparing() {
+        return assignment.query().firstWindow() > assignment.liveEdge() + 1;
     }
 
     /** Earlier windows won't come from the live run. One that fills its history leaves those at the front to its twin. */
@@ -293,7 +303,9 @@ public final class RecoveryController {
                 && replayCost <= budget - replayHandicap
                 && (live == null || !live.seeding())) {
             progress.jumped(restartPoints.startFor(target));
-            replayTo(target, policy.pace(restartPoints.startFor(target), target, twins, false));
+            replayTo(
+                    target,
+                    isPreparing() ? Pace.PROBING : policy.pace(restartPoints.startFor(target), target, twins, false));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.braid.replica.resources;
 
+import dev.braid.catalog.Query;
 import dev.braid.operators.QueryLimitException;
 import dev.braid.operators.TooBigException;
 import dev.braid.operators.vector.Limits;
@@ -52,13 +53,18 @@ public final class Worker {
 
     /** Work that isn't {@code awaited} runs one priority lower. */
     public <T> void run(boolean awaited, Supplier<T> work, Consumer<T> done) {
+        run(awaited, Query.OPEN, work, done);
+    }
+
+    /** The same, for work that every replica must do for its frame of this window. */
+    public <T> void run(boolean awaited, long window, Supplier<T> work, Consumer<T> done) {
         boolean live = awaited && (code.isProtected() || (measured && meanNanos < CHEAP_NANOS));
         long askedNanos = loop.nanos();
         loop.offload(priority(awaited), () -> attempt(work), outcome -> {
             if (awaited && !stopped)
                 meter.noteAwaited(code.query().id(), outcome.nanos(), live ? loop.nanos() - askedNanos : 0);
             meter.afterWork.run();
-            conclude(outcome, done);
+            conclude(outcome, window, done);
         });
     }
 
@@ -68,7 +74,7 @@ public final class Worker {
 
     /** Runs work that is too small to be worth a hand-off on the loop itself. */
     public <T> void runHere(Supplier<T> work, Consumer<T> done) {
-        conclude(attempt(work), done);
+        conclude(attempt(work), Query.OPEN, done);
     }
 
     /** Charges the work since the last call to one window. */
@@ -101,12 +107,12 @@ public final class Worker {
         return meanNanos < CHEAP_NANOS ? Loop.Priority.QUERY : Loop.Priority.COSTLY_QUERY;
     }
 
-    private <T> void conclude(Outcome<T> outcome, Consumer<T> done) {
+    private <T> void conclude(Outcome<T> outcome, long window, Consumer<T> done) {
         if (stopped) return;
         windowNanos += outcome.nanos();
         Throwable error = outcome.error();
         if (error == null) done.accept(Objects.requireNonNull(outcome.value()));
-        else if (!(error instanceof MemoryBudget.Abandoned)) failed.accept(failureOf(error));
+        else if (!(error instanceof MemoryBudget.Abandoned)) failed.accept(failureOf(error, window));
     }
 
     // An operator's bug or appetite would strike every replica alike, so stopping the node would take all queries with
@@ -126,16 +132,20 @@ public final class Worker {
         }
     }
 
-    private static Failure failureOf(Throwable error) {
+    private static Failure failureOf(Throwable error, long window) {
         String message = String.valueOf(error.getMessage());
         return switch (error) {
-            case TooBigException _ -> new Failure(Failure.Kind.OVER_LIMIT, message);
-            case QueryLimitException _ -> Failure.broken(message);
+            case TooBigException _ -> new Failure(Failure.Kind.OVER_LIMIT, message, window);
+            case QueryLimitException limit ->
+                new Failure(Failure.Kind.BROKEN, message, limit.isOfThisNode() ? Query.OPEN : window);
             case OutOfMemoryError _, MemoryBudget.NoRoom _ ->
                 new Failure(Failure.Kind.SHORT_OF_MEMORY, "its work did not fit in the node's heap");
             default -> {
                 LOG.error("An operator failed", error);
-                yield Failure.broken("an operator failed: " + error);
+                yield new Failure(
+                        Failure.Kind.BROKEN,
+                        "an operator failed: " + error,
+                        error instanceof Error ? Query.OPEN : window);
             }
         };
     }

@@ -1,6 +1,7 @@
 package dev.braid.replica.run;
 
 import dev.braid.catalog.Baseline;
+import dev.braid.catalog.Query;
 import dev.braid.operators.FrozenState;
 import dev.braid.operators.StageRunner;
 import dev.braid.platform.Loop;
@@ -408,6 +409,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         finishing = step.ending() == Computation.Ending.FINISH;
         assignment.worker.run(
                 pace.urgent() && assignment.worker.mayBeLive(gives()),
+                right() ? next : Query.OPEN,
                 () -> computation.perform(step),
                 result -> performed(result, due, finish));
     }

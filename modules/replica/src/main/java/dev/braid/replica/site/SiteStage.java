@@ -192,7 +192,7 @@ final class SiteStage {
             release = released;
             if (equals(old)) replays.add(1);
             List<Integer> partCounts = outlets.partCounts();
-            worker.run(urgent, () -> frameOf(sealed, partCounts), frame -> {
+            worker.run(urgent, sealed.window(), () -> frameOf(sealed, partCounts), frame -> {
                 outlets.publish(frame);
                 worker.endWindow();
                 finish();
