@@ -112,6 +112,23 @@ class ArrivalsTest {
         assertThat(Promises.arrivals(site.run(300_000))).containsOnlyKeys(batch.digest());
     }
 
+    @Test
+    void aBackfillGetsOnlySoMuchOfOneWindowAndDoesNotShutOutASourceThatIsAwaited() {
+        site.addProbe(0, false);
+        long held = site.run(3000).runToPhase(100).window();
+        site.probes.getFirst().die();
+        site.run(20_000);
+        long bytes = 0, from = Windows.startMillis(held - 15);
+        for (int i = 0; bytes < 64 << 20; i++) {
+            Batch batch = TestSite.batch("backfill-" + i, from, from + 1000, true, 1_000_000);
+            if (site.save(0, batch) instanceof SaveOutcome.Overloaded) break;
+            bytes += batch.bytes().length;
+        }
+        assertThat(bytes).isBetween(32L << 20, 36L << 20);
+        assertThat(SavingTest.late(site.save(0, late("straddling", held - 1, 2))))
+                .containsExactly(held - 1);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5})
     void batchesThatRaceToAllMembersThroughPausesAndCutsArriveOnce(long seed) {

@@ -189,19 +189,28 @@ public final class Announcer {
         return batches.size();
     }
 
-    private void write(String stream, long stampMillis, long checkedBefore, List<Pending> batches) {
+    private void write(String stream, long stampMillis, long checkedBefore, List<Pending> due) {
         long window = Windows.of(stampMillis);
-        // Waiting for the next window would fill the room for receipts, which live batches need.
-        if (bytesByWindow.getOrDefault(window, 0L) >= WINDOW_BYTES) {
-            var refusal = new SaveOutcome.Overloaded("this node has taken all the late rows that one window may have");
-            for (Pending batch : batches) batch.listener.announced(refusal);
-            return;
-        }
+        List<Pending> batches = bytesByWindow.getOrDefault(window, 0L) < WINDOW_BYTES ? due : refuseBacklogs(due);
+        if (batches.isEmpty()) return;
         byte[] bytes = new Notice(
                         checkedBefore, batches.stream().map(batch -> batch.late).toList())
                 .encode();
         bytesByWindow.merge(window, (long) bytes.length, Long::sum);
         save(Notice.label(stream, loop.random().nextLong(), stampMillis), bytes, batches);
+    }
+
+    /**
+     * Waiting for the next window would fill the room for receipts, which live batches need. Returns the batches that are only just
+     * late, since a held window may be waiting for their sources to go on.
+     */
+    private List<Pending> refuseBacklogs(List<Pending> batches) {
+        var refusal = new SaveOutcome.Overloaded("this node has taken all the late rows that one window may have");
+        var recent = new ArrayList<Pending>();
+        for (Pending batch : batches)
+            if (Windows.of(batch.late.until()) >= ledger.sealedBefore() - Ledger.LIVE_SEALED_WINDOWS) recent.add(batch);
+            else batch.listener.announced(refusal);
+        return recent;
     }
 
     private void save(Label notice, byte[] bytes, List<Pending> batches) {
