@@ -1,5 +1,6 @@
 # Closing on evidence
 
+[One short rule](one-short-rule.md) has since replaced "lately used", the heartbeats and the reports of held requests.
 This replaces most of [When a window closes](window-closing.md), which tells how the first rules grew.
 
 ## The problem

@@ -1,4 +1,4 @@
-# A probe that declares nothing got late rows if it moved to a member that was frozen (open; its fix was undone)
+# A probe that declares nothing got late rows if it moved to a member that was frozen
 
 **Found by** an independent tester of clients' histories (a model), on three real nodes. The probe had never used that member, and tried another after 1.5 s.
 
@@ -16,3 +16,5 @@ The old bug needs a probe that moves onto a frozen node, costs that probe a seco
 **Test.** `AvailabilityTest.aSourceThatDeclaresNothingAndMovesToAFrozenMemberIsNotLate`, expected to fail. The other test passes again, unchanged.
 
 A probe avoids it with `Braid-Failover-Ms`. The agent and the Java client declare a time, and pay nothing.
+
+**Fixed** in 0.5 by [one short rule](../one-short-rule.md), and its test passes.

@@ -1,4 +1,4 @@
-# A probe that takes the nodes in turn can still be late beside a dead node (open)
+# A probe that takes the nodes in turn can still be late beside a dead node
 
 **Found by** an independent tester of recent fixes (a model), on real nodes. A probe that declares no failover time backed off for a random 0 to 1 s after a refused connection, and 4 to 8 of its 35 batches were late.
 With no back-off, every batch was late once the dead node's machine had stopped answering too.
@@ -13,3 +13,5 @@ the node is forgotten, and nothing can bring it back. The next slow turn gets `g
 A probe that declares its failover time doesn't depend on which nodes it has used.
 
 **Test.** `MovingProbesTest.aProbeWhoseTurnsAtADeadNodeBecomeSlowIsNeverLate` is expected to fail.
+
+**Fixed** in 0.5 by [one short rule](../one-short-rule.md), and its test passes.

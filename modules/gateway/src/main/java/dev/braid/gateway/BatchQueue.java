@@ -44,6 +44,9 @@ final class BatchQueue {
     /** Backlogs take this much of a pass, and of the memory for bodies. Their copies cost each peer less than their parse. */
     private static final long BACKLOG_SLICE_NANOS = 1_000_000, HEAP_BYTES_PER_BACKLOG_BYTE = 32;
 
+    /** An old batch can make the trio's three members read an index. Each of them then rests so many times as long. */
+    private static final int BACKLOG_REST_FACTOR = 5;
+
     private static final long WATCH_NANOS = 100_000_000;
 
     /** One request. Exactly one of its methods is called. */
@@ -107,6 +110,7 @@ final class BatchQueue {
     private final long mostBacklogBytes;
     private long backlogBytes;
     private boolean parsingBacklog;
+    private long backlogRestsUntilNanos;
     private long added;
     private long addedAtLastDrain;
     private int refusedSinceSweep;
@@ -121,6 +125,7 @@ final class BatchQueue {
         medium = new SizeClass((long) MEDIUM_PARSES_PER_PROCESSOR * processors);
         large = new SizeClass(Math.max(1, heapBytes / HEAP_BYTES_PER_LARGE_PARSE));
         classes = List.of(large, medium, small);
+        backlogRestsUntilNanos = loop.nanos();
         mostBacklogBytes = heapBytes / HEAP_BYTES_PER_BACKLOG_BYTE;
     }
 
@@ -192,8 +197,14 @@ final class BatchQueue {
     /** Parses one body at a time, while no live one is waiting. True if it has only run out of time. */
     private boolean drainBacklog() {
         long startNanos = loop.nanos();
+        if (backlog.isEmpty() || startNanos - backlogRestsUntilNanos < 0) return false;
         while (!backlog.isEmpty() && !parsingBacklog && !held.getAsBoolean() && !hasLiveBodies()) {
-            if (loop.nanos() - startNanos >= BACKLOG_SLICE_NANOS) return true;
+            long spentNanos = loop.nanos() - startNanos;
+            if (spentNanos >= MOST_SLICE_NANOS / 2) {
+                backlogRestsUntilNanos = loop.nanos() + BACKLOG_REST_FACTOR * spentNanos;
+                return false;
+            }
+            if (spentNanos >= BACKLOG_SLICE_NANOS) return true;
             SizeClass sizeClass = classOf(backlog.element().bytes);
             if (sizeClass.freePlaces == 0) break;
             Job job = takeBacklog();

@@ -12,6 +12,9 @@ public final class Hearing {
     /** A shorter cut loses no more than one segment, which TCP sends again after 200 ms. */
     static final long LEAST_CUT_MILLIS = 180;
 
+    /** No request is lost for good in a shorter one. TCP brings each within a second of its end, even on a new connection. */
+    private static final long BRIEF_CUT_MILLIS = 400, BRIEF_CUT_ECHO_MILLIS = 1200;
+
     /** How far a request may come behind its time without being missed. */
     private static final long JITTER_MILLIS = 100;
 
@@ -29,6 +32,7 @@ public final class Hearing {
     private final int[] expected = new int[SLOTS];
     private long requestAt = ReadThrough.NEVER;
     private long deafUntilAt = ReadThrough.NEVER;
+    private long brieflyDeafUntilAt = ReadThrough.NEVER;
     private boolean deaf = true;
 
     public Hearing(Loop loop, ReadThrough readThrough) {
@@ -38,6 +42,7 @@ public final class Hearing {
 
     /** Notes a batch that a source has sent to this very node. */
     public void heard(long spanMillis) {
+        long silentSinceAt = requestAt;
         requestAt = readThrough.nowAt();
         long number = (requestAt + Math.clamp(spanMillis, 0, Windows.LENGTH_MILLIS)) / SLOT_MILLIS;
         int slot = (int) (number % SLOTS);
@@ -45,13 +50,15 @@ public final class Hearing {
         slotNumbers[slot] = number;
         if (!deaf) return;
         deaf = false;
-        deafUntilAt = requestAt;
+        wasCutOff(silentSinceAt);
         checkIn(LEAST_CUT_MILLIS);
     }
 
-    /** The node has found in another way that it was cut off until now. */
-    void wasCutOff() {
-        deafUntilAt = readThrough.nowAt();
+    /** The node has been cut off from then until now. */
+    void wasCutOff(long sinceAt) {
+        long now = readThrough.nowAt();
+        if (now - sinceAt < BRIEF_CUT_MILLIS) brieflyDeafUntilAt = now;
+        else deafUntilAt = now;
     }
 
     boolean isDeaf() {
@@ -62,8 +69,10 @@ public final class Hearing {
         return requestAt;
     }
 
+    /** A brief cut counts only while its requests may still come, since a pause of the senders' machine looks the same. */
     long deafUntilAt() {
-        return deaf ? readThrough.nowAt() : deafUntilAt;
+        long now = readThrough.nowAt();
+        return deaf || now - brieflyDeafUntilAt < BRIEF_CUT_ECHO_MILLIS ? now : deafUntilAt;
     }
 
     private void checkIn(long millis) {

@@ -84,7 +84,7 @@ public final class PeerWatch {
         long heardAt = Math.max(sinceAt, Math.max(peerHeardAt, availability.hearing.requestAt()));
         long quietMillis = availability.readThrough.at() - heardAt;
         if (quietMillis > Hearing.LEAST_CUT_MILLIS / 4) for (Peer peer : peers) peer.send(Item.PING);
-        if (quietMillis > Hearing.LEAST_CUT_MILLIS) availability.hearing.wasCutOff();
+        if (quietMillis > Hearing.LEAST_CUT_MILLIS) availability.hearing.wasCutOff(heardAt);
     }
 
     public void step(boolean storing) {

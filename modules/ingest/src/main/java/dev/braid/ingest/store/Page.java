@@ -17,6 +17,8 @@ public final class Page {
 
     private static final long SLICE_MILLIS = WINDOWS * Windows.LENGTH_MILLIS / SLICES;
 
+    private static final int ENTRY_BYTES = 175;
+
     private static final class SourceRecords {
         final List<Label> labels = new ArrayList<>(4);
         long until;
@@ -36,6 +38,12 @@ public final class Page {
 
     final long[] sliceSums = new long[SLICES];
     long lastUse;
+
+    /** What it leaves out, if it is an {@link #outline}. */
+    Omitted omitted = Omitted.NONE;
+
+    /** Whether a record has been added since it stopped being live, so that more are likely to come. */
+    boolean hasGrownLate;
 
     private final long firstWindow;
     private final List<List<Entry>> batchesByWindow = new ArrayList<>(WINDOWS);
@@ -63,6 +71,29 @@ public final class Page {
     /** The slice of a page in which a record begins. */
     public static int slice(long page, Label label) {
         return Math.clamp((label.from() - Windows.startMillis(page * WINDOWS)) / SLICE_MILLIS, 0, SLICES - 1);
+    }
+
+    /** A copy without the batches and endorsements that it has so far. It takes new records as this one would. */
+    Page outline(long salt) {
+        var outline = new Page(of(firstWindow), salt);
+        var left = new ArrayList<Label>();
+        for (Entry entry : entries.values()) {
+            Label.Kind kind = entry.label().kind();
+            if (kind == Label.Kind.BATCH || kind == Label.Kind.ENDORSEMENT) left.add(entry.label());
+            else outline.put(entry);
+        }
+        outline.omitted = new Omitted(left);
+        outline.hasOverlaps = hasOverlaps;
+        outline.lastUse = lastUse;
+        return outline;
+    }
+
+    boolean isOutline() {
+        return !omitted.equals(Omitted.NONE);
+    }
+
+    long bytes() {
+        return (long) ENTRY_BYTES * entries.size() + omitted.bytes();
     }
 
     void put(Entry entry) {
@@ -95,7 +126,7 @@ public final class Page {
 
     private void file(Label label) {
         SourceRecords records = bySource.computeIfAbsent(label.rivalry(), _ -> new SourceRecords());
-        hasOverlaps = hasOverlaps || records.anyOverlaps(label);
+        hasOverlaps = hasOverlaps || records.anyOverlaps(label) || (isOutline() && omitted.overlaps(label));
         records.labels.add(label);
         records.until = Math.max(records.until, label.until());
     }

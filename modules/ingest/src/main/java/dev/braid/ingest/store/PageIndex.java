@@ -1,18 +1,29 @@
 package dev.braid.ingest.store;
 
+import dev.braid.wire.Digest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Finds a log's entries by page. Memory holds the live pages and a few others, and the rest are read from the segments. */
+/**
+ * Finds a log's entries by page. Memory holds the live pages and a few others, and the rest are read from the segments.
+ * Backlogs add to many old pages at once, and reading a busy one takes as long as saving 500 batches. So those pages stay
+ * as {@linkplain Page#outline outlines}, which is all that a new batch needs.
+ */
 final class PageIndex {
     private static final int CACHED_OLD_PAGES = 3;
+
+    /** Some five minutes of a trio that takes 8,000 batches a second. */
+    private static final long MOST_OUTLINE_BYTES = 24 << 20;
+
+    private static final int MOST_OUTLINES = 512;
 
     /** Where one page's entries are listed. */
     private static final class Location {
@@ -25,6 +36,7 @@ final class PageIndex {
     private final Runnable onDamage;
     private final TreeMap<Long, Location> locations = new TreeMap<>();
     private final TreeMap<Long, Page> pages = new TreeMap<>();
+    private final TreeMap<Long, Page> outlines = new TreeMap<>();
     private long firstLivePage;
     private long uses;
     private long shrunkPages;
@@ -54,7 +66,13 @@ final class PageIndex {
                 location.parts.add(Objects.requireNonNull(entry.segment.parts.get(number)));
             if (isNew) location.keySum += Page.weight(label);
             Page page = pages.get(number);
-            if (page != null) page.put(entry);
+            if (page != null) {
+                page.put(entry);
+                page.hasGrownLate |= number < firstLivePage;
+            } else if (outlines.get(number) instanceof Page outline) {
+                if (outline.omitted.mayHave(label.key())) outlines.remove(number);
+                else outline.put(entry);
+            }
         }
     }
 
@@ -68,12 +86,32 @@ final class PageIndex {
         if (page == null) {
             trimOldPages();
             page = read(number);
+            page.hasGrownLate = outlines.remove(number) != null;
             pages.put(number, page);
         }
         page.lastUse = ++uses;
         hotNumber = number;
         hot = page;
         return page;
+    }
+
+    @Nullable
+    Entry find(long number, Digest key) {
+        Page page = loadOutline(number);
+        return (page.omitted.mayHave(key) ? load(number) : page).entries.get(key);
+    }
+
+    /** The records of a label's source in a page, or none if none of them overlaps it. */
+    List<Label> recordsAround(long number, Label label) {
+        Page page = loadOutline(number);
+        return (page.isOutline() && page.omitted.overlaps(label) ? load(number) : page).recordsAround(label);
+    }
+
+    /** A page, or its outline if only that is in memory. */
+    Page loadOutline(long number) {
+        if (outlines.isEmpty() || !(outlines.get(number) instanceof Page outline)) return load(number);
+        outline.lastUse = ++uses;
+        return outline;
     }
 
     long next(long number) {
@@ -104,6 +142,7 @@ final class PageIndex {
     void dropBefore(long number) {
         locations.headMap(number).clear();
         pages.headMap(number).clear();
+        outlines.headMap(number).clear();
         hot = null;
     }
 
@@ -125,8 +164,17 @@ final class PageIndex {
         hot = null;
         SortedMap<Long, Page> old = pages.headMap(firstLivePage);
         while (old.size() > CACHED_OLD_PAGES) {
-            var oldest = Collections.min(old.entrySet(), Comparator.comparingLong(page -> page.getValue().lastUse));
-            old.remove(oldest.getKey());
+            long number = leastUsed(old);
+            Page page = Objects.requireNonNull(old.remove(number));
+            if (page.hasGrownLate) outlines.put(number, page.outline(salt.getAsLong()));
         }
+        long bytes = outlines.values().stream().mapToLong(Page::bytes).sum();
+        while (bytes > MOST_OUTLINE_BYTES || outlines.size() > MOST_OUTLINES) {
+            bytes -= Objects.requireNonNull(outlines.remove(leastUsed(outlines))).bytes();
+        }
+    }
+
+    private static long leastUsed(Map<Long, Page> among) {
+        return Collections.min(among.entrySet(), Comparator.comparingLong(page -> page.getValue().lastUse)).getKey();
     }
 }

@@ -145,7 +145,7 @@ public final class Store {
 
     /** The entry with this key among those that touch the window's page, even if it is damaged. */
     public @Nullable Entry find(long window, Digest key) {
-        return index.load(Page.of(window)).entries.get(key);
+        return index.find(Page.of(window), key);
     }
 
     /** Whether the record is here, and not known to be damaged. */
@@ -181,7 +181,7 @@ public final class Store {
 
     /** A view of the {@linkplain Mention mentions} in a window's page, by the key of their batch. */
     public Map<Digest, List<Label>> mentionsAround(long window) {
-        return index.load(Page.of(window)).mentions;
+        return index.loadOutline(Page.of(window)).mentions;
     }
 
     /** The source's other batches, and the records of its disputes, that overlap this one. */
@@ -190,7 +190,7 @@ public final class Store {
         long first = Page.of(label.firstWindow());
         for (long page = first; page <= Page.of(label.lastWindow()); page++) {
             if (page > first && !index.contains(page)) continue;
-            for (Label other : index.load(page).recordsAround(label)) {
+            for (Label other : index.recordsAround(page, label)) {
                 boolean seen = page > first && Page.of(other.firstWindow()) < page;
                 if (seen || !other.overlaps(label) || other.key().equals(label.key())) continue;
                 if (found.isEmpty()) found = new ArrayList<>();
@@ -203,7 +203,7 @@ public final class Store {
     /** False if a stored batch overlaps nothing, which is nearly always quick to tell. */
     public boolean hasOverlaps(Label label) {
         for (long page = Page.of(label.firstWindow()); page <= Page.of(label.lastWindow()); page++)
-            if (index.load(page).hasOverlaps) return true;
+            if (index.loadOutline(page).hasOverlaps) return true;
         return false;
     }
 

@@ -127,12 +127,44 @@ class StoreTest {
         assertThatThrownBy(machine::start).hasMessageContaining("format");
     }
 
+    @Test
+    void backlogsAddToManyOldPagesAndReadEachOnce() {
+        int pages = 12;
+        for (int window = 0; window < pages * Page.WINDOWS; window++) add(window, "live " + window);
+        sync();
+        store.log().rollSoon();
+        add(1000, "newer");
+        sync();
+        store.liveFrom(WINDOW + 1000);
+        for (int source = 0; source < 20; source++) {
+            if (source == 1) bytesRead = 0;
+            for (int page = 0; page < pages; page++) {
+                Label late = label("late-" + source, page * Page.WINDOWS, "backlog " + source + " " + page);
+                assertThat(store.overlapping(late)).isEmpty();
+                store.add(late, new byte[1]);
+                assertThat(store.hasOverlaps(late)).isFalse();
+            }
+        }
+        assertThat(bytesRead).isZero();
+
+        assertThat(store.find(WINDOW, Digest.of("backlog 7 0"))).isNotNull();
+        assertThat(store.find(WINDOW + 8, Digest.of("live 8"))).isNotNull();
+        assertThat(store.overlapping(label("a", 16, "rival"))).extracting(Label::key).containsExactly(Digest.of("live 16"));
+        assertThat(store.overlapping(label("late-7", 24, "rival"))).hasSize(1);
+        assertThat(store.hasOverlaps(store.add(label("a", 32, "rival"), new byte[1]).label())).isTrue();
+        assertThat(store.batchesIn(WINDOW + 40)).hasSize(21);
+    }
+
     private Entry add(long window, String content) {
+        return store.add(label("a", window, content), content.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private Label label(String source, long window, String content) {
         long from = Windows.startMillis(WINDOW + window);
         var label = new Label(
                 Label.Kind.BATCH,
                 Digest.of(content),
-                new SourceId("s", "a"),
+                new SourceId("s", source),
                 from,
                 from + 1,
                 false,
@@ -140,7 +172,7 @@ class StoreTest {
                 null,
                 Marks.NONE);
         assertThat(store.log().hasRoomForBatch(1000)).isTrue();
-        return store.add(label, content.getBytes(StandardCharsets.UTF_8));
+        return label;
     }
 
     private void sync() {
