@@ -36,6 +36,8 @@ member: a refusal at one member must void only that member's word. Pushing those
 | One request that was expected has not come | The dead probe itself is that one. At a small site, every second death would cost 10 s. |
 | **Two have not come, in a silence of 180 ms** | Chosen. It takes a ring of 64 counters and no lookup of the source. |
 
+The simulator then found a node whose only frequent sender was the stuck probe. So one missing request is enough in a silence of 400 ms, and a node doesn't vouch for a batch that was due so long before a silence ended.
+
 At first any such silence meant the long wait. On cores that were 90% busy, a load generator's own stall then made a probe that dropped out hold a window for 9 s, where it had been 0.6. A cut under 400 ms loses no request for
 good, so it now only puts the short wait off by 1.2 s.
 

@@ -5,15 +5,15 @@ import dev.braid.wire.Windows;
 
 /**
  * Notices when a node stops hearing from sources, as in a cut between it and all of its senders. Each request leads it to
- * expect another one a span later. It is <i>deaf</i> from when two of those have failed to come, in a silence of at least
- * {@link #LEAST_CUT_MILLIS}, until the next request. One is not enough, since that may be a source that has died.
+ * expect another one a span later. It is <i>deaf</i>, until the next request, once two of those have failed to come in a
+ * silence of {@link #LEAST_CUT_MILLIS}. One alone may be a source that has died, and takes {@link #BRIEF_CUT_MILLIS}.
  */
 public final class Hearing {
     /** A shorter cut loses no more than one segment, which TCP sends again after 200 ms. */
     static final long LEAST_CUT_MILLIS = 180;
 
     /** No request is lost for good in a shorter one. TCP brings each within a second of its end, even on a new connection. */
-    private static final long BRIEF_CUT_MILLIS = 400, BRIEF_CUT_ECHO_MILLIS = 1200;
+    static final long BRIEF_CUT_MILLIS = 400, BRIEF_CUT_ECHO_MILLIS = 1200;
 
     /** How far a request may come behind its time without being missed. */
     private static final long JITTER_MILLIS = 100;
@@ -33,6 +33,7 @@ public final class Hearing {
     private long requestAt = ReadThrough.NEVER;
     private long deafUntilAt = ReadThrough.NEVER;
     private long brieflyDeafUntilAt = ReadThrough.NEVER;
+    private long resumedAt = ReadThrough.NEVER;
     private boolean deaf = true;
 
     public Hearing(Loop loop, ReadThrough readThrough) {
@@ -48,6 +49,7 @@ public final class Hearing {
         int slot = (int) (number % SLOTS);
         expected[slot] = slotNumbers[slot] == number ? expected[slot] + 1 : 1;
         slotNumbers[slot] = number;
+        if (readThrough.at() - silentSinceAt >= BRIEF_CUT_MILLIS) resumedAt = requestAt;
         if (!deaf) return;
         deaf = false;
         wasCutOff(silentSinceAt);
@@ -63,6 +65,11 @@ public final class Hearing {
 
     boolean isDeaf() {
         return deaf;
+    }
+
+    /** The end of the last silence in which a cut could have lost a request, whether or not one was expected. */
+    long resumedAt() {
+        return resumedAt;
     }
 
     long requestAt() {
@@ -81,8 +88,10 @@ public final class Hearing {
 
     /** Only a marker tells a silence from a stall of this node. */
     private void check() {
-        long remainingMillis = deafFromAt() - readThrough.nowAt();
-        if (remainingMillis > 0) checkIn(remainingMillis);
+        long nextAt = deafFromAt();
+        if (readThrough.at() < requestAt + BRIEF_CUT_MILLIS) nextAt = Math.min(nextAt, requestAt + BRIEF_CUT_MILLIS);
+        // A request that comes meanwhile may bring that moment forward.
+        if (nextAt > readThrough.nowAt()) checkIn(Math.min(nextAt - readThrough.nowAt(), LEAST_CUT_MILLIS));
         else
             readThrough.refresh(() -> {
                 deaf = readThrough.at() >= deafFromAt();
@@ -91,13 +100,18 @@ public final class Hearing {
     }
 
     private long deafFromAt() {
+        return Math.min(
+                Math.max(requestAt + LEAST_CUT_MILLIS, missedAt(2)),
+                Math.max(requestAt + BRIEF_CUT_MILLIS, missedAt(1)));
+    }
+
+    /** When so many expected requests will have failed to come, or else when even a source that sends once a second would have. */
+    private long missedAt(int count) {
         long number = (requestAt + JITTER_MILLIS / 2) / SLOT_MILLIS;
-        long last = (requestAt + Windows.LENGTH_MILLIS) / SLOT_MILLIS;
-        for (int missed = 0; number < last; number++) {
+        for (long last = (requestAt + Windows.LENGTH_MILLIS) / SLOT_MILLIS; number < last; number++) {
             int slot = (int) (number % SLOTS);
-            if (slotNumbers[slot] == number) missed += expected[slot];
-            if (missed >= 2) break;
+            if (slotNumbers[slot] == number && (count -= expected[slot]) <= 0) break;
         }
-        return Math.max(requestAt + LEAST_CUT_MILLIS, number * SLOT_MILLIS + JITTER_MILLIS);
+        return number * SLOT_MILLIS + JITTER_MILLIS;
     }
 }

@@ -170,11 +170,13 @@ final class PageIndex {
         }
         long bytes = outlines.values().stream().mapToLong(Page::bytes).sum();
         while (bytes > MOST_OUTLINE_BYTES || outlines.size() > MOST_OUTLINES) {
-            bytes -= Objects.requireNonNull(outlines.remove(leastUsed(outlines))).bytes();
+            bytes -=
+                    Objects.requireNonNull(outlines.remove(leastUsed(outlines))).bytes();
         }
     }
 
     private static long leastUsed(Map<Long, Page> among) {
-        return Collections.min(among.entrySet(), Comparator.comparingLong(page -> page.getValue().lastUse)).getKey();
+        return Collections.min(among.entrySet(), Comparator.comparingLong(page -> page.getValue().lastUse))
+                .getKey();
     }
 }

@@ -149,9 +149,13 @@ class StoreTest {
 
         assertThat(store.find(WINDOW, Digest.of("backlog 7 0"))).isNotNull();
         assertThat(store.find(WINDOW + 8, Digest.of("live 8"))).isNotNull();
-        assertThat(store.overlapping(label("a", 16, "rival"))).extracting(Label::key).containsExactly(Digest.of("live 16"));
+        assertThat(store.overlapping(label("a", 16, "rival")))
+                .extracting(Label::key)
+                .containsExactly(Digest.of("live 16"));
         assertThat(store.overlapping(label("late-7", 24, "rival"))).hasSize(1);
-        assertThat(store.hasOverlaps(store.add(label("a", 32, "rival"), new byte[1]).label())).isTrue();
+        assertThat(store.hasOverlaps(
+                        store.add(label("a", 32, "rival"), new byte[1]).label()))
+                .isTrue();
         assertThat(store.batchesIn(WINDOW + 40)).hasSize(21);
     }
 
