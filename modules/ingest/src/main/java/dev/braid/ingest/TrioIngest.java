@@ -105,7 +105,7 @@ public final class TrioIngest implements Ingest {
 
     @Override
     public void save(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
-        hearing.heard(batch.until() - batch.from());
+        hearing.heard();
         List<Trio> trios = trios(site);
         if (trios.isEmpty()) {
             reply.accept(new SaveOutcome.Unavailable("this node doesn't know the site's trio yet"));
@@ -113,6 +113,9 @@ public final class TrioIngest implements Ingest {
         }
         Trio trio = Ingest.trioOf(trios, batch.source());
         TrioMember member = members.get(trio.name());
+        // A hedge says nothing of where the next batch will go.
+        if (member == null || batch.until() > member.roster.newestUntil(new SourceId(stream, batch.source())))
+            hearing.expectAnother(batch.until() - batch.from());
         if (member != null) member.save(stream, batch, failoverMillis, null, reply);
         else if (!isOpened(trio)) reply.accept(new SaveOutcome.Unavailable(NOT_OPENED));
         else forwarding.save(trio, stream, batch, failoverMillis, reply);
@@ -287,7 +290,7 @@ public final class TrioIngest implements Ingest {
     private void receive(NodeId from, byte[] message) {
         var in = new WireReader(message);
         switch (Envelope.read(in)) {
-            case SESSION, HEARTBEAT -> {
+            case SESSION -> {
                 TrioMember member = members.get(in.text());
                 if (member != null) member.receive(from, in);
             }

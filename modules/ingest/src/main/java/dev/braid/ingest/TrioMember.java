@@ -33,6 +33,7 @@ import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.link.Status;
+import dev.braid.ingest.link.Watchdog;
 import dev.braid.ingest.overlap.Claim;
 import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.overlap.Endorsements;
@@ -50,7 +51,6 @@ import dev.braid.ingest.serve.Lateness;
 import dev.braid.ingest.serve.Receipts;
 import dev.braid.ingest.serve.SealedWindows;
 import dev.braid.ingest.store.Label;
-import dev.braid.ingest.store.Log;
 import dev.braid.ingest.store.Scrubber;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
@@ -71,7 +71,11 @@ import org.slf4j.LoggerFactory;
 /** This node's part in one trio: wires the components together, and gives each its turn in a pass. */
 final class TrioMember implements Peer.Handler {
     private static final Logger LOG = LoggerFactory.getLogger(TrioMember.class);
-    private static final int TICKS_PER_UPKEEP = 10;
+
+    /** A receipt or a seal that has waited for so long may be waiting for a message that is stuck. */
+    private static final long OVERDUE_MILLIS = 60;
+
+    private static final long SECOND_NANOS = 1_000_000_000;
     private static final long HELD_UP_NANOS = 20_000_000;
 
     /** Site stages read a window soon after its seal. */
@@ -97,6 +101,8 @@ final class TrioMember implements Peer.Handler {
     private final NodeId self;
     private final Messenger messenger;
     private final Pulse pulse;
+    private final Ticker ticker;
+    private final Watchdog watchdog;
     private final ReadThrough readThrough;
     private final PeerWatch peerWatch;
     private final Polls polls;
@@ -120,10 +126,9 @@ final class TrioMember implements Peer.Handler {
     private final Metrics.Counter givenUp;
     private Trio trio;
     private Catalog catalog;
-    private long ticks;
+    private long upkeepNanos;
     private boolean retired;
     private boolean trioHasStarted;
-    private boolean passIsComing;
 
     TrioMember(
             Platform platform,
@@ -144,8 +149,11 @@ final class TrioMember implements Peer.Handler {
         loop = platform.loop();
         pulse = new Pulse(loop);
         peers = new Peers(loop);
+        hearing.watch(pulse::wake);
         availability = new Availability(readThrough, hearing);
         store = new Store(platform, name, pulse::wake);
+        ticker = new Ticker(loop, pulse, peers, store.log());
+        watchdog = new Watchdog(loop, this::check);
         parsedBodies = new ParsedBodies(store, peers);
         ledger = new Ledger(store, firstWindow);
         roster = new Roster(ledger, availability);
@@ -211,7 +219,8 @@ final class TrioMember implements Peer.Handler {
         agreement.load();
         disputes.load(ledger.sealedBefore());
         pulse.drive(this::pass);
-        tick();
+        check();
+        upkeep();
     }
 
     /** Follows the catalog, in which another node may have taken a peer's place. */
@@ -273,11 +282,13 @@ final class TrioMember implements Peer.Handler {
 
     private void saveTimed(String stream, Batch batch, Consumer<SaveOutcome> reply) {
         intake.save(stream, batch, reply);
-        if (!passIsComing || grace.isRunning()) pulse.wake();
+        ticker.took();
+        if (grace.isRunning()) pulse.wake();
     }
 
     private void saveNotice(Label notice, byte[] bytes, Consumer<SaveOutcome> reply) {
         intake.saveNotice(notice, bytes, reply);
+        ticker.took();
     }
 
     /** Whether a comparison with the peers could miss records of a window that were once on two disks. */
@@ -361,6 +372,11 @@ final class TrioMember implements Peer.Handler {
     }
 
     @Override
+    public long syncNanos() {
+        return store.log().syncNanos();
+    }
+
+    @Override
     public void opened(Peer peer) {
         copies[peer.slot()] = new Copies(peer, admission, store.log(), disputes, agreement::onTimeFrom);
         recovery.greet(peer);
@@ -385,9 +401,9 @@ final class TrioMember implements Peer.Handler {
     public void received(Peer peer, Item item, WireReader in) {
         switch (item) {
             case GREETING -> recovery.receive(peer, Greeting.read(in));
-            case COPY -> copies[peer.slot()].receive(in, recovery.mayStore());
-            case ASK -> copies[peer.slot()].receiveAsk(in.varint());
-            case REPEAT -> copies[peer.slot()].receiveRepeat(in, recovery.mayStore());
+            case COPY -> copiesFrom(peer).receive(in, recovery.mayStore());
+            case REPEAT -> copiesFrom(peer).receiveRepeat(in, recovery.mayStore());
+            case HELD -> receipts.receiveHeld(peer, in);
             case LACKING -> receipts.receiveLacking(peer, in);
             case PARSED -> parsedBodies.receive(in);
             case STORED -> receipts.receiveStored(peer, in);
@@ -413,6 +429,11 @@ final class TrioMember implements Peer.Handler {
         }
     }
 
+    private Copies copiesFrom(Peer peer) {
+        ticker.copiedFrom(peer);
+        return copies[peer.slot()];
+    }
+
     private void pass() {
         if (retired) return;
         peerWatch.wake();
@@ -424,7 +445,6 @@ final class TrioMember implements Peer.Handler {
         peerWatch.step(isStoring());
         for (Peer peer : peers) if (peer.isOpen()) copies[peer.slot()].step();
         endorsements.step();
-        receipts.ask();
         if (recovery.isReady()) {
             disputes.step();
             closer.step();
@@ -432,10 +452,27 @@ final class TrioMember implements Peer.Handler {
             arrivalIndex.step();
             announcer.step();
         }
-        flush();
+        ticker.flush();
         sealed.step();
         receipts.step();
-        if (store.log().isSteady() && isBetweenSeals()) loop.allowLongRest();
+        if (isBetweenSeals()) ticker.allowRest(receipts.oldestNanos());
+        boolean calm = isCalm();
+        watchdog.follow(!calm);
+        peerWatch.expectEventBy(calm ? upkeepNanos : loop.nanos() + Watchdog.PERIOD_NANOS);
+    }
+
+    /** Whether no timeout can come due before the next event. */
+    private boolean isCalm() {
+        if (!receipts.isIdle() || store.log().isSyncing()) return false;
+        if (!isStoring() || !history.isIdle() || !announcer.isIdle() || grace.isWatchful()) return false;
+        for (Peer peer : peers)
+            if (!peer.isSettled() || peer.status().syncedSealsBefore() > ledger.sealedBefore()) return false;
+        return unsealedMillis() < 0;
+    }
+
+    /** How long ago the first unsealed window ended. */
+    private long unsealedMillis() {
+        return peers.siteMillis() - Windows.endMillis(ledger.sealedBefore());
     }
 
     /** Whether no window is being agreed on, and no request is held up. */
@@ -444,20 +481,12 @@ final class TrioMember implements Peer.Handler {
                 && readThrough.queuedNanos() < HELD_UP_NANOS;
     }
 
-    private void flush() {
-        Log log = store.log();
-        boolean commit = log.wantsCommit() && log.commitDueNanos() - loop.nanos() <= 0;
-        for (Peer peer : peers) if (commit || peer.hasUrgentItems()) peer.flush();
-        if (commit) log.commit();
-        else if (log.wantsCommit()) pulse.wakeAt(log.commitDueNanos());
-        passIsComing = log.isSyncing() || log.wantsCommit();
-    }
-
-    private void tick() {
+    private void check() {
         if (retired) return;
-        loop.schedule(PeerWatch.TICK_NANOS, this::tick);
         peerWatch.wake();
-        for (Peer peer : peers) if (!fencing.shutsOut(peer)) peer.tick();
+        boolean overdue =
+                Math.max(unsealedMillis(), (loop.nanos() - receipts.oldestNanos()) / 1_000_000) > OVERDUE_MILLIS;
+        for (Peer peer : peers) if (!fencing.shutsOut(peer)) peer.tick(overdue);
         fencing.tick(recovery.isReady() && isWhole());
         fencing.askForLaterFence();
         receipts.tick();
@@ -466,12 +495,15 @@ final class TrioMember implements Peer.Handler {
         if (recovery.isReady()) history.tick();
         grace.tick();
         if (admission.tick()) for (Peer peer : peers) peer.reset();
-
-        if (ticks++ % TICKS_PER_UPKEEP == 0) upkeep();
         pass();
     }
 
     private void upkeep() {
+        if (retired) return;
+        peerWatch.wake();
+        upkeepNanos = loop.nanos() + SECOND_NANOS;
+        loop.schedule(SECOND_NANOS, this::upkeep);
+        announcer.tidy();
         if (peers.knowsSiteClock()) retention.apply(catalog, peers.siteMillis());
         admission.measureRoom();
         if (retention.isStuck() && isHaltedByFullDisks()) sealToMakeRoom();
@@ -483,6 +515,7 @@ final class TrioMember implements Peer.Handler {
         scrubber.step(ledger.sealedBefore() - sealed.oldestKept());
         for (Label damaged : store.damaged()) fetcher.want(damaged.firstWindow(), List.of(damaged.key()));
         if (store.takeLostEntries()) for (Peer peer : peers) history.due(peer);
+        pass();
     }
 
     /** The last resort for full disks. */
@@ -518,7 +551,7 @@ final class TrioMember implements Peer.Handler {
 
     /** Whether all that this member ever acknowledged is on its disk. */
     boolean isWhole() {
-        return history.isWhole() && refill.isFilled();
+        return history.isWhole() && refill.isFilled() && disputes.hasSettledItsMerge();
     }
 
     private boolean isCaughtUp() {
@@ -548,6 +581,11 @@ final class TrioMember implements Peer.Handler {
         @Override
         public boolean ensureMerged(long firstWindow, long lastWindow) {
             return history.ensureMerged(firstWindow, lastWindow);
+        }
+
+        @Override
+        public boolean isMerged(long firstWindow, long lastWindow) {
+            return history.isMerged(firstWindow, lastWindow);
         }
 
         @Override

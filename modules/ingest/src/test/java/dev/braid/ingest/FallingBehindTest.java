@@ -8,7 +8,6 @@ import dev.braid.world.Machine;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source that is still sending is waited for if the site has put it behind, and not if it has fallen behind by itself. */
 class FallingBehindTest {
@@ -119,7 +118,6 @@ class FallingBehindTest {
     }
 
     @Test
-    @ExpectedToFail("A late batch's receipt takes a third round of syncs, so the slow clocks' backlog ends 3 s later")
     void soDoesOneWithSlowDisks() {
         getRidOfManySlowClocks(40);
     }
@@ -150,7 +148,6 @@ class FallingBehindTest {
     }
 
     @Test
-    @ExpectedToFail("No log says how far behind a source has always been, so it passes for one with a backlog")
     void aBusySiteGetsRidOfASlowClockThatWasAwaitedWhenItRestarted() {
         var site = new TestSite(1).start();
         site.addProbes(31, false).getLast().clockMillis = -4000;

@@ -120,6 +120,32 @@ class OverlapTest {
         }
     }
 
+    /** The two that remain each claim another batch, and the one that could refute the rival has restarted since. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 5})
+    void aBatchWithThreeClaimsBeatsARivalThatComesBackAsAllRestart(int rows) {
+        long ahead = site.run(1000).world.millis() + 9900;
+        Batch acknowledged = TestSite.batch("a", ahead - 100, ahead, true, rows);
+        site.isolate(0);
+        site.send(0, TestSite.STREAM, TestSite.batch("a", ahead - 200, ahead - 50, true, 1), _ -> {});
+        site.run(50).machine(0).kill();
+        var abandoned = site.machine(0).disk().copy();
+        site.machine(0).disk().wipe();
+        site.heal();
+        site.machine(0).start();
+        assertThat(SavingTest.late(site.run(3000).save(1, acknowledged))).isEmpty();
+        site.world.machines().forEach(Machine::losePower);
+        site.machine(0).disk().restore(abandoned);
+        site.world.machines().forEach(Machine::start);
+        assertThat(site.run(12_000).windows().get(Windows.of(ahead - 1)).batches())
+                .contains(acknowledged.digest());
+        assertThat(site.export(0, TestSite.FIRST_WINDOW, site.window()))
+                .map(ExportOutcome.SavedBatch::batch)
+                .filteredOn(batch -> batch.source().equals("a"))
+                .map(Batch::digest)
+                .containsExactly(acknowledged.digest());
+    }
+
     /** The other two settle the dispute, and the verdict overtakes the winner's bytes. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

@@ -46,6 +46,9 @@ public interface Messenger {
     /** The measured round trip, or a guess for a peer that has not answered yet. */
     long roundTripNanos(NodeId peer);
 
+    /** Says that some message to or from a peer is overdue, for a messenger that doesn't watch over each one. */
+    default void suspect(NodeId peer) {}
+
     /** Whether the way to a peer is so full that questions about a delay would add to it. */
     default boolean jammed(NodeId peer) {
         return false;

@@ -46,10 +46,10 @@ public interface Loop {
     void defer(Runnable task);
 
     /**
-     * Says that input is coming steadily and nothing urgent is expected, so the loop may rest for some milliseconds after
-     * this pass, and then handle more at once.
+     * Says that input is coming steadily and nothing urgent is expected before some time, so the loop may rest for some
+     * milliseconds after this pass, and then handle more at once.
      */
-    default void allowLongRest() {}
+    default void allowRestUntil(long nanos) {}
 
     /**
      * Runs a task once all that has reached the machine's sockets by now has been read. A timer that is due at once runs

@@ -32,7 +32,7 @@ class RetryStormTest {
             CREATE STREAM route_changes (ts TIMESTAMP NOT NULL);
             CREATE QUERY total AS SELECT COUNT(*) AS n FROM measurements;
             """;
-    private static final int SLOWDOWN = 4, PROBES = 600, ROWS = 250, BATCH_MILLIS = 250;
+    private static final int SLOWDOWN = 4, PROBES = 700, ROWS = 250, BATCH_MILLIS = 250;
     private static final int MOST_IN_FLIGHT = 4;
     private static final Duration HEDGE = Duration.ofMillis(150);
 

@@ -30,6 +30,9 @@ public final class VirtualDisk {
     /** The longest that a sync takes. Each takes at least half of it. */
     public long syncNanos = 1_000_000;
 
+    /** How many syncs have begun. */
+    public long syncs;
+
     VirtualDisk(World world, SplittableRandom random) {
         this.world = world;
         this.random = random;
@@ -198,6 +201,7 @@ public final class VirtualDisk {
 
         @Override
         public void sync(Runnable done) {
+            syncs++;
             Runnable makeDurable = open().beginSync();
             long namesBefore = nameChanges;
             syncedAtNanos = Math.max(syncedAtNanos, loop.nanos() + random.nextLong(syncNanos / 2, syncNanos + 1));

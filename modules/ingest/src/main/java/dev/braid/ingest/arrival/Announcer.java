@@ -130,6 +130,13 @@ public final class Announcer {
     /** Lets go of the batches whose requests have timed out. */
     public void tick() {
         stuck.removeIf(this::hasTimedOut);
+    }
+
+    public boolean isIdle() {
+        return stuck.isEmpty();
+    }
+
+    public void tidy() {
         bytesByWindow.keySet().removeIf(window -> window < ledger.closedBefore());
     }
 

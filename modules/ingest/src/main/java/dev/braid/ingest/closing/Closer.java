@@ -109,6 +109,7 @@ public final class Closer {
                 || (!peers.get(0).isCaughtUp() && !peers.get(1).isCaughtUp())) return false;
         List<SourceId> absent = roster.covered(window) ? List.of() : giveUp(window, now);
         if (absent == null) return false;
+        grace.end();
         agreement.judged(window, absent);
         ledger.judged(window);
         roster.judged(window, absent, now);

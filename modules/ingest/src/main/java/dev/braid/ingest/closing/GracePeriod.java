@@ -52,6 +52,8 @@ public final class GracePeriod {
     private long askedPastAt = ReadThrough.NEVER;
 
     /** Since when a source has been overdue for this window. */
+    private Loop.@Nullable Timer timer;
+
     private long checkingSinceAt = NOT_CHECKING;
 
     public GracePeriod(
@@ -85,10 +87,15 @@ public final class GracePeriod {
         return new Wait(ids(roster.uncovered(ledger.judgedBefore())), rule);
     }
 
+    /** Whether it needs its {@link #tick}. */
+    public boolean isWatchful() {
+        boolean mayBeCutOff = roster.awaitedCount() > 0 && availability.hearing.isDeaf();
+        return mayBeCutOff || peerWatch.hasJustWoken();
+    }
+
     /** An outage that no window is waiting in can still make a source back off until one does. */
     public void tick() {
-        boolean mayBeCutOff = roster.awaitedCount() > 0 && availability.hearing.isDeaf();
-        if (!mayBeCutOff && !peerWatch.hasJustWoken()) return;
+        if (!isWatchful()) return;
         availability.readThrough.refresh(() -> {
             survey();
             if (!isRunning() && Windows.endMillis(ledger.judgedBefore()) <= peers.siteMillis()) pulse.wake();
@@ -207,10 +214,19 @@ public final class GracePeriod {
 
     private void measureIn(long millis) {
         measuring = true;
-        loop.schedule(Math.clamp(millis, 0, STALL_MILLIS) * 1_000_000, () -> {
+        timer = loop.schedule(Math.clamp(millis, 0, STALL_MILLIS) * 1_000_000, () -> {
+            timer = null;
             if (isRunning()) availability.readThrough.refresh(this::measured);
             else measuring = false;
         });
+    }
+
+    /** The window has been judged, so its timer need not wake the node. */
+    void end() {
+        if (timer == null) return;
+        timer.cancel();
+        timer = null;
+        measuring = false;
     }
 
     private void measured() {

@@ -2,9 +2,11 @@ package dev.braid.ingest.closing;
 
 import dev.braid.platform.Loop;
 import dev.braid.wire.Windows;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Notices when a node stops hearing from sources, as in a cut between it and all of its senders. Each request leads it to
+ * Notices when a node stops hearing from sources, as in a cut between it and all of its senders. Each new batch leads it to
  * expect another one a span later. It is <i>deaf</i>, until the next request, once two of those have failed to come in a
  * silence of {@link #LEAST_CUT_MILLIS}. One alone may be a source that has died, and takes {@link #BRIEF_CUT_MILLIS}.
  */
@@ -30,6 +32,7 @@ public final class Hearing {
     private final long[] slotNumbers = new long[SLOTS];
 
     private final int[] expected = new int[SLOTS];
+    private final List<Runnable> listeners = new ArrayList<>();
     private long requestAt = ReadThrough.NEVER;
     private long deafUntilAt = ReadThrough.NEVER;
     private long brieflyDeafUntilAt = ReadThrough.NEVER;
@@ -41,19 +44,28 @@ public final class Hearing {
         this.readThrough = readThrough;
     }
 
+    /** The listener runs whenever the node turns deaf. */
+    public void watch(Runnable listener) {
+        listeners.add(listener);
+    }
+
     /** Notes a batch that a source has sent to this very node. */
-    public void heard(long spanMillis) {
+    public void heard() {
         long silentSinceAt = requestAt;
         requestAt = readThrough.nowAt();
-        long number = (requestAt + Math.clamp(spanMillis, 0, Windows.LENGTH_MILLIS)) / SLOT_MILLIS;
-        int slot = (int) (number % SLOTS);
-        expected[slot] = slotNumbers[slot] == number ? expected[slot] + 1 : 1;
-        slotNumbers[slot] = number;
         if (readThrough.at() - silentSinceAt >= BRIEF_CUT_MILLIS) resumedAt = requestAt;
         if (!deaf) return;
         deaf = false;
         wasCutOff(silentSinceAt);
         checkIn(LEAST_CUT_MILLIS);
+    }
+
+    /** The source that was just heard will probably send its next batch here too. */
+    public void expectAnother(long spanMillis) {
+        long number = (requestAt + Math.clamp(spanMillis, 0, Windows.LENGTH_MILLIS)) / SLOT_MILLIS;
+        int slot = (int) (number % SLOTS);
+        expected[slot] = slotNumbers[slot] == number ? expected[slot] + 1 : 1;
+        slotNumbers[slot] = number;
     }
 
     /** The node has been cut off from then until now. */
@@ -95,7 +107,8 @@ public final class Hearing {
         else
             readThrough.refresh(() -> {
                 deaf = readThrough.at() >= deafFromAt();
-                if (!deaf) checkIn(JITTER_MILLIS);
+                if (deaf) listeners.forEach(Runnable::run);
+                else checkIn(JITTER_MILLIS);
             });
     }
 

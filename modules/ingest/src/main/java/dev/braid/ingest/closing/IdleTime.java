@@ -111,6 +111,10 @@ final class IdleTime {
         boolean caughtUp = endsAt > now;
         boolean gained = lagMillis <= worstLagMillis - stepMillis;
         boolean furtherBehind = lagMillis - Math.max(leastLagMillis, excusedLagMillis) > stepMillis;
+        // Receipts that take nearly a batch's span let it neither gain nor lose, and nothing then tells it from a slow
+        // clock.
+        boolean mostlyHeld =
+                lastHoldMillis > stepMillis && now - markAt >= graceMillis && 2 * idleMillis <= now - markAt;
         activeAt = now;
         if (caughtUp || gained) {
             countFrom(now);
@@ -119,7 +123,7 @@ final class IdleTime {
         } else if (furtherBehind && wasHeldBack(lagMillis - markLagMillis, stepMillis)) {
             if (mayBeSlowClock) excusedLagMillis = lagMillis;
             countFrom(now);
-        }
+        } else if (mostlyHeld && markAt >= restartedAt) countFrom(now);
         if (elsewhere && batchesSinceHold++ < PEERS_TURNS)
             countedUntilAt = Math.max(countedUntilAt, now + lastHoldMillis);
         worstLagMillis = Math.max(worstLagMillis, mayBeSlowClock ? leastLagMillis : lagMillis);

@@ -3,23 +3,22 @@ package dev.braid.ingest.closing;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.link.Watchdog;
 import dev.braid.platform.Loop;
-import dev.braid.platform.StallClock;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Follows the peers as they come and go, and records when this member was stopped or alone. */
 public final class PeerWatch {
-    public static final long TICK_NANOS = 100_000_000;
 
     /** A source that has had no answer for this long may have abandoned its request. */
     static final long FAILURE_MILLIS = 1000;
 
     private static final Logger LOG = LoggerFactory.getLogger(PeerWatch.class);
 
-    /** A gap between events longer than this is a stall, for which the peers' timeouts are put off. */
-    private static final long STALL_NANOS = 150_000_000;
+    /** An event that comes so much later than it had to shows a stall, for which the peers' timeouts are put off. */
+    private static final long STALL_NANOS = 50_000_000;
 
     /** Time for the members to pass on what came during a pause, which may be the first batches of new sources. */
     private static final long SETTLING_MILLIS = 50;
@@ -31,11 +30,12 @@ public final class PeerWatch {
         int session = 1;
     }
 
-    private final StallClock stalls;
+    private final Loop loop;
     private final Peers peers;
     private final Availability availability;
     private final Consumer<Peer> onPeerLost;
     private final Side[] sides = {new Side(), new Side()};
+    private long expectedNanos;
     private long seenAt;
     private long settledAt = ReadThrough.NEVER;
     private long peerHeardAt = ReadThrough.NEVER;
@@ -43,7 +43,8 @@ public final class PeerWatch {
     private boolean merged;
 
     public PeerWatch(Loop loop, Peers peers, Availability availability, Consumer<Peer> onPeerLost) {
-        stalls = new StallClock(loop, STALL_NANOS);
+        this.loop = loop;
+        expectedNanos = loop.nanos() + Watchdog.PERIOD_NANOS;
         this.peers = peers;
         this.availability = availability;
         this.onPeerLost = onPeerLost;
@@ -54,7 +55,9 @@ public final class PeerWatch {
     public void wake() {
         long beforeAt = seenAt;
         seenAt = availability.nowAt();
-        long stallNanos = stalls.tick();
+        // It may have begun at any time since the last event.
+        long now = loop.nanos(), stallNanos = now - expectedNanos > STALL_NANOS ? (seenAt - beforeAt) * 1_000_000 : 0;
+        if (expectedNanos - now < Watchdog.PERIOD_NANOS) expectedNanos = now + Watchdog.PERIOD_NANOS;
         if (!able) availability.wasDown(beforeAt);
         if (!merged) availability.shutOut(beforeAt, seenAt);
         if (stallNanos == 0) return;
@@ -66,6 +69,11 @@ public final class PeerWatch {
         availability.wasStopped(beforeAt);
         settledAt = seenAt + SETTLING_MILLIS;
         LOG.warn("This node stood still for {} ms", seenAt - beforeAt);
+    }
+
+    /** A timer will call {@link #wake} by then. */
+    public void expectEventBy(long nanos) {
+        expectedNanos = nanos;
     }
 
     /** Call in place of {@link #wake} when the event is a peer's message. */

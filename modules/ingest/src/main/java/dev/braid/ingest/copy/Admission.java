@@ -177,7 +177,10 @@ public final class Admission {
         if (held != null && held.label().equals(own) && !inherits && !store.isDamaged(batch.key())) return own;
         if (isStuck()) return null;
         int needed = bytes.length + OVERHEAD_BYTES;
-        if ((!leavesHeadroom(0) && !mayUseHeadroom(fetchedFor)) || !store.log().hasRoomForBatch(needed)) {
+        boolean fits = mayUseHeadroom(fetchedFor)
+                ? store.log().hasRoomForAwaitedBatch(needed)
+                : leavesHeadroom(0) && store.log().hasRoomForBatch(needed);
+        if (!fits) {
             full = wasRefusing = true;
             return null;
         }

@@ -1,5 +1,6 @@
 package dev.braid.ingest.copy;
 
+import dev.braid.ingest.copy.Answers.Holding;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.overlap.Disputes;
@@ -12,16 +13,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Stores the batches that one peer has taken, for the length of a session. They arrive while the peer is still syncing
- * them, so the two syncs overlap, but the peer asks for a copy only after its own is safe.
- */
+/** Stores the batches that one peer has taken, for the length of a session, and answers each once it is on disk. */
 public final class Copies {
     /** Beyond this the peer gets no answer, and its source sends the batch again. */
     private static final int MAX_WITHHELD = 1024;
 
-    private record Owed(long number, Label label, long ticket) {}
+    /** @param label null if the copy was not stored */
+    private record Owed(@Nullable Label label, long ticket) {}
 
     private final Peer peer;
     private final Admission admission;
@@ -33,8 +33,7 @@ public final class Copies {
     /** Copies that are safe here, and can't be confirmed until a dispute or a merge has ended. */
     private final List<Label> withheld = new ArrayList<>();
 
-    private long received;
-    private long asked;
+    private final Answers answers;
 
     public Copies(Peer peer, Admission admission, Log log, Disputes disputes, ToLongFunction<Label> onTimeFrom) {
         this.onTimeFrom = onTimeFrom;
@@ -42,6 +41,7 @@ public final class Copies {
         this.peer = peer;
         this.admission = admission;
         this.log = log;
+        answers = new Answers(peer);
     }
 
     public static void send(Peer peer, Label label, byte[] bytes) {
@@ -60,7 +60,7 @@ public final class Copies {
         byte[] bytes = admission.read(label);
         if (bytes != null) keep(label, bytes, mayStore);
         else {
-            received++;
+            owed.add(new Owed(null, 0));
             peer.send(Item.LACKING).digest(label.key());
         }
     }
@@ -68,22 +68,23 @@ public final class Copies {
     private void keep(Label label, byte[] bytes, boolean mayStore) {
         if (label.kind() != Label.Kind.BATCH) throw new MalformedException("a copy is not a batch");
         Label own = mayStore ? admission.keep(label, bytes, peer.slot()) : null;
-        received++;
-        if (own != null) owed.add(new Owed(received, own, log.barrier()));
-    }
-
-    /** The peer has synced so many of the batches that it sent. */
-    public void receiveAsk(long count) {
-        asked = count;
+        owed.add(new Owed(own, own == null ? 0 : log.barrier()));
     }
 
     public void step() {
         if (!withheld.isEmpty())
             withheld.removeIf(label -> confirm(label) || disputes.standing(label) == Disputes.Standing.LOST);
-        while (!owed.isEmpty() && owed.peek().number <= asked && log.reached(owed.peek().ticket)) {
-            Label label = owed.remove().label;
-            if (!confirm(label) && withheld.size() < MAX_WITHHELD) withheld.add(label);
+        while (!owed.isEmpty() && log.reached(owed.peek().ticket)) answer(owed.remove().label);
+        answers.endRun();
+    }
+
+    private void answer(@Nullable Label label) {
+        if (label != null && disputes.mayConfirm(label)) {
+            answers.add(disputes.claims(label) ? Holding.CLAIMED : Holding.CONFIRMED, onTimeFrom.applyAsLong(label));
+            return;
         }
+        answers.add(Holding.NONE, 0);
+        if (label != null && withheld.size() < MAX_WITHHELD) withheld.add(label);
     }
 
     private boolean confirm(Label label) {

@@ -8,9 +8,7 @@ import dev.braid.wire.WireWriter;
 public enum Envelope {
     SESSION,
     REQUEST,
-    REPLY,
-    /** A message of a session that only shows that its sender is there, so nothing waits for it. */
-    HEARTBEAT;
+    REPLY;
 
     private static final int VERSION = 1;
     private static final Envelope[] ALL = values();
@@ -21,8 +19,9 @@ public enum Envelope {
         return in.oneOf(ALL);
     }
 
-    public static boolean isHeartbeat(byte[] message) {
-        return message.length > 1 && message[0] == VERSION && message[1] == HEARTBEAT.ordinal();
+    /** A session's members say themselves when a message is overdue. */
+    public static boolean isOfASession(byte[] message) {
+        return message.length > 1 && message[0] == VERSION && message[1] == SESSION.ordinal();
     }
 
     /** A message that says nothing but its kind. */

@@ -2,15 +2,15 @@ package dev.braid.ingest.link;
 
 import dev.braid.wire.WireReader;
 
-/** What a session carries. Sent by ordinal: add at the end. */
+/** What a session carries. Sent by ordinal. */
 public enum Item {
     /** The sender's frontiers, promises and votes, first in every session. */
     GREETING(true),
-    COPY(false),
-    /** So many of the copies sent are now on the sender's disk, and it asks for second ones. */
-    ASK(true),
-    /** A copy is on the sender's disk. */
-    STORED(false),
+    COPY(true, Pace.WITH_THE_BLOCK),
+    /** The answers to the next so many copies, which are on the sender's disk unless it says otherwise. */
+    HELD(false, Pace.OVERTAKING),
+    /** The answer to a copy that a dispute or a merge had held up. */
+    STORED(false, Pace.OVERTAKING),
     ACCEPTOR_STATE(false),
     DECIDED(false),
     /** Asks for a window's sets of batches in full. */
@@ -23,7 +23,7 @@ public enum Item {
     /** How far the sender has judged, and whether the last of those windows is plain. */
     JUDGED(false),
     /** A source's declared failover time. */
-    SOURCE(false),
+    SOURCE(false, Pace.WITH_THE_BLOCK),
     /** An operator has said not to wait for silent sources. */
     RELEASE(false),
     /** Nothing but the status that every message begins with. */
@@ -33,28 +33,45 @@ public enum Item {
     /** Where the sender stands on two overlapping batches. */
     DISPUTE(false),
     /** A copy without its bytes, of a batch that the receiver probably has. */
-    REPEAT(false),
+    REPEAT(true, Pace.WITH_THE_BLOCK),
     /** The sender lacks the bytes of such a copy. */
-    LACKING(false),
+    LACKING(false, Pace.OVERTAKING),
     /** How far the sender has come in shutting a dead member out. */
     FENCE(false),
     /** An endorsement of batches that a peer has confirmed. */
-    ENDORSE(true),
+    ENDORSE(true, Pace.OVERTAKING),
     /** The endorsement of these batches is on the sender's disk. */
-    ENDORSED(false),
+    ENDORSED(false, Pace.OVERTAKING),
     /** The digest of the request body that a batch came from. */
-    PARSED(false),
+    PARSED(false, Pace.WITH_THE_BLOCK),
     /** The sender's full disk can make room only if the held windows are sealed, so sources that are gone must not hold them. */
     RELEASE_GONE(false),
     /** What the sender's disk may lack, how far it has closed windows, and how far all three disks have. */
     REACH(false);
+
+    /** When an item leaves. */
+    enum Pace {
+        /** At the next tick, or with the next item that goes at once. */
+        WITH_THE_BLOCK,
+        /** After all that was sent before it. */
+        AT_ONCE,
+        /** At once, and it leaves the block to wait for its tick. Copies that came between ticks would each cause a sync. */
+        OVERTAKING
+    }
 
     private static final Item[] ALL = values();
 
     /** Whether the receiver acknowledges it promptly, so that silence means trouble. */
     final boolean demandsAnswer;
 
+    final Pace pace;
+
     Item(boolean demandsAnswer) {
+        this(demandsAnswer, Pace.AT_ONCE);
+    }
+
+    Item(boolean demandsAnswer, Pace pace) {
+        this.pace = pace;
         this.demandsAnswer = demandsAnswer;
     }
 

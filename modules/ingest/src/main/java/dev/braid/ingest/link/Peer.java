@@ -12,6 +12,9 @@ public final class Peer {
     public interface Handler {
         Status status();
 
+        /** How long a sync takes here, and so probably at the peer. */
+        long syncNanos();
+
         void opened(Peer peer);
 
         /** All that the peer said and that has not yet taken effect must be forgotten. */
@@ -33,9 +36,8 @@ public final class Peer {
     private final Handler handler;
     private final Pulse pulse;
     private final PeerLink link;
-    private WireWriter items = new WireWriter(1024);
-    private boolean demandsAnswer;
-    private boolean onlyCopies = true;
+    private final Outbox inOrder = new Outbox(), overtaking = new Outbox();
+    private boolean hurried;
     private Status status = Status.UNKNOWN;
     private boolean caughtUp;
 
@@ -96,30 +98,46 @@ public final class Peer {
 
     /** Begins an item, whose content the caller adds. Without a session it goes nowhere. */
     public WireWriter send(Item item) {
-        if (items.size() >= MESSAGE_BYTES) flush();
-        demandsAnswer |= item.demandsAnswer;
-        onlyCopies &= item == Item.COPY || item == Item.REPEAT || item == Item.PARSED || item == Item.SOURCE;
-        return items.u8(item.ordinal());
+        Outbox outbox = item.pace == Item.Pace.OVERTAKING ? overtaking : inOrder;
+        if (outbox.items.size() >= MESSAGE_BYTES) outbox.send();
+        outbox.demandsAnswer |= item.demandsAnswer;
+        hurried |= item.pace == Item.Pace.AT_ONCE;
+        return outbox.items.u8(item.ordinal());
     }
 
-    /** Whether it is worth sending now. Copies alone wait for the sync that will make them worth asking about. */
-    public boolean hasUrgentItems() {
-        return !onlyCopies;
+    /** Whether items are waiting for the next tick. */
+    public boolean hasBlock() {
+        return inOrder.items.size() > 0;
     }
 
-    /** Sends the items of this pass as one message. */
+    /** Sends the items of this pass that don't wait for a tick. */
+    public void flushUrgent() {
+        if (hurried) flush();
+        else overtaking.send();
+    }
+
+    /** Sends all that is waiting as one message. */
     public void flush() {
-        if (items.size() == 0) return;
-        if (link.isOpen()) link.send(clock, handler.status(), items, demandsAnswer);
-        dropItems();
+        inOrder.items.raw(overtaking.items.array(), 0, overtaking.items.size());
+        inOrder.demandsAnswer |= overtaking.demandsAnswer;
+        overtaking.clear();
+        hurried = false;
+        inOrder.send();
     }
 
     public void receive(WireReader envelope) {
         link.receive(envelope);
     }
 
-    public void tick() {
+    /** Whether it is sound, and nothing is owed to it or by it. */
+    public boolean isSettled() {
+        return status.storing() && caughtUp && link.isSettled();
+    }
+
+    /** @param awaited whether a receipt or a window has waited so long that a message of this peer may be stuck */
+    public void tick(boolean awaited) {
         link.tick();
+        if (awaited || !link.isOpen() || link.isOverdue(QUIET_NANOS)) messenger.suspect(id);
     }
 
     public void stalled(long forNanos) {
@@ -136,16 +154,28 @@ public final class Peer {
         return silence > nanos && silence > nanos + 2 * roundTripNanos();
     }
 
-    private void dropItems() {
-        items = items.array().length > 2 * MESSAGE_BYTES ? new WireWriter(MESSAGE_BYTES) : items.clear();
-        demandsAnswer = false;
-        onlyCopies = true;
+    /** The items of one message. */
+    private final class Outbox {
+        WireWriter items = new WireWriter(1024);
+        boolean demandsAnswer;
+
+        void send() {
+            if (items.size() == 0) return;
+            if (link.isOpen()) link.send(clock, handler.status(), items, demandsAnswer, 2 * handler.syncNanos());
+            clear();
+        }
+
+        void clear() {
+            items = items.array().length > 2 * MESSAGE_BYTES ? new WireWriter(MESSAGE_BYTES) : items.clear();
+            demandsAnswer = false;
+        }
     }
 
     private final class Events implements PeerLink.Listener {
         @Override
         public void opened() {
-            dropItems();
+            inOrder.clear();
+            overtaking.clear();
             handler.opened(Peer.this);
             pulse.wake();
         }

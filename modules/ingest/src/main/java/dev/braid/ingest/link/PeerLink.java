@@ -29,6 +29,7 @@ final class PeerLink {
     }
 
     private static final long LOSS_NANOS = 3_000_000_000L;
+    private static final long MOST_WORK_NANOS = 200_000_000;
     private static final long HELLO_NANOS = 250_000_000;
     private static final long LAZY_ACK_NANOS = 1_200_000_000;
 
@@ -59,7 +60,9 @@ final class PeerLink {
     private long acknowledgedNanos;
     private long stalledNanos;
     private long helloAtNanos;
+    private int demanding;
     private boolean ackOwed;
+    private boolean ackIsDemanded;
     private long ackDueNanos;
 
     PeerLink(Loop loop, Messenger messenger, NodeId peer, String trio, Listener listener) {
@@ -76,19 +79,20 @@ final class PeerLink {
         return open;
     }
 
-    void send(PeerClock clock, Status status, WireWriter items, boolean demandsAnswer) {
+    /** @param workNanos how long the peer may need before it answers */
+    void send(PeerClock clock, Status status, WireWriter items, boolean demandsAnswer, long workNanos) {
         if (broken) return;
         ackOwed = false;
-        boolean onlyStatus = items.size() == 1 && items.array()[0] == Item.STATUS.ordinal();
-        WireWriter head = header(onlyStatus ? Envelope.HEARTBEAT : Envelope.SESSION, ++sent)
-                .bool(demandsAnswer);
+        WireWriter head = header(++sent).bool(demandsAnswer);
         clock.writeStamp(head);
         status.write(head);
         int bytes = head.size() + items.size();
         byte[] message = Arrays.copyOf(head.array(), bytes);
         System.arraycopy(items.array(), 0, message, head.size(), items.size());
-        unacknowledged.add(new Sent(sent, nanos() + bytes * NANOS_PER_BYTE, demandsAnswer, bytes));
+        unacknowledged.add(new Sent(
+                sent, nanos() + Math.min(workNanos, MOST_WORK_NANOS) + bytes * NANOS_PER_BYTE, demandsAnswer, bytes));
         bufferedBytes += bytes;
+        if (demandsAnswer) demanding++;
         if (bufferedBytes <= MAX_BUFFERED_BYTES && transmit(message)) return;
         // The caller may be in the middle of a list that the session's end empties.
         broken = true;
@@ -127,6 +131,19 @@ final class PeerLink {
     long silenceNanos() {
         for (Sent message : unacknowledged) if (message.demandsAnswer) return overdueNanos(message.dueNanos);
         return 0;
+    }
+
+    /** Whether any message should have been acknowledged by now. */
+    boolean isOverdue(long marginNanos) {
+        if (silenceNanos() > marginNanos) return true;
+        return !unacknowledged.isEmpty() && overdueNanos(unacknowledged.peek().dueNanos) > LAZY_ACK_NANOS + marginNanos;
+    }
+
+    /** Whether nothing is owed either way that a tick would have to see to within a second. */
+    boolean isSettled() {
+        if (!open || broken || !early.isEmpty() || (ackOwed && ackIsDemanded)) return false;
+        if (unacknowledged.isEmpty()) return true;
+        return demanding == 0 && overdueNanos(unacknowledged.peek().dueNanos) < LAZY_ACK_NANOS;
     }
 
     /** This node was held up, so the peer is not to blame for that time. */
@@ -177,6 +194,7 @@ final class PeerLink {
     private void owe(long delayNanos) {
         long due = nanos() + delayNanos;
         if (!ackOwed || due - ackDueNanos < 0) ackDueNanos = due;
+        ackIsDemanded = delayNanos == 0 || (ackOwed && ackIsDemanded);
         ackOwed = true;
     }
 
@@ -185,6 +203,7 @@ final class PeerLink {
             Sent message = unacknowledged.remove();
             acknowledgedNanos = nanos();
             bufferedBytes -= message.bytes;
+            if (message.demandsAnswer) demanding--;
         }
     }
 
@@ -199,6 +218,7 @@ final class PeerLink {
     private void close() {
         sent = received = bufferedBytes = 0;
         unacknowledged.clear();
+        demanding = 0;
         early.clear();
         ackOwed = broken = false;
         if (!open) return;
@@ -209,11 +229,11 @@ final class PeerLink {
     private void sendHeader() {
         ackOwed = false;
         helloAtNanos = nanos() + HELLO_NANOS;
-        transmit(header(Envelope.SESSION, 0).toBytes());
+        transmit(header(0).toBytes());
     }
 
-    private WireWriter header(Envelope kind, long sequence) {
-        WireWriter out = kind.begin(128).text(trio);
+    private WireWriter header(long sequence) {
+        WireWriter out = Envelope.SESSION.begin(128).text(trio);
         return out.i64(life)
                 .varint(epoch)
                 .i64(peerLife)

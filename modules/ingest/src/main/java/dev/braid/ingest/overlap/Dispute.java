@@ -5,6 +5,11 @@ import dev.braid.cluster.paxos.Ballot;
 import dev.braid.ingest.store.Label;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
+import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One member's view of the Paxos instance that decides between two overlapping batches. */
@@ -17,12 +22,27 @@ final class Dispute {
         }
     }
 
+    /** One member's stances on the two batches. */
+    record Stances(Stance onLow, Stance onHigh) {
+        static final Stances NONE = new Stances(Stance.NEITHER, Stance.NEITHER);
+        private static final Stance[] ALL = Stance.values();
+
+        static Stances read(WireReader in) {
+            return new Stances(in.oneOf(ALL), in.oneOf(ALL));
+        }
+
+        void write(WireWriter out) {
+            out.u8(onLow.ordinal()).u8(onHigh.ordinal());
+        }
+    }
+
     final Label low;
     final Label high;
 
     /** What each peer has said in the current session, and whether it has been told the present state. */
     final @Nullable DisputeRecord[] heard = new DisputeRecord[2];
 
+    final @Nullable Stances[] heardStances = new Stances[2];
     final boolean[] told = new boolean[2];
 
     /** Whether this member holds both batches. Until then it only fetches them. */
@@ -31,6 +51,12 @@ final class Dispute {
     /** Whether it has looked up what it knows of each. Until then it says nothing. */
     boolean claimed;
 
+    /** The key of the batch that this member refutes, if any. */
+    @Nullable
+    Digest refuted;
+
+    Stances stances = Stances.NONE;
+    final long openedAtNanos;
     Acceptor<Verdict> state = Acceptor.blank();
 
     /** The last state that was written, which is on disk once the log has reached the ticket. */
@@ -53,7 +79,7 @@ final class Dispute {
         boolean inOrder = one.key().compareTo(other.key()) < 0;
         low = inOrder ? one : other;
         high = inOrder ? other : one;
-        changedAtNanos = nowNanos;
+        openedAtNanos = changedAtNanos = nowNanos;
     }
 
     Id id() {
@@ -97,6 +123,8 @@ final class Dispute {
         return false;
     }
 
+    /** Null if it takes the word of a member that has not been heard. */
+    @Nullable
     Verdict judge() {
         Claim lows = onLow, highs = onHigh;
         for (DisputeRecord peer : heard) {
@@ -104,6 +132,13 @@ final class Dispute {
             lows = lows.max(peer.onLow());
             highs = highs.max(peer.onHigh());
         }
-        return Verdict.of(lows, highs);
+        List<Stances> all = Stream.of(stances, heardStances[0], heardStances[1])
+                .filter(Objects::nonNull)
+                .toList();
+        return Verdict.of(
+                lows,
+                highs,
+                all.stream().map(Stances::onLow).toList(),
+                all.stream().map(Stances::onHigh).toList());
     }
 }

@@ -25,8 +25,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lets at most one of two overlapping batches count. A member that holds both confirms, endorses and votes for neither,
- * and opens a dispute. One Paxos instance settles that in favour of the batch that an {@linkplain Endorsements
- * endorsement}, a vote or a seal names, or else of the lower key. A batch that counts is named so on two disks.
+ * and opens a dispute. One Paxos instance settles that in favour of the batch that may count: one that an {@linkplain
+ * Endorsements endorsement}, a vote, a seal or a notice names, or that all three members may have {@linkplain Stance claimed}.
+ * Otherwise the lower key wins.
  */
 public final class Disputes {
     /** What disputes need from the rest of the member. */
@@ -36,6 +37,9 @@ public final class Disputes {
 
         /** Whether all that this member may have lost of these windows with its disk is back. If not, fetches it. */
         boolean ensureMerged(long firstWindow, long lastWindow);
+
+        /** The same, but it fetches nothing. */
+        boolean isMerged(long firstWindow, long lastWindow);
 
         /** What the seals, and this member's votes on them, say of a batch. Null until the seals are here. */
         @Nullable
@@ -57,6 +61,10 @@ public final class Disputes {
 
     private static final Logger LOG = LoggerFactory.getLogger(Disputes.class);
     private static final long STAGGER_NANOS = 15_000_000;
+
+    /** So long a verdict waits for a third member that answers promptly. Pairs that judge alone can refuse all of three rivals. */
+    private static final long THIRD_WORD_NANOS = 200_000_000;
+
     private static final int MAX_DOUBLINGS = 6;
 
     private static final long LOG_SPACING_NANOS = 10_000_000_000L;
@@ -92,7 +100,21 @@ public final class Disputes {
 
     /** Opens a dispute with every batch that overlaps one which has just been stored. */
     public void stored(Label batch) {
-        if (standing(batch) == Standing.LOST) liveLosers.put(batch.key(), batch);
+        Standing standing = standing(batch);
+        if (standing == Standing.LOST) liveLosers.put(batch.key(), batch);
+        if (standing != Standing.DISPUTED || !context.isMerged(batch.firstWindow(), batch.lastWindow())) return;
+        for (Label rival : store.overlapping(batch))
+            if (open.get(Dispute.Id.of(batch, rival)) instanceof Dispute dispute) dispute.refuted = batch.key();
+    }
+
+    /** Whether this member claims a stored batch: no rival comes before it in the log. */
+    public boolean claims(Label batch) {
+        return !store.hasOverlaps(batch) || store.comesFirst(batch);
+    }
+
+    /** False while a dispute that this member found on its disk, or in its merge, is open. Its claims may be wrong in those. */
+    public boolean hasSettledItsMerge() {
+        return open.values().stream().noneMatch(dispute -> dispute.joined && dispute.refuted == null);
     }
 
     /** The standing of a batch that is stored here. It writes nothing. */
@@ -142,12 +164,16 @@ public final class Disputes {
 
     public void receive(Peer peer, WireReader in) {
         DisputeRecord record = DisputeRecord.read(new WireReader(in.bytes()));
+        Dispute.Stances stances = Dispute.Stances.read(in);
         DisputeRecord verdict = verdictOn(record.low(), record.high());
         if (verdict != null) {
-            if (!record.decided()) peer.send(Item.DISPUTE).bytes(verdict.toBytes());
+            if (!record.decided())
+                Dispute.Stances.NONE.write(peer.send(Item.DISPUTE).bytes(verdict.toBytes()));
             return;
         }
-        dispute(record.low(), record.high()).heard[peer.slot()] = record;
+        Dispute dispute = dispute(record.low(), record.high());
+        dispute.heard[peer.slot()] = record;
+        dispute.heardStances[peer.slot()] = stances;
     }
 
     /** Stores a record that was fetched from a peer. False if there is no room. */
@@ -164,6 +190,7 @@ public final class Disputes {
     public void forget(Peer peer) {
         for (Dispute dispute : open.values()) {
             dispute.heard[peer.slot()] = null;
+            dispute.heardStances[peer.slot()] = null;
             dispute.told[peer.slot()] = false;
         }
     }
@@ -196,7 +223,7 @@ public final class Disputes {
         for (Peer peer : peers) {
             if (!peer.status().ready() || (dispute.told[peer.slot()] && !chosen)) continue;
             dispute.told[peer.slot()] = true;
-            peer.send(Item.DISPUTE).bytes(record.toBytes());
+            dispute.stances.write(peer.send(Item.DISPUTE).bytes(record.toBytes()));
         }
         if (chosen) add(record);
     }
@@ -212,13 +239,14 @@ public final class Disputes {
     }
 
     private void propose(Dispute dispute) {
+        if (dispute.isChosen() || (dispute.heard[0] == null && dispute.heard[1] == null)) return;
+        Verdict verdict = dispute.state.value() != null ? dispute.state.value() : judge(dispute);
+        if (verdict == null) return;
         Ballot own = dispute.own;
         if (own != null && dispute.mayVote()) {
-            dispute.state =
-                    dispute.state.accept(own, dispute.state.value() != null ? dispute.state.value() : dispute.judge());
+            dispute.state = dispute.state.accept(own, verdict);
             return;
         }
-        if (dispute.isChosen() || (dispute.heard[0] == null && dispute.heard[1] == null)) return;
         long roundTrip = Math.max(peers.get(0).roundTripNanos(), peers.get(1).roundTripNanos());
         int turns = context.rank() + (dispute.state.promised().isAbove(Ballot.NONE) ? 3 : 0);
         long turnNanos = STAGGER_NANOS + 2 * (roundTrip + store.log().syncNanos());
@@ -227,6 +255,14 @@ public final class Disputes {
         dispute.attempts++;
         dispute.own = dispute.state.promised().next(loop.random());
         dispute.state = dispute.state.promise(dispute.own);
+    }
+
+    private @Nullable Verdict judge(Dispute dispute) {
+        for (Peer peer : peers)
+            if (dispute.heard[peer.slot()] == null
+                    && peer.isPrompt()
+                    && !pulse.isDue(dispute.openedAtNanos + THIRD_WORD_NANOS)) return null;
+        return dispute.judge();
     }
 
     private boolean isSynced(Dispute dispute) {
@@ -295,10 +331,18 @@ public final class Disputes {
             dispute.claim(batch, fromSeals);
             if (batch.era() == Label.Era.UNENDORSED || Endorsements.name(store, batch))
                 dispute.claim(batch, Claim.ENDORSED);
+            if (store.mentionsAround(batch.firstWindow()).containsKey(batch.key()))
+                dispute.claim(batch, Claim.ENDORSED);
             if (hasLost(batch)) dispute.claim(batch, Claim.LOST);
         }
+        dispute.stances = new Dispute.Stances(stanceOn(dispute.low, dispute), stanceOn(dispute.high, dispute));
         dispute.claimed = true;
         return true;
+    }
+
+    private Stance stanceOn(Label batch, Dispute dispute) {
+        if (batch.key().equals(dispute.refuted)) return Stance.REFUTES;
+        return claims(batch) ? Stance.CLAIMS : Stance.NEITHER;
     }
 
     private boolean hasLost(Label batch) {

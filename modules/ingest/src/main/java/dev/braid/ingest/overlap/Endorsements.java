@@ -15,8 +15,8 @@ import java.util.TreeMap;
 
 /**
  * An endorsement is a record that two members have held some batches with no rival, which no two can then do for a rival.
- * A batch gets its receipt only once this is on two disks, so that any two
- * members can still tell which batch to keep. Members copy these records like batches.
+ * A batch that not all three have claimed gets its receipt only once this is on two disks, so that any two members can still
+ * tell which batch to keep. Members copy these records like batches.
  */
 public final class Endorsements {
     /** Beyond this a peer gets no answer, and its sources send their batches again. */

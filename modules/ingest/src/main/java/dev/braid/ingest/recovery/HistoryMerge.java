@@ -65,6 +65,11 @@ public final class HistoryMerge {
         return window >= mergedFrom || isWhole() || mergedPages.contains(Page.of(window));
     }
 
+    public boolean isMerged(long first, long last) {
+        while (first <= last && isMerged(first)) first = (Page.of(first) + 1) * Page.WINDOWS;
+        return first > last;
+    }
+
     /** Whether some windows are merged. If not, they go ahead of the rest of the history. */
     public boolean ensureMerged(long first, long last) {
         while (first <= last && isMerged(first)) first = (Page.of(first) + 1) * Page.WINDOWS;
@@ -96,6 +101,10 @@ public final class HistoryMerge {
     void doWithout(Peer peer) {
         mergedOnce[peer.slot()] = true;
         refill.doWithout(peer);
+    }
+
+    public boolean isIdle() {
+        return !due[0] && !due[1];
     }
 
     public void tick() {

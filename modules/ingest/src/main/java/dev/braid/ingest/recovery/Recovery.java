@@ -1,12 +1,12 @@
 package dev.braid.ingest.recovery;
 
 import dev.braid.cluster.NodeId;
-import dev.braid.ingest.closing.PeerWatch;
 import dev.braid.ingest.closing.Roster;
 import dev.braid.ingest.copy.CopyReconciler;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.link.Watchdog;
 import dev.braid.ingest.seal.AcceptorState;
 import dev.braid.ingest.seal.Agreement;
 import dev.braid.ingest.seal.Ledger;
@@ -35,7 +35,7 @@ public final class Recovery {
     private static final int BEHIND_TICKS = 3;
 
     /** A peer's word of its seals can trail the catalog's for a moment. */
-    private static final long LOST_TICKS = 5_000_000_000L / PeerWatch.TICK_NANOS;
+    private static final long LOST_TICKS = 5_000_000_000L / Watchdog.PERIOD_NANOS;
 
     /** What concerns one peer, in the current session. */
     private static final class Side {

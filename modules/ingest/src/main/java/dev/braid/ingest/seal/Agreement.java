@@ -22,11 +22,12 @@ import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides each closed window's seal. Usually all three members close it with the same batches, and that settles it.
- * Meanwhile one round of Paxos runs, which needs only two. Closing a window is also a promise to one member's standing
+ * Otherwise one round of Paxos runs, which needs only two. Closing a window is also a promise to one member's standing
  * ballot, so that round costs that member's vote and one other. The rest propose in turn if it is slow.
  *
  * <p>A member tells its peers only what it has synced, and only a closed member promises.
@@ -55,7 +56,7 @@ public final class Agreement {
     /** A greeting carries the keys of all undecided votes in one message, and a long batch is in each of its windows'. */
     private static final int MAX_UNDECIDED_KEYS = 400_000;
 
-    private static final long STAGGER_NANOS = 15_000_000;
+    private static final long STAGGER_NANOS = 15_000_000, THIRD_CLOSE_NANOS = 8_000_000;
     /** A batch may end 10 s ahead, so an earlier life may have had a part in so many windows after a start. */
     private static final int INHERITED_WINDOWS = 11;
 
@@ -72,6 +73,10 @@ public final class Agreement {
     private final NodeId self;
     private final Votes votes;
     private final SetResolver resolver;
+
+    /** The last windows whose seals this member found without a vote, and told nobody. */
+    private final TreeSet<Long> unanimous = new TreeSet<>();
+
     private List<NodeId> members = List.of();
     private long firstJudged = Long.MAX_VALUE;
 
@@ -142,12 +147,18 @@ public final class Agreement {
 
     public void receiveAcceptorState(Peer peer, WireReader in) {
         AcceptorState reported = AcceptorState.read(in);
+        boolean plain = in.bool();
         BatchSet alsoHeld = in.bool() ? BatchSet.read(in) : null;
         if (reported.onTime() == null) throw new MalformedException("a promise lacks its on-time set");
+        if (isInARound(reported)
+                && unanimous.contains(reported.window())
+                && ledger.seal(reported.window()) instanceof Seal seal)
+            seal.write(peer.send(Item.DECIDED).varint(reported.window()), false);
         if (!isInReach(reported.window())) return;
         Instance instance = votes.instance(reported.window());
         if (!instance.anyPeerClosed()) instance.changedAtNanos = loop.nanos();
         instance.sides[peer.slot()].reported = reported;
+        instance.sides[peer.slot()].plain |= plain;
         instance.sides[peer.slot()].heldThere = alsoHeld;
     }
 
@@ -248,7 +259,12 @@ public final class Agreement {
         if (disputes.holdUp(instance.window) || !knowsEveryRival(instance)) return;
         if (instance.hasNewLosers && !votes.dropLosers(instance)) return;
         if (isUnanimous(instance)) {
-            decide(instance, new Seal(resolver.onTime(instance), List.of()));
+            // The peers will find the same, or else ask by a vote or a ballot.
+            announce(instance);
+            unanimous.add(instance.window);
+            if (unanimous.size() > MAX_UNDECIDED) unanimous.pollFirst();
+            instance.decided = new Seal(resolver.onTime(instance), List.of());
+            for (Peer peer : peers) if (isInARound(instance.sides[peer.slot()].reported)) tellDecided(instance, peer);
             return;
         }
         for (Peer peer : peers) follow(instance, peer);
@@ -256,12 +272,12 @@ public final class Agreement {
         if (!instance.state.promised().isAbove(Ballot.NONE))
             open(instance, peers.get(0).isPrompt(), peers.get(1).isPrompt());
         for (Peer peer : peers) holdProposersSet(instance, peer);
-        propose(instance);
+        if (!mayBecomeUnanimous(instance)) propose(instance);
         if (!store.log().reached(instance.ticket) || !instance.state.promised().isAbove(Ballot.NONE)) return;
         announce(instance);
         Seal vote = instance.state.value();
         if (vote != null && (votedAlike(instance, 0) || votedAlike(instance, 1))) decide(instance, vote);
-        else retry(instance);
+        else if (!mayBecomeUnanimous(instance)) retry(instance);
     }
 
     /** A long batch may overlap one that this member endorsed in a window which it has not merged since its start. */
@@ -310,6 +326,24 @@ public final class Agreement {
             if (!resolver.onTime(instance).matches(Objects.requireNonNull(side.reported.onTime()))) return false;
         }
         return true;
+    }
+
+    /** Votes would cost two more syncs and four messages, so they wait a moment for a third member that has judged alike. */
+    private boolean mayBecomeUnanimous(Instance instance) {
+        if (!instance.plain || instance.closingTicket == 0 || !peers.bothPrompt()) return false;
+        for (Instance.Side side : instance.sides) {
+            if (!side.plain || isInARound(side.reported)) return false;
+            if (side.reported != null
+                    && !resolver.onTime(instance).matches(Objects.requireNonNull(side.reported.onTime()))) return false;
+        }
+        return !pulse.isDue(
+                instance.closedAtNanos + THIRD_CLOSE_NANOS + 2 * store.log().syncNanos());
+    }
+
+    private boolean isInARound(@Nullable AcceptorState reported) {
+        return reported != null
+                && (reported.acceptor().value() != null
+                        || !isStanding(reported.acceptor().promised()));
     }
 
     private void follow(Instance instance, Peer peer) {
@@ -413,7 +447,7 @@ public final class Agreement {
             WireWriter out = peer.send(Item.ACCEPTOR_STATE);
             new AcceptorState(instance.window, instance.state, resolver.onTime(instance), instance.missing)
                     .write(out, side.wantsKeys);
-            out.bool(side.heldHere != null);
+            out.bool(instance.plain).bool(side.heldHere != null);
             if (side.heldHere != null) side.heldHere.write(out, false);
         }
     }
@@ -423,9 +457,13 @@ public final class Agreement {
         for (Peer peer : peers) {
             Instance.Side side = instance.sides[peer.slot()];
             boolean willKnow = side.decided != null || (side.told && votedAlike(instance, peer.slot()));
-            if (!willKnow && peer.status().ready())
-                seal.write(peer.send(Item.DECIDED).varint(instance.window), side.wantsKeys);
+            if (!willKnow) tellDecided(instance, peer);
         }
+    }
+
+    private void tellDecided(Instance instance, Peer peer) {
+        if (peer.status().ready() && instance.decided instanceof Seal seal)
+            seal.write(peer.send(Item.DECIDED).varint(instance.window), instance.sides[peer.slot()].wantsKeys);
     }
 
     private static boolean votedAlike(Instance instance, int slot) {

@@ -61,6 +61,7 @@ final class Instance {
 
     int scanned;
     int attempts;
+    long closedAtNanos;
     long changedAtNanos;
 
     Instance(long window, long nowNanos) {

@@ -105,7 +105,10 @@ public final class Votes {
         store.add(Label.of(Label.Kind.VOTE, instance.window), out.toBytes());
         instance.state = state;
         instance.ticket = store.log().urgentBarrier();
-        if (instance.closingTicket == 0) instance.closingTicket = instance.ticket;
+        if (instance.closingTicket == 0) {
+            instance.closingTicket = instance.ticket;
+            instance.closedAtNanos = loop.nanos();
+        }
         instance.changedAtNanos = loop.nanos();
         for (Instance.Side side : instance.sides) side.told = false;
         return true;

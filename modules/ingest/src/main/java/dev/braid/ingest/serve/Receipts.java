@@ -3,6 +3,7 @@ package dev.braid.ingest.serve;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.arrival.Announcer;
 import dev.braid.ingest.closing.Roster;
+import dev.braid.ingest.copy.Answers;
 import dev.braid.ingest.copy.Copies;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
@@ -18,6 +19,7 @@ import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
 import dev.braid.wire.Digest;
+import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import java.util.ArrayDeque;
@@ -26,7 +28,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Sees a stored batch through to its receipt: a second copy, an endorsement on two disks, and two on-time copies or else the seal. */
+/**
+ * Sees a stored batch through to its receipt. That takes two on-time copies or else the seal, and proof against rivals: the
+ * claims of all three members, which the first round of syncs gives, or else an endorsement on two disks, which takes a second.
+ */
 public final class Receipts {
     private static final int MAX_WAITING = 16_384;
     private static final long MAX_WAITING_BYTES = 40 << 20;
@@ -35,6 +40,11 @@ public final class Receipts {
     /** A receipt that takes longer may be waiting for a seal. */
     private static final long SLOW_NANOS = 100_000_000;
 
+    /** For so long, and a sync, the third claim is likelier to come than an endorsement is to be quicker. */
+    private static final long THIRD_CLAIM_NANOS = 10_000_000;
+
+    private static final byte[] NO_BYTES = {};
+    private static final int BOTH_PEERS = 3;
     private static final long UNHEARD = Long.MAX_VALUE;
 
     /** How far a late batch is on its way into a notice. */
@@ -46,7 +56,7 @@ public final class Receipts {
 
     private static final class Waiting {
         final Label label;
-        final byte[] bytes;
+        byte[] bytes;
         final long ownMark;
         final long ticket;
         final long sinceNanos;
@@ -57,6 +67,10 @@ public final class Receipts {
         boolean copied;
         boolean repeat;
         boolean answered;
+        long copiedNanos;
+
+        /** The peers that have claimed it, and those that owe an answer, one bit each. */
+        int claimedBy, owedBy;
 
         /** Whether it is in line for an endorsement, or has been since the last change of sessions. */
         boolean endorsing;
@@ -80,12 +94,6 @@ public final class Receipts {
         }
     }
 
-    /** The copies sent to one peer in this session. */
-    private static final class Sent {
-        final ArrayDeque<Waiting> unsynced = new ArrayDeque<>();
-        long synced;
-    }
-
     private final Loop loop;
     private final Pulse pulse;
     private final Peers peers;
@@ -99,7 +107,13 @@ public final class Receipts {
     private final Metrics.Timing receiptTime;
     private final Metrics.Counter lateBatches;
     private final LinkedHashMap<Digest, Waiting> waiting = new LinkedHashMap<>();
-    private final Sent[] sent = {new Sent(), new Sent()};
+    private final Metrics.Counter endorsedBatches;
+
+    /** For each peer, the copies of this session that it has yet to answer. */
+    private final List<ArrayDeque<Waiting>> owed = List.of(new ArrayDeque<>(), new ArrayDeque<>());
+
+    /** Those that a peer has confirmed before this member's own sync, and those that only lack the third claim. */
+    private final ArrayDeque<Waiting> unsynced = new ArrayDeque<>(), lackingAClaim = new ArrayDeque<>();
 
     /** Those that a peer has confirmed since the last pass, and those that then turned out to need a seal. */
     private final ArrayDeque<Waiting> confirmed = new ArrayDeque<>(), needingSeals = new ArrayDeque<>();
@@ -141,6 +155,20 @@ public final class Receipts {
                 "braid_ingest_receipt_seconds", "Time from storing a batch to its receipt", "trio", trio);
         lateBatches =
                 metrics.counter("braid_ingest_late_batches_total", "Receipts that named a late window", "trio", trio);
+        endorsedBatches = metrics.counter(
+                "braid_ingest_endorsed_batches_total",
+                "Batches whose receipts took a second round of syncs",
+                "trio",
+                trio);
+    }
+
+    /** Since when the oldest batch has waited, or the present if there is none. */
+    public long oldestNanos() {
+        return waiting.isEmpty() ? loop.nanos() : waiting.firstEntry().getValue().sinceNanos;
+    }
+
+    public boolean isIdle() {
+        return waiting.isEmpty();
     }
 
     boolean isOverloaded() {
@@ -183,6 +211,20 @@ public final class Receipts {
         if (batch != null) copy(peer, batch);
     }
 
+    public void receiveHeld(Peer peer, WireReader in) {
+        Answers.Run run = Answers.Run.read(in);
+        ArrayDeque<Waiting> copies = owed.get(peer.slot());
+        if (run.count() > copies.size()) throw new MalformedException("a peer answers copies that it was not sent");
+        int bit = 1 << peer.slot();
+        for (int left = run.count(); left > 0; left--) {
+            Waiting batch = copies.remove();
+            batch.owedBy &= ~bit;
+            if (run.holding() != Answers.Holding.NONE) batch.peerMarks[peer.slot()] = run.onTimeFrom();
+            if (run.holding() == Answers.Holding.CLAIMED) batch.claimedBy |= bit;
+            if (!batch.answered) confirmed.add(batch);
+        }
+    }
+
     public void receiveStored(Peer peer, WireReader in) {
         Waiting batch = waiting.get(in.digest());
         long mark = in.varint();
@@ -202,24 +244,15 @@ public final class Receipts {
 
     /** A session has begun or ended, and the peer may have lost its disk. */
     public void forget(Peer peer) {
-        sent[peer.slot()] = new Sent();
+        owed.get(peer.slot()).clear();
         for (Waiting batch : waiting.values()) {
             batch.peerMarks[peer.slot()] = UNHEARD;
             batch.endorsedBy &= ~(1 << peer.slot());
+            batch.claimedBy &= ~(1 << peer.slot());
+            batch.owedBy &= ~(1 << peer.slot());
             batch.endorsing = false;
             if (batch.copied) confirmed.add(batch);
             copy(peer, batch);
-        }
-    }
-
-    /** Asks the peers to confirm the batches that are now synced here. */
-    public void ask() {
-        for (int slot = 0; slot < 2; slot++) {
-            Sent copies = sent[slot];
-            long before = copies.synced;
-            for (; !copies.unsynced.isEmpty() && log.reached(copies.unsynced.peek().ticket); copies.synced++)
-                copies.unsynced.remove();
-            if (copies.synced > before) peers.get(slot).send(Item.ASK).varint(copies.synced);
         }
     }
 
@@ -231,10 +264,18 @@ public final class Receipts {
         }
         sealsSeen = lateness.changes();
         while (!endorsed.isEmpty() && log.reached(endorsed.peek().endorsementTicket)) confirmed.add(endorsed.remove());
+        while (!unsynced.isEmpty() && log.reached(unsynced.peek().ticket)) confirmed.add(unsynced.remove());
+        while (!lackingAClaim.isEmpty() && !mayGetThirdClaim(lackingAClaim.peek()))
+            confirmed.add(lackingAClaim.remove());
         long now = confirmed.isEmpty() ? 0 : loop.nanos();
         for (Waiting batch; (batch = confirmed.poll()) != null; ) {
             long onTimeFrom = batch.onTimeFrom();
-            if (batch.answered || onTimeFrom == UNHEARD || !log.reached(batch.ticket)) continue;
+            if (batch.answered || onTimeFrom == UNHEARD) continue;
+            if (!log.reached(batch.ticket)) {
+                unsynced.add(batch);
+                continue;
+            }
+            if (!batch.copied) batch.copiedNanos = now;
             batch.copied = true;
             if (!isSafeFromRivals(batch)) continue;
             List<Long> late = lateness.of(batch.label, onTimeFrom);
@@ -283,17 +324,25 @@ public final class Receipts {
             if (!batch.answered) answer(batch, new SaveOutcome.Unavailable(reason));
     }
 
-    /**
-     * Whether any two members would keep the batch in a dispute. If not, it gets in line for an endorsement. Three copies are
-     * not enough: a member's earlier disk may come back with a rival, and nothing would tell which of the two has a receipt.
-     */
+    /** Whether a dispute would keep the batch. If not, it waits for the third claim, or gets in line for an endorsement. */
     private boolean isSafeFromRivals(Waiting batch) {
         if (!batch.label.mayHaveRivals()) return true;
+        if (batch.claimedBy == BOTH_PEERS && disputes.claims(batch.label)) return true;
         if (batch.endorsedBy != 0) return log.reached(batch.endorsementTicket);
-        if (!batch.endorsing) {
-            batch.endorsing = true;
-            unendorsed.add(batch);
-        }
+        if (batch.endorsing) return false;
+        batch.endorsing = !mayGetThirdClaim(batch);
+        (batch.endorsing ? unendorsed : lackingAClaim).add(batch);
+        return false;
+    }
+
+    /** Goes by the oldest answer that the third member owes, so that one which lags costs no batch after the first a wait. */
+    private boolean mayGetThirdClaim(Waiting batch) {
+        if (batch.answered || batch.owedBy == 0 || (batch.owedBy | batch.claimedBy) != BOTH_PEERS) return false;
+        for (int slot = 0; slot < 2; slot++)
+            if (owed.get(slot).peek() instanceof Waiting oldest && (batch.owedBy & 1 << slot) != 0) {
+                long sinceNanos = oldest.copied ? oldest.copiedNanos : oldest.sinceNanos;
+                return !pulse.isDue(sinceNanos + THIRD_CLAIM_NANOS + log.syncNanos());
+            }
         return false;
     }
 
@@ -325,6 +374,7 @@ public final class Receipts {
         if (due.isEmpty()
                 || !endorsements.write(due.stream().map(batch -> batch.label).toList())) return;
         for (Waiting batch : due) batch.endorsementTicket = log.barrier();
+        endorsedBatches.add(due.size());
         pulse.wake();
     }
 
@@ -358,18 +408,20 @@ public final class Receipts {
         if (batch.disputed) return;
         boolean full = peer.status().ready() && !peer.status().storing();
         if (!peer.isOpen() || full) return;
-        // Sending can end the session, and then this batch belongs to none.
-        Sent copies = sent[peer.slot()];
         if (batch.repeat) batch.label.write(peer.send(Item.REPEAT));
         else Copies.send(peer, batch.label, batch.bytes);
-        copies.unsynced.add(batch);
+        owed.get(peer.slot()).add(batch);
+        batch.owedBy |= 1 << peer.slot();
     }
 
     private void answer(Waiting batch, SaveOutcome outcome) {
         batch.answered = true;
         waiting.remove(batch.label.key());
         waitingBytes -= batch.bytes.length;
+        // A silent peer may owe its answer for seconds more.
+        batch.bytes = NO_BYTES;
         waitingReplies -= batch.replies.size();
         for (int i = 0; i < batch.replies.size(); i++) batch.replies.get(i).accept(outcome);
+        batch.replies.clear();
     }
 }

@@ -37,7 +37,6 @@ public final class Log {
     private final String directory;
     private final Runnable onSynced;
     private final Metrics.Timing syncTime;
-    private final SyncPacer pacer;
     private final WireWriter head = new WireWriter();
     private WireWriter unwritten = new WireWriter(4096);
 
@@ -50,6 +49,7 @@ public final class Log {
     private int allocated;
     private long appended = 1;
     private long wanted = 1;
+    private long committed;
     private long synced;
     private long syncs;
     private long writtenBytes;
@@ -69,7 +69,6 @@ public final class Log {
         this.onSynced = onSynced;
         allocated = (int) active.records().file().size();
         growAgainAtNanos = platform.loop().nanos();
-        pacer = new SyncPacer(growAgainAtNanos);
         syncTime = platform.metrics().timing("braid_ingest_sync_seconds", "Time that a sync of the ingest log takes");
     }
 
@@ -107,6 +106,11 @@ public final class Log {
         return hasRoom(bytes + RESERVE_BYTES);
     }
 
+    /** A batch without which no seal can be made may use half of the room that is kept for seals. */
+    public boolean hasRoomForAwaitedBatch(int bytes) {
+        return hasRoom(bytes + RESERVE_BYTES / 2);
+    }
+
     /** Whether a vote or seal of this size fits. */
     public boolean hasRoom(int bytes) {
         int needed = bytes + 2 * SLACK_BYTES;
@@ -134,24 +138,21 @@ public final class Log {
         return syncs;
     }
 
-    /** Whether a sync is wanted, and none is running. */
-    public boolean wantsCommit() {
-        return !syncing && synced < wanted;
+    /** Whether a sync is wanted, beyond any that is running. */
+    public boolean wantsSync() {
+        return committed < wanted;
     }
 
-    /** The time before which a wanted sync had better wait. */
-    public long commitDueNanos() {
-        return urgent ? platform.loop().nanos() : pacer.dueNanos();
-    }
-
-    /** Whether many batches have been coming with no pause. */
-    public boolean isSteady() {
-        return pacer.isSteady(platform.loop().nanos());
+    /** Whether a window is waiting for the next sync. */
+    public boolean isUrgent() {
+        return urgent;
     }
 
     /** Starts a sync, if one is wanted and none is running. */
     public void commit() {
-        if (!wantsCommit()) return;
+        if (syncing) return;
+        urgent = false;
+        if (!wantsSync()) return;
         WireWriter records = unwritten;
         unwritten = writing;
         writing = records;
@@ -163,12 +164,11 @@ public final class Log {
         int end = written.end;
         long startNanos = platform.loop().nanos();
         syncing = true;
-        urgent = false;
-        pacer.syncing(startNanos);
+        committed = ticket;
         boolean rolled = (rollWanted || active.entries >= SEGMENT_ENTRIES || active.end >= SEGMENT_BYTES) && roll();
         int ahead = Math.clamp((long) COMMITS_AHEAD * records.size(), GROWTH_BYTES, MOST_GROWTH_BYTES);
         int zerosFrom = allocated;
-        int zerosUntil = !rolled && room() < RESERVE_BYTES + ahead && mayGrow() ? allocated + ahead : 0;
+        int zerosUntil = !rolled && room() < RESERVE_BYTES + ahead / 2 && mayGrow() ? allocated + ahead : 0;
         DiskFile file = written.records().file();
         Runnable writes = () -> {
             file.write(at, records.array(), 0, records.size());
@@ -216,7 +216,6 @@ public final class Log {
     Entry append(Label label, byte[] content, boolean isNew) {
         label.write(head.clear().u8(Segment.RecordType.ENTRY.ordinal()));
         int position = frame(content);
-        if (label.kind() == Label.Kind.BATCH) pacer.appendedBatch();
         int indexBefore = active.indexBytes;
         active.index(label, position, isNew);
         writtenBytes += active.indexBytes - indexBefore;

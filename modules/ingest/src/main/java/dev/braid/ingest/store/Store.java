@@ -200,6 +200,16 @@ public final class Store {
         return found;
     }
 
+    /** Whether a stored batch came before all that overlap it. A record that replaces another keeps that one's place. */
+    public boolean comesFirst(Label batch) {
+        for (long page = Page.of(batch.firstWindow()); page <= Page.of(batch.lastWindow()); page++)
+            for (Label other : index.recordsAround(page, batch)) {
+                if (other.key().equals(batch.key())) break;
+                if (other.kind() == Label.Kind.BATCH && other.overlaps(batch)) return false;
+            }
+        return true;
+    }
+
     /** False if a stored batch overlaps nothing, which is nearly always quick to tell. */
     public boolean hasOverlaps(Label label) {
         for (long page = Page.of(label.firstWindow()); page <= Page.of(label.lastWindow()); page++)

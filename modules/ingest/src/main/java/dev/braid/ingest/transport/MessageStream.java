@@ -10,8 +10,9 @@ import java.util.function.Consumer;
 
 /**
  * The messages on one connection. A pass's messages leave as one record, which also says how many have been received. Each
- * is kept until then, so that it can go another way if the connection stalls. A heartbeat is acknowledged only along with
- * something else, since a record and a timer for each would double a quiet site's records.
+ * is kept until then, so that it can go another way if the connection stalls. A session's message is acknowledged only along
+ * with something else, or once it is {@linkplain #awaitAll suspected}, since timers and records for that woke a quiet node
+ * twenty times a second.
  */
 final class MessageStream {
     static final int MOST_MESSAGE_BYTES = 1 << 20;
@@ -25,7 +26,7 @@ final class MessageStream {
     private long acknowledged;
     private long received;
 
-    /** How many messages have been added, up to the last that is no heartbeat. */
+    /** How many messages have been added, up to the last whose acknowledgement is awaited. */
     private long awaited;
 
     private boolean acknowledgementOwed;
@@ -40,8 +41,22 @@ final class MessageStream {
         if (keptBytes + message.length > MOST_UNACKNOWLEDGED_BYTES) return false;
         keptBytes += message.length;
         unsent.add(message);
-        if (!Envelope.isHeartbeat(message)) awaited = acknowledged + unacknowledged.size() + unsent.size();
+        if (!Envelope.isOfASession(message)) awaitAll();
         return true;
+    }
+
+    void awaitAll() {
+        awaited = acknowledged + unacknowledged.size() + unsent.size();
+    }
+
+    /** The other end awaits an acknowledgement. */
+    void acknowledgeSoon() {
+        acknowledgementOwed = true;
+    }
+
+    /** How many messages have left. */
+    long sent() {
+        return acknowledged + unacknowledged.size();
     }
 
     void flush(WireWriter record) {
@@ -58,7 +73,7 @@ final class MessageStream {
         while (record.remaining() > 0) {
             received++;
             byte[] message = record.bytes();
-            acknowledgementOwed |= !Envelope.isHeartbeat(message);
+            acknowledgementOwed |= !Envelope.isOfASession(message);
             deliver.accept(message);
         }
     }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Carries ingest's live messages to site mates over TCP, where the kernel splits, paces and repairs them at a fraction of the
  * overlay's cost. Everything else goes by the overlay, and so does all traffic to a mate while its connection is down.
  *
- * <p>A node whose messages go unacknowledged says so by the overlay. If that arrives and they don't, the path is at fault, so
+ * <p>A node that misses an answer says by the overlay how much it has sent, and so does its mate. If that arrives and they don't, the path is at fault, so
  * the connection ends and what it held goes by the overlay, which can detour. Each message still arrives at most once. A
  * mate that is only busy or frozen reads both together, and gets nothing twice.
  *
@@ -42,7 +42,7 @@ public final class SiteMessenger implements Messenger {
     private static final int REMEMBERED_ENDED_STREAMS = 16;
 
     /** The first bytes of notices about a connection. No message of ingest's own begins with them. */
-    private static final int RESENT = 0xff, STALLED = 0xfe, ENDED = 0xfd, DIALLED = 0xfc;
+    private static final int RESENT = 0xff, STALLED = 0xfe, ENDED = 0xfd, SUSPECTED = 0xfc, DIALLED = 0xfb;
 
     private final Loop loop;
     private final Connections connections;
@@ -153,6 +153,17 @@ public final class SiteMessenger implements Messenger {
     }
 
     @Override
+    public void suspect(NodeId peer) {
+        if (mates.get(peer.code()) instanceof Mate mate && mate.stream != null) tellSent(mate, mate.stream, SUSPECTED);
+    }
+
+    private void tellSent(Mate mate, MessageStream stream, int kind) {
+        stream.awaitAll();
+        tickUnlessIdle(stream);
+        tell(mate, notice(kind, stream.connection.id()).varint(stream.sent()));
+    }
+
+    @Override
     public long roundTripNanos(NodeId peer) {
         return overlay.roundTripNanos(peer);
     }
@@ -205,7 +216,7 @@ public final class SiteMessenger implements Messenger {
             int owedTicks = stream.tick(record);
             if (owedTicks == DEAD_TICKS) disconnect(mate);
             else if (owedTicks >= STALL_TICKS && Integer.bitCount(owedTicks) == 1)
-                tell(mate, notice(STALLED, stream.connection.id()).varint(stream.acknowledged()));
+                tell(mate, notice(STALLED, stream.connection.id()).varint(stream.sent()));
             tickUnlessIdle(stream);
         }
     }
@@ -228,9 +239,10 @@ public final class SiteMessenger implements Messenger {
         }
         MessageStream stream = mate.stream != null && mate.stream.connection.id() == id ? mate.stream : null;
         for (SecureConnection opening : List.copyOf(handshakes)) if (opening.id() == id) opening.close();
-        if (kind == STALLED) {
+        if (kind == STALLED || kind == SUSPECTED) {
             if (stream == null) tell(mate, notice(ENDED, id));
             else endIfOvertaken(stream, in.varint());
+            if (stream != null && kind == SUSPECTED) tellSent(mate, stream, STALLED);
             return;
         }
         if (stream != null) stream.connection.close();
@@ -243,10 +255,18 @@ public final class SiteMessenger implements Messenger {
         if (mate != null && connection.awaitsAdmission() && connection.id() == mate.dialled) connection.admit();
     }
 
-    private void endIfOvertaken(MessageStream stream, long oldestOwed) {
-        loop.schedule(OVERTAKEN_NANOS, () -> {
-            if (stream.received() <= oldestOwed) stream.connection.close();
-        });
+    private void endIfOvertaken(MessageStream stream, long sent) {
+        long received = stream.received();
+        Runnable acknowledge = () -> {
+            stream.acknowledgeSoon();
+            tickUnlessIdle(stream);
+        };
+        if (received >= sent) acknowledge.run();
+        else
+            loop.schedule(OVERTAKEN_NANOS, () -> {
+                if (stream.received() == received) stream.connection.close();
+                else acknowledge.run();
+            });
     }
 
     private static WireWriter notice(int kind, long connection) {

@@ -2,7 +2,6 @@ package dev.braid.ingest.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.ingest.overlap.Verdict;
 import java.util.EnumSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,7 +32,7 @@ class ModelTest {
     void ofTwoOverlappingBatchesOneIsDroppedAndNeverOneThatCounts() {
         var model = new OverlapModel(EnumSet.allOf(OverlapModel.Rule.class));
         assertThat(model.explore()).isNull();
-        assertThat(model.verdicts()).containsExactly(Verdict.LOW_LOSES, Verdict.HIGH_LOSES);
+        assertThat(model.outcomes()).containsExactly("HIGH_LOSES", "LOW_LOSES", "two wait for the third");
     }
 
     @ParameterizedTest

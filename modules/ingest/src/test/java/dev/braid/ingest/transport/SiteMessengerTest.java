@@ -35,7 +35,7 @@ class SiteMessengerTest {
     private final Map<String, SiteMessenger> messengers = new HashMap<>();
     private final Map<String, Overlay> overlays = new HashMap<>();
     private final List<Integer> delivered = new ArrayList<>();
-    private Envelope kind = Envelope.SESSION;
+    private Envelope kind = Envelope.REQUEST;
     private int sent;
     private long datagramBytes;
     private long worstDelayMillis;
@@ -92,15 +92,29 @@ class SiteMessengerTest {
         assertEachCameOnce();
     }
 
+    @ParameterizedTest
+    @CsvSource({"a, b", "b, a"})
+    void aSessionsStuckMessagesComeAsSoonAsEitherEndSuspects(String suspecting, String other) {
+        kind = Envelope.SESSION;
+        sendFor(1000);
+        Runnable heal = world.network().cutOneWay(machine -> machine.name().equals("a"), _ -> true);
+        sendFor(20);
+        heal.run();
+        messengers.get(suspecting).suspect(new NodeId(other));
+        sendFor(1000);
+        assertEachCameOnce();
+        assertThat(worstDelayMillis).isLessThan(100);
+    }
+
     @Test
-    void heartbeatsEndNoConnectionAndAreNotLostWithOne() {
+    void aSessionsMessagesEndNoConnectionAndAreNotLostWithOne() {
         world.runFor(Duration.ofSeconds(1));
-        kind = Envelope.HEARTBEAT;
+        kind = Envelope.SESSION;
         sendFor(5000);
         assertThat(datagramShareOfASecond()).isLessThan(0.05);
         Runnable heal = world.network().cutOneWay(machine -> machine.name().equals("a"), _ -> true);
         sendFor(500);
-        kind = Envelope.SESSION;
+        kind = Envelope.REQUEST;
         sendFor(4000);
         heal.run();
         sendFor(5000);

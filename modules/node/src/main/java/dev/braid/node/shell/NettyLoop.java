@@ -52,7 +52,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private Runnable endOfPass = () -> {};
     private volatile @Nullable EventLoop socketThread;
     private boolean schedulerTicking;
-    private boolean longRestAllowed;
+    private long restUntilNanos = System.nanoTime();
     private boolean hurried;
     private volatile double load;
 
@@ -131,8 +131,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     @Override
-    public void allowLongRest() {
-        longRestAllowed = true;
+    public void allowRestUntil(long nanos) {
+        restUntilNanos = nanos;
     }
 
     @Override
@@ -241,8 +241,10 @@ public final class NettyLoop implements Loop, AutoCloseable {
         if (!deferred.isEmpty()) runDeferred();
         endOfPass.run();
         if (!deferred.isEmpty()) return;
-        long restNanos = pacer.restNanos(System.nanoTime(), longRestAllowed && !hurried);
-        longRestAllowed = hurried = false;
+        long now = System.nanoTime();
+        if (hurried) restUntilNanos = now;
+        hurried = false;
+        long restNanos = pacer.restNanos(now, restUntilNanos - now);
         if (restNanos > 0) LockSupport.parkNanos(restNanos);
     }
 

@@ -9,8 +9,8 @@ final class PassPacer {
     /** A loop that stays busy settles at one pass in this time. */
     static final long CYCLE_NANOS = 3_000_000;
 
-    /** The same where a long rest is allowed. A receipt takes about three cycles, and probes may hedge after 50 ms. */
-    static final long LONG_CYCLE_NANOS = 8_000_000;
+    /** The overlay shares the loop, and its datagrams wait for a rest to end. */
+    static final long LONGEST_REST_NANOS = 8_000_000;
 
     /** The rest reaches its full length only after so many passes too many, which leaves short bursts alone. */
     private static final int ONSET_PASSES = 50;
@@ -19,20 +19,17 @@ final class PassPacer {
     private static final long SHORTEST_NANOS = 250_000;
 
     private long lastPassNanos;
-    private long lastRestNanos;
     private long aheadNanos;
 
     PassPacer(long nowNanos) {
         lastPassNanos = nowNanos;
     }
 
-    /** Call at the end of each pass. */
-    long restNanos(long nowNanos, boolean mayBeLong) {
-        long workedNanos = Math.max(0, nowNanos - lastPassNanos - lastRestNanos);
+    /** Call at the end of each pass, with how long nothing urgent is expected, if that is known. */
+    long restNanos(long nowNanos, long calmNanos) {
         aheadNanos = Math.clamp(aheadNanos + CYCLE_NANOS - (nowNanos - lastPassNanos), 0, ONSET_PASSES * CYCLE_NANOS);
         lastPassNanos = nowNanos;
-        long rest = mayBeLong ? LONG_CYCLE_NANOS - workedNanos : aheadNanos / ONSET_PASSES;
-        lastRestNanos = rest < SHORTEST_NANOS ? 0 : rest;
-        return lastRestNanos;
+        long rest = calmNanos > 0 ? Math.min(calmNanos, LONGEST_REST_NANOS) : aheadNanos / ONSET_PASSES;
+        return rest < SHORTEST_NANOS ? 0 : rest;
     }
 }

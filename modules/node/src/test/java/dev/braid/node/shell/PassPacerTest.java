@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class PassPacerTest {
     private final PassPacer pacer = new PassPacer(0);
     private long now;
-    private boolean mayBeLong;
+    private long calmUntil;
 
     @Test
     void aQuietLoopNeverRestsEvenInAnExchangeOfAFewPasses() {
@@ -31,18 +31,16 @@ class PassPacerTest {
     }
 
     @Test
-    void longRestsFillTheirCycleAndEndAtOnce() {
-        for (int i = 0; i < 1000; i++) pass(200_000);
-        mayBeLong = true;
-        for (int i = 0; i < 100; i++) assertThat(pass(2_000_000)).isEqualTo(PassPacer.LONG_CYCLE_NANOS - 2_000_000);
-        assertThat(pass(PassPacer.LONG_CYCLE_NANOS)).isZero();
-        mayBeLong = false;
+    void aLongRestEndsWithTheCalm() {
+        calmUntil = PassPacer.LONGEST_REST_NANOS + 5_000_000;
+        assertThat(pass(1_000_000)).isEqualTo(PassPacer.LONGEST_REST_NANOS);
+        assertThat(pass(1_000_000)).isEqualTo(3_000_000);
         assertThat(pass(200_000)).isZero();
     }
 
     private long pass(long workNanos) {
         now += workNanos;
-        long rest = pacer.restNanos(now, mayBeLong);
+        long rest = pacer.restNanos(now, calmUntil - now);
         now += rest;
         return rest;
     }

@@ -1,0 +1,44 @@
+package dev.braid.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** What a receipt and a window cost in syncs, in virtual time. */
+class TicksTest {
+    private static final long SYNC_MILLIS = 30;
+
+    private final TestSite site = new TestSite(1).start().run(15_000);
+
+    @Test
+    void aReceiptTakesOneRoundOfSyncs() {
+        site.world.machines().forEach(machine -> machine.disk().syncNanos = SYNC_MILLIS * 1_000_000);
+        for (int batch = 0; batch < 20; batch++)
+            assertThat(receiptMillis(batch)).isBetween(SYNC_MILLIS / 2, SYNC_MILLIS + 3);
+    }
+
+    @Test
+    void aMemberWithASlowDiskDelaysNoReceiptByItsSync() {
+        site.machine(2).disk().syncNanos = 400_000_000;
+        for (int batch = 0; batch < 20; batch++)
+            assertThat(receiptMillis(batch)).isLessThan(20);
+    }
+
+    @Test
+    void oneSyncServesTheThreeBlocksOfATick() {
+        site.addProbes(300, false);
+        long before = site.run(3000).machine(0).disk().syncs;
+        assertThat(site.run(10_000).machine(0).disk().syncs - before).isLessThan(10 * 75);
+    }
+
+    private long receiptMillis(int number) {
+        long sent = site.runToPhase(500).world.millis();
+        long[] answered = {0};
+        site.send(number % 2, TestSite.STREAM, TestSite.batch("a" + number, sent, sent + 1, true, 1), outcome -> {
+            assertThat(SavingTest.late(outcome)).isEmpty();
+            answered[0] = site.world.millis();
+        });
+        site.run(450);
+        return Math.abs(answered[0] - sent);
+    }
+}
