@@ -38,6 +38,9 @@ member: a refusal at one member must void only that member's word. Pushing those
 
 The simulator then found a node whose only frequent sender was the stuck probe. So one missing request is enough in a silence of 400 ms, and a node doesn't vouch for a batch that was due so long before a silence ended.
 
+Taking one missing request for a brief cut too made three tests' dead and slow probes cost up to 0.7 s more, since an unsteady probe then raises the alarm all the time. Instead, a node that has been quiet for 180 ms waits for TCP's second retry, 600 ms after the batch was due.
+A connection's first packet is retried only after a second, so a probe that connects for each batch can still be late through a cut under 400 ms in which no other request was due at its node.
+
 At first any such silence meant the long wait. On cores that were 90% busy, a load generator's own stall then made a probe that dropped out hold a window for 9 s, where it had been 0.6. A cut under 400 ms loses no request for
 good, so it now only puts the short wait off by 1.2 s.
 

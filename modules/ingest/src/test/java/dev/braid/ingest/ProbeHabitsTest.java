@@ -36,10 +36,29 @@ class ProbeHabitsTest {
             probe.phaseMillis = phase;
             assertThat(site.run(8000).probes.getLast().lateWindows()).isEmpty();
             probe.die();
-            assertThat(site.run(4000).worstDelayMillis(TestSite.FIRST_WINDOW) - Math.max(500, phase + 250))
-                    .isBetween(0L, 20L);
+            assertThat(site.run(4000).worstDelayMillis(TestSite.FIRST_WINDOW))
+                    .isBetween(Math.max(500, phase + 250), phase + 720);
             Promises.check(site);
         }
+    }
+
+    @Test
+    void aNodesOnlyFrequentSenderIsWaitedForThroughACutOfAnyLength() {
+        for (long length = 150; length < 1200; length += 35)
+            for (long phase = 50; phase < 1000; phase += 100) {
+                TestSite site = new TestSite(length).start().run(1000);
+                for (int i = 0; i < 6; i++) site.addProbe(1 + i % 2, false);
+                site.addProbe(0, true).queueMillis = 3;
+                Probe seldom = site.addProbe(0, false);
+                seldom.batchMillis = 1000;
+                seldom.phaseMillis = phase;
+                seldom.returnsHome = true;
+                site.run(4000).runToPhase(2).cutFromClients(0);
+                site.run(length).heal();
+                assertThat(site.run(4000).probes)
+                        .as("a cut of %d ms, beside a probe at %d", length, phase)
+                        .allMatch(probe -> probe.lateWindows().isEmpty());
+            }
     }
 
     @Test

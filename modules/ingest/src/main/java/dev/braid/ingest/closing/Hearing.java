@@ -36,6 +36,7 @@ public final class Hearing {
     private long requestAt = ReadThrough.NEVER;
     private long deafUntilAt = ReadThrough.NEVER;
     private long brieflyDeafUntilAt = ReadThrough.NEVER;
+    private long quietUntilAt = ReadThrough.NEVER;
     private long resumedAt = ReadThrough.NEVER;
     private boolean deaf = true;
 
@@ -53,6 +54,7 @@ public final class Hearing {
     public void heard() {
         long silentSinceAt = requestAt;
         requestAt = readThrough.nowAt();
+        if (requestAt - silentSinceAt >= LEAST_CUT_MILLIS) quietUntilAt = requestAt;
         if (readThrough.at() - silentSinceAt >= BRIEF_CUT_MILLIS) resumedAt = requestAt;
         if (!deaf) return;
         deaf = false;
@@ -77,6 +79,12 @@ public final class Hearing {
 
     boolean isDeaf() {
         return deaf;
+    }
+
+    /** The end of the last silence that could hide a brief cut, whether or not a request was expected. */
+    long quietUntilAt() {
+        long now = readThrough.nowAt();
+        return now - requestAt >= LEAST_CUT_MILLIS ? now : quietUntilAt;
     }
 
     /** The end of the last silence in which a cut could have lost a request, whether or not one was expected. */
