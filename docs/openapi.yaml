@@ -193,6 +193,49 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables:
+    get:
+      summary: Lists the tables with a primary key
+      x-role: read
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    get:
+      summary: Gives a table's columns and key
+      x-role: read
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{name}/rows:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    get:
+      summary: Gives a table's rows
+      x-role: read
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Inserts rows, each in place of any with its key
+      x-role: analyst
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: array, items: {type: object}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Replaces all of a table's rows
+      x-role: analyst
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: array, items: {type: object}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
       summary: Gives the cluster's health and warnings
@@ -439,6 +482,8 @@ paths:
     get:
       summary: Gives a backup of the catalog
       x-role: read
+      parameters:
+        - {name: rows, in: query, description: "With false, it leaves out the tables' rows.", schema: {type: boolean}}
       responses:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Error"}

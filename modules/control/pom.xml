@@ -30,7 +30,6 @@
       <groupId>dev.braid</groupId>
       <artifactId>braid-sql</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

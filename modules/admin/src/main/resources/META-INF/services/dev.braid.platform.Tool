@@ -9,6 +9,7 @@ dev.braid.admin.OkToStopCommand
 dev.braid.admin.QueryCommand
 dev.braid.admin.NodesCommand
 dev.braid.admin.SiteCommand
+dev.braid.admin.TableCommand
 dev.braid.admin.CatalogCommand
 dev.braid.admin.RevokeCommand
 dev.braid.admin.ExportCommand

@@ -1,6 +1,7 @@
 package dev.braid.admin;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.client.Trust;
@@ -26,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends requests to the control API, at the first of some nodes that answers. */
 final class ControlClient {
-    private static final ObjectMapper JSON = new ObjectMapper();
+    /** A decimal has 18 digits, which a double would round. */
+    static final ObjectMapper JSON = new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+
     private static final Duration CONNECT_TIME = Duration.ofSeconds(2);
     private static final Duration READ_TIME = Duration.ofSeconds(8);
     private static final Duration DOWNLOAD_TIME = Duration.ofMinutes(5);

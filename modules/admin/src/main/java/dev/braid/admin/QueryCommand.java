@@ -27,13 +27,20 @@ public final class QueryCommand extends Group {
                             description = "Where new queries start: a window's number, or minus some seconds.")
                     @Nullable
                     Long from,
-            @Option(names = "--streams", description = "Lets the script declare streams, which takes an admin.")
+            @Option(
+                            names = "--streams",
+                            description =
+                                    "Lets the script declare streams, and drop streams and tables, which takes an admin.")
                     boolean streams)
             throws IOException {
         String path = (streams ? "sql" : "queries") + (from == null ? "" : "?from=" + from);
         cluster.show(cluster.send("POST", path, Screen.read(file)), answer -> {
             if (!answer.path("definitions").isEmpty())
                 Screen.print("Declared " + Screen.join(answer.path("definitions")) + ".");
+            if (answer.has("dropped")) Screen.print("Dropped " + Screen.join(answer.path("dropped")) + ".");
+            for (JsonNode change : answer.path("changes"))
+                Screen.print(change.path("table").asText() + ": " + change.path("inserted") + " inserted and "
+                        + change.path("deleted") + " deleted, from window " + change.path("from_window") + ".");
             for (JsonNode query : answer.path("queries"))
                 Screen.print(query.path("name").asText() + " runs from window " + query.path("first_window") + " ("
                         + start(query) + ").");

@@ -89,8 +89,8 @@ class ConnectionTest {
     void aBackupComesFromANodeThatHearsThePlacerOrFails() throws IOException {
         String cutOff = "{\"from_placer\": false, \"version\": 3}";
         Connection cluster = to(node(200, cutOff), node(200, "{\"from_placer\": true, \"version\": 4}"));
-        assertThat(new CatalogCommand().backup(cluster)).isZero();
+        assertThat(new CatalogCommand().backup(cluster, false)).isZero();
         assertThat(cluster.get("catalog").path("version").asInt()).isEqualTo(4);
-        assertThat(new CatalogCommand().backup(to(node(200, cutOff)))).isOne();
+        assertThat(new CatalogCommand().backup(to(node(200, cutOff)), false)).isOne();
     }
 }

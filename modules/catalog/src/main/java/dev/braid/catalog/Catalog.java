@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param keepWindows how long batches and results are kept
  * @param safeBeforeWindow no running query needs batches from before this window, except of the trios whose feeds are held
  * @param revokedTokens each matches a token's id or its name
- * @param oneOffsSortedFrom a one-off from before this window may have been saved by release 0.3, which knew it by its rows as they
- *     were sent. It is 0 in a cluster that never ran 0.3, and {@link #NOT_YET} as 0.3 left it.
+ *
  */
 public record Catalog(
         long version,
@@ -33,9 +32,8 @@ public record Catalog(
         long safeBeforeWindow,
         List<String> revokedTokens,
         List<SharedJob> sharedJobs,
-        long oneOffsSortedFrom) {
+        List<KeyedTable> keyedTables) {
     public static final long DEFAULT_KEEP_WINDOWS = ClusterFile.DEFAULT_KEEP_WINDOWS;
-    public static final long NOT_YET = Long.MAX_VALUE;
 
     public Catalog {
         replicas = Placement.of(replicas);
@@ -64,7 +62,7 @@ public record Catalog(
                 safeBeforeWindow,
                 List.of(),
                 List.of(),
-                0);
+                List.of());
     }
 
     /** A first version, in which every trio feeds every window from {@code firstWindow} on. */
@@ -106,6 +104,12 @@ public record Catalog(
 
     public @Nullable StreamDefinition findStream(String name) {
         for (StreamDefinition stream : streams) if (stream.name().equals(name)) return stream;
+        return null;
+    }
+
+    /** Case doesn't matter. */
+    public @Nullable KeyedTable findTable(String name) {
+        for (KeyedTable table : keyedTables) if (table.name().equalsIgnoreCase(name)) return table;
         return null;
     }
 

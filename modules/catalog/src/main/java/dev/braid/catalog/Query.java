@@ -113,6 +113,17 @@ public record Query(
         return changed(copy -> copy.priority = given);
     }
 
+    /** What a site stage reads of its trio's log. */
+    public String logStreamOf(int stage) {
+        String stream = Objects.requireNonNull(plan.stages().get(stage).stream());
+        return tables.stream()
+                .map(TableUse::table)
+                .filter(table -> table.id().equals(stream))
+                .map(Table::shareName)
+                .findFirst()
+                .orElse(stream);
+    }
+
     public TableUse tableAt(int stage, int operator) {
         return tables.stream()
                 .filter(use -> use.isAt(stage, operator))

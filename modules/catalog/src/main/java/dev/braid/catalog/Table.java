@@ -1,5 +1,6 @@
 package dev.braid.catalog;
 
+import dev.braid.operators.plan.TableDefinition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,11 @@ public record Table(
         @Nullable String shareName) {
     public static Table ofShares(String id, long firstWindow) {
         return new Table(id, firstWindow, firstWindow, id);
+    }
+
+    /** Whether it has a primary key, and so one share, at the table trio. */
+    public boolean isKeyed() {
+        return TableDefinition.tableOf(id) != null;
     }
 
     public boolean hasShares() {

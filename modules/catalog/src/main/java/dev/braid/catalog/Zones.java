@@ -10,10 +10,19 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Where the stages of a query have partitions, and which of them feed which. The placer and the replicas share it. */
 public final class Zones {
     private Zones() {}
+
+    /** The {@link #trios}, and the table trio if the plan reads it. No version counts that one as its own, since none can leave it out. */
+    public static List<String> logs(Topology topology, QueryPlan plan) {
+        List<String> trios = trios(topology, plan);
+        return plan.readsKeyedTable()
+                ? Stream.concat(trios.stream(), Stream.of(Topology.TABLES)).toList()
+                : trios;
+    }
 
     /** The trios whose rows a new version with this plan can need, sorted. */
     public static List<String> trios(Topology topology, QueryPlan plan) {
@@ -29,6 +38,7 @@ public final class Zones {
     public static List<String> of(Topology topology, Query query, int stage) {
         Stage spec = query.plan().stages().get(stage);
         if (spec.scope() == Stage.Scope.GLOBAL || spec.scope() == Stage.Scope.FINAL) return List.of("");
+        if (spec.keyedTable() != null) return List.of(Topology.TABLES);
         var zones = new TreeSet<String>();
         for (String trio : query.trios()) {
             Site site = topology.site(topology.trio(trio).site());

@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The sites, nodes and trios of a cluster, in the order of their names. Immutable. */
 public final class Topology {
+    /**
+     * Names the trio that keeps the tables which statements change, and a site that stands for it. That site has no nodes or streams and is
+     * not among {@link #sites()}, so nothing can suspend it. No user's site can have the name.
+     */
+    public static final String TABLES = "_tables";
+
     private final Map<String, Site> sites = new HashMap<>();
     private final Map<String, Trio> trios = new HashMap<>();
     private final Map<Integer, Node> nodesByCode = new HashMap<>();
@@ -31,7 +37,8 @@ public final class Topology {
                             "the nodes " + clash.id() + " and " + node.id() + " can't be told apart: rename one");
             }
         }
-        siteList = List.copyOf(new TreeMap<>(this.sites).values());
+        siteList = new TreeMap<>(this.sites)
+                .values().stream().filter(site -> !site.name().equals(TABLES)).toList();
         trioList = List.copyOf(new TreeMap<>(trios).values());
         regions = siteList.stream().map(Site::region).distinct().sorted().toList();
         nodeList = nodesByCode.values().stream()
@@ -79,8 +86,24 @@ public final class Topology {
         return new Topology(changed.values());
     }
 
+    public Topology without(Site site) {
+        return new Topology(sites.values().stream()
+                .filter(other -> !other.name().equals(site.name()))
+                .toList());
+    }
+
+    /** Null until the first table needs it. */
+    public @Nullable Trio tableTrio() {
+        return trios.get(TABLES);
+    }
+
+    public Topology withTableTrio(List<NodeId> members) {
+        return with(
+                new Site(TABLES, "", null, List.of(), false, List.of(), List.of(new Trio(TABLES, TABLES, members))));
+    }
+
     public @Nullable Site findSite(String name) {
-        return sites.get(name);
+        return name.equals(TABLES) ? null : sites.get(name);
     }
 
     public Node node(NodeId id) {
@@ -100,7 +123,7 @@ public final class Topology {
     }
 
     public Site site(String name) {
-        return Objects.requireNonNull(findSite(name), name);
+        return Objects.requireNonNull(sites.get(name), name);
     }
 
     public Site siteOf(NodeId id) {

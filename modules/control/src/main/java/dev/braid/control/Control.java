@@ -28,7 +28,9 @@ public interface Control {
 
     /** A backup has up to a catalog's SQL, with JSON's escapes. */
     static int mostBodyBytes(List<String> path) {
-        return (path.equals(List.of("catalog", "restore")) ? 16 : 4) << 20;
+        boolean large = path.equals(List.of("catalog", "restore"))
+                || (path.size() == 3 && path.getFirst().equals("tables"));
+        return (large ? 16 : 4) << 20;
     }
 
     /** Null until the cluster has formed and this node has heard of it. */

@@ -114,6 +114,7 @@ public final class ControlPlane implements Control {
                 planner,
                 routes,
                 ingest,
+                replicas,
                 this::warnings));
         channel.onStranger(this::metStranger);
         store.watch(this::announce);

@@ -58,8 +58,8 @@ final class Plans implements Planner {
         return plan(List.of(), script).stream()
                 .map(declared -> switch (declared) {
                     case DeclaredStream _ -> new Outline(Outline.Kind.STREAM, declared.name(), Set.of());
-                    case DeclaredName _ -> new Outline(Outline.Kind.OTHER, declared.name(), Set.of());
                     case DeclaredQuery _ -> new Outline(Outline.Kind.QUERY, declared.name(), Set.of());
+                    default -> new Outline(Outline.Kind.OTHER, declared.name(), Set.of());
                 })
                 .toList();
     }

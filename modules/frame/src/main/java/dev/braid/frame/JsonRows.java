@@ -2,8 +2,12 @@ package dev.braid.frame;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -27,6 +31,70 @@ public final class JsonRows {
     /** An array of the rows, in UTF-8 and on one line. */
     public static byte[] array(Rows rows) {
         return render(json -> writeArray(rows, json));
+    }
+
+    /**
+     * Reads an array of objects. A column that one leaves out is null.
+     *
+     * @throws MalformedException naming the first bad row, counted from 1
+     */
+    public static Rows read(byte[] array, Schema schema) {
+        var rows = new Rows(schema);
+        try (JsonParser json = JSON.createParser(array)) {
+            if (json.nextToken() != JsonToken.START_ARRAY)
+                throw new MalformedException("the rows must be a JSON array");
+            while (json.nextToken() != JsonToken.END_ARRAY) {
+                int row = rows.size();
+                try {
+                    readObject(json, rows);
+                } catch (MalformedException e) {
+                    throw new MalformedException("row " + (row + 1) + ": " + e.getMessage());
+                }
+            }
+            if (json.nextToken() != null) throw new MalformedException("something follows the rows");
+            return rows;
+        } catch (JsonProcessingException e) {
+            throw new MalformedException("the rows are not JSON: " + e.getOriginalMessage());
+        } catch (IOException e) {
+            throw new MalformedException("the rows are not JSON in UTF-8");
+        }
+    }
+
+    /** Appends the object that starts at the parser's token. */
+    private static void readObject(JsonParser json, Rows rows) throws IOException {
+        JsonValues.expect(json.currentToken() == JsonToken.START_OBJECT, "an object");
+        Schema schema = rows.schema();
+        int row = rows.size();
+        for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+            int column = schema.indexOf(name);
+            if (column < 0) throw new MalformedException("there is no column " + name);
+            if (rows.column(column).size() > row) throw new MalformedException(name + " is given twice");
+            append(json, json.nextToken(), schema.field(column), rows.column(column));
+        }
+        for (int column = 0; column < schema.size(); column++)
+            if (rows.column(column).size() == row)
+                append(json, JsonToken.VALUE_NULL, schema.field(column), rows.column(column));
+    }
+
+    /** Appends one value, given as JSON, to a field's column, or throws {@link MalformedException}. */
+    public static void appendValue(String value, Field field, Column column) {
+        try (JsonParser json = JSON.createParser(value)) {
+            append(json, json.nextToken(), field, column);
+        } catch (IOException e) {
+            throw new MalformedException(field.name() + " can't be " + value);
+        }
+    }
+
+    private static void append(JsonParser json, JsonToken token, Field field, Column column) throws IOException {
+        if (token == JsonToken.VALUE_NULL && !field.nullable())
+            throw new MalformedException(field.name() + " can't be null");
+        try {
+            JsonValues.append(json, token, field.type(), column);
+            if (column instanceof LongColumn longs && field.type().kind() == Type.Kind.DOUBLE)
+                JsonValues.expect(Double.isFinite(Double.longBitsToDouble(longs.get(column.size() - 1))), "finite");
+        } catch (MalformedException e) {
+            throw new MalformedException(field.name() + ": " + e.getMessage());
+        }
     }
 
     /** How many of the first rows fit in an {@link #array} of so many bytes. It keeps no text, and stops at the limit. */

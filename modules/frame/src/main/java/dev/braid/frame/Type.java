@@ -26,6 +26,13 @@ public record Type(Kind kind, int scale) {
         return new Type(Kind.DECIMAL, scale);
     }
 
+    /** The one that prints so. */
+    public static Type parse(String text) {
+        return text.startsWith("DECIMAL")
+                ? decimal(Integer.parseInt(text.replaceAll(".*, |\\)", "")))
+                : new Type(Kind.valueOf(text), 0);
+    }
+
     @Override
     public String toString() {
         return kind == Kind.DECIMAL ? "DECIMAL(18, " + scale + ")" : kind.name();

@@ -15,7 +15,7 @@ import java.util.Set;
 
 /** A node's HTTP interface: sends each request to the part that serves it, once its token allows that. */
 public final class Gateway implements HttpServer.Handler {
-    private static final Set<String> ANALYSTS_PATHS = Set.of("queries", "explain");
+    private static final Set<String> ANALYSTS_PATHS = Set.of("queries", "explain", "tables");
 
     private final Backend backend;
     private final Doorkeeper doorkeeper;

@@ -4,6 +4,7 @@ import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.closing.Hearing;
@@ -29,6 +30,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Saves batches and seals windows in every trio that this node belongs to. It does nothing until it has a catalog. */
@@ -154,7 +156,8 @@ public final class TrioIngest implements Ingest {
     @Override
     public long oldestOpenWindow() {
         long oldest = Long.MAX_VALUE;
-        for (TrioMember member : members.values()) oldest = Math.min(oldest, member.ledger.closedBefore());
+        for (TrioMember member : members.values())
+            if (!member.trio().keepsTables()) oldest = Math.min(oldest, member.ledger.closedBefore());
         return oldest;
     }
 
@@ -283,6 +286,8 @@ public final class TrioIngest implements Ingest {
     }
 
     private List<Trio> trios(String site) {
+        if (catalog != null && site.equals(Topology.TABLES))
+            return Stream.ofNullable(catalog.topology().tableTrio()).toList();
         Site found = catalog == null ? null : catalog.topology().findSite(site);
         return found == null ? List.of() : found.trios();
     }

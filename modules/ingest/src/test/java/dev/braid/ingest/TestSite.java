@@ -72,7 +72,7 @@ final class TestSite {
 
     boolean opened = true;
     long version = 1;
-    long oneOffsSortedFrom;
+
     /** Whether every member reads every window, and compares its batches with the others'. */
     boolean follows = true;
 
@@ -178,7 +178,7 @@ final class TestSite {
                         safeBeforeWindow,
                         List.of(),
                         List.of(),
-                        oneOffsSortedFrom));
+                        List.of()));
         for (Trio trio : trios) {
             SealedLog log = ingest(node).sealedLog(trio.name());
             if (follows && log != null && reading.get(node).add(trio.name())) {

@@ -114,7 +114,7 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
                 0,
                 List.of(idOrName),
                 List.of(),
-                0);
+                List.of());
         catalogListeners.forEach(listener -> listener.accept(catalog));
     }
 

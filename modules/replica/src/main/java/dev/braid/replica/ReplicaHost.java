@@ -5,6 +5,7 @@ import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.catalog.Table;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
@@ -37,6 +38,7 @@ import dev.braid.replica.store.KeptCheckpoints;
 import dev.braid.replica.store.WindowStore;
 import dev.braid.replica.table.TableHost;
 import dev.braid.replica.table.TableName;
+import dev.braid.replica.table.WholeFetch;
 import dev.braid.replica.transfer.SnapshotFetches;
 import dev.braid.replica.transfer.SnapshotShelf;
 import dev.braid.wire.Rope;
@@ -178,7 +180,7 @@ public final class ReplicaHost implements Replicas {
         followShedder();
         heedCrashNotes();
         heedSuspects();
-        tables.follow(flow, this::codeOf);
+        tables.follow(flow, this::codeOf, compiler);
         shared.follow(flow);
         follow(flow);
         if (!beating) scheduleBeat();
@@ -193,6 +195,14 @@ public final class ReplicaHost implements Replicas {
         failures.addReports(retired, this::checkpointWindows, reports);
 
         return reports;
+    }
+
+    @Override
+    public Runnable fetchTable(Table table, long window, Consumer<@Nullable List<byte[]>> reply) {
+        Dataflow flow = Objects.requireNonNull(dataflow);
+        List<NodeId> members = flow.nearestFirst(
+                flow.catalog().topology().trio(Topology.TABLES).members());
+        return new WholeFetch(streams, TableName.of(table, Topology.TABLES), window, members, reply)::close;
     }
 
     @Override
@@ -380,7 +390,7 @@ public final class ReplicaHost implements Replicas {
                     var partition = new Partition(query.id(), stage, trio.name(), 0, 1);
                     if (usable(partition) != null && flow.isSitePartition(query, partition))
                         trios.computeIfAbsent(
-                                        new LogView(trio.name(), query.plan().latenessWindows()), begin)
+                                        new LogView(trio.name(), query.plan().latenessWindows(stage)), begin)
                                 .add(query, partition, codeOf(query), failure -> giveUp(partition, failure));
                 }
         }

@@ -1,6 +1,7 @@
 package dev.braid.replica;
 
 import dev.braid.catalog.Partition;
+import dev.braid.catalog.Table;
 import dev.braid.platform.Warning;
 import dev.braid.wire.Digest;
 import java.util.List;
@@ -54,6 +55,15 @@ public interface Replicas {
 
     default List<Kept> keptCheckpoints() {
         return List.of();
+    }
+
+    /**
+     * Fetches a table with a primary key as it stood when a window began, as frames. The reply is null if no member can give that.
+     *
+     * @return gives the fetch up
+     */
+    default Runnable fetchTable(Table table, long window, Consumer<@Nullable List<byte[]>> reply) {
+        throw new UnsupportedOperationException();
     }
 
     /** Whether it has yet to copy a trio's share of some table from the other members. */

@@ -91,7 +91,7 @@ public final class RunCommand implements Tool {
             plans.put(name, scripts.query(name));
         PrintWriter out = spec.commandLine().getOut();
         if (explain) plans.forEach((name, plan) -> out.println("query " + name + "\n" + PlanText.describe(plan)));
-        else run(plans, read(scripts), out);
+        else run(scripts, plans, read(scripts), out);
         out.flush();
         return 0;
     }
@@ -111,7 +111,7 @@ public final class RunCommand implements Tool {
         return timeline;
     }
 
-    private void run(Map<String, QueryPlan> plans, Timeline timeline, PrintWriter out) {
+    private void run(Scripts scripts, Map<String, QueryPlan> plans, Timeline timeline, PrintWriter out) {
         if (timeline.windows().isEmpty() && (from == null || to == null))
             throw new MalformedException("the input has no rows"
                     + (from == null && to == null ? "" : " in these windows, which count seconds"));
@@ -131,6 +131,7 @@ public final class RunCommand implements Tool {
                                 ? ReferenceRun.asInCluster(plan, timeline.regions(), first)
                                 : new ReferenceRun(plan, timeline.regions(), first));
         });
+        runs.values().forEach(scripts::fillTables);
         var progress = new Progress("Computed", last - first + 1);
         for (long window = first; window <= last && !out.checkError(); window++) {
             runs.forEach((variant, run) ->

@@ -4,7 +4,9 @@ import dev.braid.frame.Schema;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.SqlException;
+import dev.braid.sql.ReferenceRun;
 import dev.braid.sql.SqlPlanner;
+import dev.braid.sql.TableEdit;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -14,20 +16,17 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
-/** The streams and queries of some SQL files, each of which may use what those before it declare. */
-record Scripts(Map<String, Schema> streams, Map<String, QueryPlan> queries) {
+/** The streams, queries and tables of some SQL files, each of which may use what those before it declare. */
+record Scripts(Map<String, Schema> streams, Map<String, QueryPlan> queries, Map<String, TableEdit> tables) {
     static Scripts plan(List<Path> files) throws IOException {
-        var scripts = new Scripts(new LinkedHashMap<>(), new LinkedHashMap<>());
+        var scripts = new Scripts(new LinkedHashMap<>(), new LinkedHashMap<>(), new LinkedHashMap<>());
         var earlier = new ArrayList<String>();
         for (Path file : files)
             try {
                 for (Planner.Declaration declaration : new SqlPlanner().plan(earlier, Files.readString(file))) {
-                    if (declaration instanceof Planner.DeclaredStream stream)
-                        scripts.streams.put(stream.name(), stream.stream().schema());
-                    if (!(declaration instanceof Planner.DeclaredQuery query)) earlier.add(declaration.sql());
-                    else if (scripts.queries.put(query.name(), query.plan()) != null && !query.replace())
-                        throw new MalformedException(file + ": an earlier file already has a query " + query.name());
+                    scripts.take(file, declaration, earlier);
                 }
             } catch (SqlException e) {
                 throw new MalformedException(file + ": " + e.getMessage());
@@ -36,6 +35,32 @@ record Scripts(Map<String, Schema> streams, Map<String, QueryPlan> queries) {
             }
         if (scripts.queries.isEmpty()) throw new MalformedException("there is no CREATE QUERY in " + files);
         return scripts;
+    }
+
+    /** Every change to a table counts from the first window. */
+    private void take(Path file, Planner.Declaration declaration, List<String> earlier) {
+        switch (declaration) {
+            case Planner.DeclaredQuery query -> {
+                if (queries.put(query.name(), query.plan()) != null && !query.replace())
+                    throw new MalformedException(file + ": an earlier file already has a query " + query.name());
+                return;
+            }
+            case Planner.DeclaredChange change -> {
+                Objects.requireNonNull(tables.get(change.name())).apply(change.change());
+                return;
+            }
+            case Planner.Dropped _ -> throw new MalformedException(file + ": DROP is for a cluster; leave it out here");
+            case Planner.DeclaredStream stream ->
+                streams.put(stream.name(), stream.stream().schema());
+            case Planner.DeclaredTable table ->
+                tables.computeIfAbsent(table.name(), _ -> new TableEdit(table.table(), 0, 0));
+            case Planner.DeclaredName _ -> {}
+        }
+        earlier.add(declaration.sql());
+    }
+
+    void fillTables(ReferenceRun run) {
+        tables.forEach((name, table) -> run.fillTable(name, table.frames()));
     }
 
     Schema stream(String name) {

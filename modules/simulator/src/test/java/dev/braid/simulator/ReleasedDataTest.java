@@ -79,7 +79,6 @@ class ReleasedDataTest {
             for (String stream : STREAMS) batches.get(stream).add(send(nodes.getFirst(), stream, window));
         }
 
-        assertThat(cluster.catalog().oneOffsSortedFrom()).isLessThan(last + WINDOWS_AFTER);
         assertThat(cluster.catalog().revokedTokens()).containsExactly("former-colleague");
         for (String stream : STREAMS) {
             List<String> lines = Files.readAllLines(directory.resolve(stream + ".jsonl"));

@@ -7,6 +7,8 @@ import dev.braid.frame.Type;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.SqlException;
+import dev.braid.operators.plan.TableChange;
+import dev.braid.operators.plan.TableDefinition;
 import dev.braid.sql.algebra.Budget;
 import dev.braid.sql.algebra.Costs;
 import dev.braid.sql.algebra.Lists;
@@ -24,7 +26,9 @@ import dev.braid.sql.script.Statement;
 import dev.braid.sql.script.StreamSyntax;
 import dev.braid.sql.stage.Stager;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -40,6 +44,8 @@ final class Declarations {
     private final Namespace names;
     private final Map<String, Statement> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final Map<String, StreamDefinition> streams = new TreeMap<>();
+    private final Map<String, TableDefinition> tables = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final Set<String> changedTables = new HashSet<>();
     private final Set<String> queries = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     private final long startMillis;
 
@@ -56,12 +62,13 @@ final class Declarations {
         if (statement.body() instanceof Statement.Query) {
             if (!queries.add(statement.name()))
                 throw statement.at().refuse("this script already has a query " + statement.name());
-        } else if (!(statement.body() instanceof Statement.Alteration)
-                && byName.get(statement.name()) instanceof Statement old) {
+        } else if (isDefinition(statement) && byName.get(statement.name()) instanceof Statement old) {
             checkReplacement(old, statement);
             // Declaring a stream again leaves it the columns that it has gained since, and a view what it was bound to.
             if (streams.get(old.name()) instanceof StreamDefinition stream)
                 return new Planner.DeclaredStream(old.name(), statement.sql(), stream);
+            if (tables.get(old.name()) instanceof TableDefinition table)
+                return new Planner.DeclaredTable(old.name(), statement.sql(), table);
             if (!statement.replace()) return new Planner.DeclaredName(old.name(), statement.sql(), false);
         }
         return restore(statement);
@@ -75,6 +82,17 @@ final class Declarations {
         byName.put(statement.name(), statement);
     }
 
+    private static boolean isDefinition(Statement statement) {
+        return switch (statement.body()) {
+            case Statement.Stream _,
+                    Statement.View _,
+                    Statement.Table _,
+                    Statement.KeyedTable _,
+                    Statement.Function _ -> true;
+            case Statement.Query _, Statement.Alteration _, Statement.Change _, Statement.Drop _ -> false;
+        };
+    }
+
     private static void checkReplacement(Statement old, Statement next) {
         if (!old.name().equals(next.name())
                 || old.body().getClass() != next.body().getClass())
@@ -85,6 +103,10 @@ final class Declarations {
                     .refuse("the stream " + old.name()
                             + " exists, and its saved rows fix its definition; to add a column, write ALTER STREAM "
                             + old.name() + " ADD COLUMN, and to change an option, SET");
+        if (old.body() instanceof Statement.KeyedTable)
+            throw next.at()
+                    .refuse("the table " + old.name()
+                            + " exists with other columns; DROP it first, which deletes its rows");
         if (!next.replace()) throw next.at().refuse(old.name() + " exists; to change it, write CREATE OR REPLACE");
     }
 
@@ -92,8 +114,7 @@ final class Declarations {
     Planner.Declaration restore(Statement statement) {
         try {
             Planner.Declaration declaration = budget.statement(() -> declare(statement));
-            if (!(declaration instanceof Planner.DeclaredQuery || statement.body() instanceof Statement.Alteration))
-                byName.put(statement.name(), statement);
+            if (isDefinition(statement)) byName.put(statement.name(), statement);
             return declaration;
         } catch (SqlException e) {
             throw e.line() > 0
@@ -148,12 +169,86 @@ final class Declarations {
             }
             case Statement.Table(var schema, var values) ->
                 names.relations().put(name, QueryBinder.table(schema, values));
+            case Statement.KeyedTable(Schema columns, List<Integer> key) -> {
+                var table =
+                        new TableDefinition(name, columns, key, selection(KeyedTables.withOrder(name, columns, key)));
+                tables.put(name, table);
+                names.relations().put(name, KeyedTables.relation(name, columns, key));
+                return new Planner.DeclaredTable(name, statement.sql(), table);
+            }
+            case Statement.Change change -> {
+                TableDefinition table = tableOf(statement);
+                changedTables.add(table.name());
+                return new Planner.DeclaredChange(table.name(), statement.sql(), planned(change, table));
+            }
+            case Statement.Drop drop -> {
+                return drop(statement, drop);
+            }
             case Statement.Function(String className, String method) -> {
                 if (JavaFunction.isBuiltIn(name)) throw statement.at().refuse(name + " is a built-in function");
                 names.functions().put(name, JavaFunction.find(className, method, statement.at()));
             }
         }
         return new Planner.DeclaredName(name, statement.sql(), statement.replace());
+    }
+
+    private TableDefinition tableOf(Statement change) {
+        if (tables.get(change.name()) instanceof TableDefinition table) return table;
+        throw change.at()
+                .refuse(
+                        byName.containsKey(change.name())
+                                ? change.name() + " is no table with a PRIMARY KEY, so statements can't change its rows"
+                                : "no table is named " + change.name());
+    }
+
+    private TableChange planned(Statement.Change change, TableDefinition table) {
+        return switch (change) {
+            case Statement.Insert insert -> new TableChange.Insert(KeyedTables.rows(insert, table.columns()));
+            case Statement.Delete(var rows) ->
+                new TableChange.Delete(rows == null ? table.plan() : selection(rows, table));
+        };
+    }
+
+    private QueryPlan selection(Statement.Select select, TableDefinition table) {
+        Relation rows = QueryBinder.bind(
+                select, names.with(table.name(), KeyedTables.withOrder(table.name(), table.columns(), table.key())));
+        if (!RelLineage.streams(rows.rel()).equals(Set.of(TableDefinition.streamOf(table.name()))))
+            throw select.at().refuse("a DELETE can read only its own table, and fixed ones");
+        QueryPlan plan = selection(rows);
+        if (plan.stages().stream().anyMatch(stage -> stage.historyWindows() > 0))
+            throw select.at().refuse("a DELETE sees only the table's present rows, so it can have no window");
+        return plan;
+    }
+
+    private static QueryPlan selection(Relation rows) {
+        Rel rel = Optimizer.optimize(rows.rel());
+        Costs.check(rel);
+        List<Field> fields = Lists.map(
+                Lists.upTo(rows.names().size()),
+                i -> new Field(rows.names().get(i), rel.types().get(i), true));
+        return Stager.plan(rel, new Schema(fields), List.of(), RankingMode.OFF);
+    }
+
+    /** Whether something uses it is for the catalog to say. */
+    private Planner.Declaration drop(Statement statement, Statement.Drop drop) {
+        String wanted = drop.kind().toLowerCase(Locale.ROOT);
+        Statement old = byName.get(statement.name());
+        if (old == null && drop.ifExists()) return new Planner.Dropped(statement.name(), statement.sql());
+        if (old == null) throw statement.at().refuse("no " + wanted + " is named " + statement.name());
+
+        String kind = switch (old.body()) {
+            case Statement.Stream _ -> "stream";
+            case Statement.View _ -> "view";
+            case Statement.Function _ -> "function";
+            default -> "table";
+        };
+        if (!kind.equals(wanted)) throw statement.at().refuse(old.name() + " is a " + kind + ", not a " + wanted);
+        if (changedTables.contains(old.name()))
+            throw statement.at().refuse("this script changes " + old.name() + " before it drops it");
+
+        for (Map<String, ?> declared : List.of(byName, streams, tables, names.relations(), names.functions()))
+            declared.remove(old.name());
+        return new Planner.Dropped(old.name(), statement.sql());
     }
 
     private Planner.Declaration declareStream(Statement statement, StreamDefinition stream) {
@@ -195,7 +290,8 @@ final class Declarations {
     }
 
     private QueryPlan plan(Relation query, Rel rel, Statement.Select select, RankingMode rankingMode) {
-        if (RelLineage.streams(rel).isEmpty()) throw select.at().refuse("a query must read a stream");
+        if (RelLineage.streams(rel).isEmpty())
+            throw select.at().refuse("a query must read a stream, or a table with a primary key");
         Costs.check(rel);
         TimeBounds.check(query.rel(), select.at(), startMillis);
         List<Field> fields = Lists.map(

@@ -118,6 +118,13 @@ public final class ReferenceRun {
         }
     }
 
+    /** Before the first window, fills a table with a primary key from {@link TableEdit#frames()}. */
+    public void fillTable(String name, List<byte[]> frames) {
+        for (LatestTable table : LatestTable.of(plan))
+            if (name.equals(plan.stages().get(table.siteStage()).keyedTable()))
+                for (byte[] frame : frames) seed(table, "", frame);
+    }
+
     private void seed(LatestTable table, String from, byte[] rows) {
         Stage stage = plan.stages().get(table.stage());
         Stage.Edge edge = stage.inputs().get(table.edge());

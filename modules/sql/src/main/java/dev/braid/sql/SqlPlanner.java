@@ -34,6 +34,15 @@ public final class SqlPlanner implements Planner {
     }
 
     @Override
+    public List<DeclaredChange> planChanges(List<String> earlier, String script) {
+        List<Statement> changes =
+                Lists.filter(Script.parse(script), statement -> statement.body() instanceof Statement.Change);
+        Misreadings.check(script);
+        return Lists.map(
+                plan(new Declarations(false, TimeBounds.ANY_START), earlier, changes), DeclaredChange.class::cast);
+    }
+
+    @Override
     public List<Declaration> planStored(List<String> earlier, String script) {
         return plan(new Declarations(true, TimeBounds.ANY_START), earlier, Script.parse(script));
     }

@@ -25,6 +25,14 @@ public final class Api {
     }
 
     private record Route(String method, List<String> pattern, Where where, Consumer<Call> handler) {
+        boolean isScript() {
+            return method.equals("POST") && (pattern.equals(List.of("sql")) || pattern.equals(List.of("queries")));
+        }
+
+        boolean isRestore() {
+            return pattern.equals(List.of("catalog", "restore"));
+        }
+
         boolean matches(List<String> path) {
             if (path.size() != pattern.size()) return false;
             for (int i = 0; i < path.size(); i++)
@@ -36,11 +44,13 @@ public final class Api {
     private final ApiContext context;
     private final RpcForwarder forwarder;
     private final Staleness staleness;
+    private final TableRequests tables;
     private final List<Route> routes = new ArrayList<>();
 
     public Api(ApiContext context) {
         this.context = context;
         staleness = new Staleness(context.loop(), context.store());
+        tables = new TableRequests(context, this::dispatch, staleness);
         forwarder = new RpcForwarder(
                 context.loop(),
                 context.channel(),
@@ -74,7 +84,16 @@ public final class Api {
                 throw new Refusal(
                         503,
                         "this node has just stood still, so the request may be an old one; nothing was changed, so try again");
-            if (!serveHere(Call.LOCAL, request, reply)) forward(route, call);
+            if (route.isScript() && TableRequests.mayChangeRows(request)) tables.script(call);
+            else if (route.isRestore()) tables.restore(call);
+            else dispatch(request, reply);
+        });
+    }
+
+    private void dispatch(Control.Request request, Consumer<Control.Response> reply) {
+        Call call = call(Call.LOCAL, request, reply);
+        call.attempt(() -> {
+            if (!serveHere(Call.LOCAL, request, reply)) forward(find(request), call);
         });
     }
 
@@ -138,7 +157,15 @@ public final class Api {
         add("GET queries", Where.HERE, pages::queries);
         add("GET queries/*", Where.HERE, pages::query);
         add("GET revocations", Where.HERE, pages::revocations);
-        add("GET catalog", Where.HERE, pages::backup);
+        add("GET catalog", Where.HERE, call -> {
+            if ("false".equals(call.parameter("rows"))) call.answer(pages.backup());
+            else tables.backUp(call, pages.backup());
+        });
+        add("GET tables", Where.HERE, tables::list);
+        add("GET tables/*", Where.HERE, tables::show);
+        add("GET tables/*/rows", Where.HERE, tables::rows);
+        add("POST tables/*/rows", Where.HERE, tables::load);
+        add("PUT tables/*/rows", Where.HERE, tables::load);
 
         var status = new StatusPages(context);
         add("GET status", Where.PLACER_IF_ANY, status::status);
@@ -150,7 +177,7 @@ public final class Api {
         add("GET routes", Where.PLACER_IF_ANY, network::routes);
         add("GET ok-to-stop", Where.PLACER, new StopCheck(context)::check);
 
-        var scripts = new PlanningQueue(context);
+        var scripts = PlanningQueue.ofPlacer(context);
         var explanations = new Explanations(context, scripts);
         var queries = new QueryChanges(context, scripts, explanations);
         add("POST queries", Where.PLACER, call -> queries.apply(call, false));

@@ -20,6 +20,7 @@ import dev.braid.operators.plan.Planner;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Warning;
+import dev.braid.replica.Replicas;
 import dev.braid.wire.Windows;
 import java.util.Collection;
 import java.util.List;
@@ -45,6 +46,7 @@ public record ApiContext(
         Planner planner,
         Routes routes,
         Ingest ingest,
+        Replicas replicas,
         Supplier<List<Warning>> warnings) {
     private static final long LOOK_NANOS = Seconds.nanos(0.1);
 

@@ -1,5 +1,6 @@
 package dev.braid.control.api;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -15,7 +16,9 @@ import java.util.OptionalLong;
 
 /** Builds answers and reads bodies. */
 final class ApiJson {
-    private static final ObjectMapper MAPPER = new ObjectMapper();
+    /** A table's decimal has 18 digits, which a double would round. */
+    private static final ObjectMapper MAPPER =
+            new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
     private ApiJson() {}
 

@@ -1,6 +1,7 @@
 package dev.braid.control.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.catalog.KeyedTable;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Definitions;
 import dev.braid.control.catalog.Outliner;
@@ -10,6 +11,7 @@ import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.Outline;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.SqlException;
+import dev.braid.operators.plan.TableDefinition;
 import dev.braid.wire.Digest;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -49,6 +51,9 @@ final class BackupSql {
     /** The places of the texts of the streams that it has with fewer columns. */
     final BitSet widening = new BitSet();
 
+    /** The tables with a primary key that the cluster lacks. */
+    final List<TableDefinition> tables = new ArrayList<>();
+
     final List<Planned> queries = new ArrayList<>();
 
     /** Names that mean something else in the cluster, and stay so. */
@@ -59,7 +64,7 @@ final class BackupSql {
     private final ClusterState state;
     private final Planner planner;
     private final Outliner outliner;
-    private final Set<String> clashingStreams = new HashSet<>();
+    private final Set<String> clashing = new HashSet<>();
 
     BackupSql(JsonNode backup, ClusterState state, Planner planner, Outliner outliner) {
         this.state = state;
@@ -72,8 +77,9 @@ final class BackupSql {
                 Collections.emptySortedMap());
         for (int place = 0; place < saved.all().size(); place++)
             if (isStanding(place) && isStream(place)) compareStream(place);
+            else if (isStanding(place) && isTable(place)) compareTable(place);
         for (int place = 0; place < saved.all().size(); place++)
-            if (isStanding(place) && !isStream(place)) compareName(place);
+            if (isStanding(place) && !isStream(place) && !isTable(place)) compareName(place);
         for (JsonNode query : ApiJson.items(backup, "queries")) compareQuery(query);
         shared = sharedStart();
         needed.clear(0, shared);
@@ -104,13 +110,35 @@ final class BackupSql {
 
     private Definitions.Definition definition(String sql) {
         List<Outline> outlines = planner.outline(sql);
-        if (outlines.size() != 1 || outlines.getFirst().kind() == Outline.Kind.QUERY)
+        if (outlines.size() != 1
+                || Set.of(Outline.Kind.QUERY, Outline.Kind.CHANGE, Outline.Kind.DROP)
+                        .contains(outlines.getFirst().kind()))
             throw new Refusal(400, "each of a backup's `definitions` must be one stream, view, table or function");
         return new Definitions.Definition(outlines.getFirst().name(), sql);
     }
 
     private boolean isStream(int place) {
         return outliner.of(saved.all().get(place).sql()).kind() == Outline.Kind.STREAM;
+    }
+
+    private boolean isTable(int place) {
+        return outliner.of(saved.all().get(place).sql()).kind() == Outline.Kind.TABLE;
+    }
+
+    private void compareTable(int place) {
+        var theirs = ((Planner.DeclaredTable)
+                        planner.plan(List.of(), saved.all().get(place).sql()).getFirst())
+                .table();
+        if (standing(theirs.name()) < 0) {
+            needed.set(place);
+            tables.add(theirs);
+            newNames.add(theirs.name());
+        } else if (!(state.catalog().findTable(theirs.name()) instanceof KeyedTable ours
+                && ours.definition().hasShapeOf(theirs))) {
+            clashing.add(theirs.name());
+            problems.add("The table " + theirs.name()
+                    + " was not restored, since the cluster has that name with other columns");
+        }
     }
 
     private void compareStream(int place) {
@@ -125,7 +153,7 @@ final class BackupSql {
             newNames.add(name);
         } else if (ours != null && extendsColumns(ours, theirs)) kept.add(name);
         else {
-            clashingStreams.add(name);
+            clashing.add(name);
             problems.add(
                     "The stream " + name + " was not restored, since the cluster has that name with other columns");
         }
@@ -166,8 +194,8 @@ final class BackupSql {
 
     private boolean need(String name, BitSet places) {
         for (Definitions.Definition definition : saved.at(places))
-            if (clashingStreams.contains(definition.name())) {
-                problems.add(name + " was not restored, since it reads the stream " + definition.name());
+            if (clashing.contains(definition.name())) {
+                problems.add(name + " was not restored, since it reads " + definition.name());
                 return false;
             }
         needed.or(places);

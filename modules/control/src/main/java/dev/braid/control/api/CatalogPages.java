@@ -80,7 +80,7 @@ final class CatalogPages {
     }
 
     /** All that people have put in the catalog. Placement and windows belong to one cluster, and are left out. */
-    void backup(Call call) {
+    ObjectNode backup() {
         ClusterState state = context.state();
         ObjectNode page = ApiJson.object()
                 .put("format", BACKUP_FORMAT)
@@ -108,7 +108,7 @@ final class CatalogPages {
         ApiJson.putTexts(page, "revoked", state.catalog().revokedTokens());
         ArrayNode sites = page.putArray("sites");
         for (Site site : state.topology().sites()) sites.add(describe(site));
-        call.answer(page);
+        return page;
     }
 
     static String stateOf(Query query) {

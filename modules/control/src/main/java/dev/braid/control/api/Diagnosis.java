@@ -83,7 +83,9 @@ final class Diagnosis {
         if (context.placer().isInCharge()) {
             unreachableSites();
             state.suspendedSites().forEach(this::unfinishedSuspension);
-            state.topology().trios().forEach(this::lateSeals);
+            for (Trio trio : state.topology().trios())
+                if (trio.keepsTables()) stalledTables(trio);
+                else lateSeals(trio);
             state.topology().nodes().forEach(node -> machine(node.id()));
             running.forEach(this::stages);
             running.forEach(this::consoles);
@@ -197,6 +199,22 @@ final class Diagnosis {
                 waiting.isEmpty() ? "No query reads its rows" : some(waiting) + " must wait for its rows",
                 "Check its power and uplinks. Nothing is lost meanwhile. To go on without it, run `braid site suspend "
                         + String.join(" ", names) + "`",
+                waiting);
+    }
+
+    private void stalledTables(Trio trio) {
+        List<NodeId> away = trio.members().stream().filter(this::isAway).toList();
+        long behind = Lag.sealsBehind(view, trio).orElse(0);
+        if (away.size() < 2 && behind < STALE_WINDOWS) return;
+
+        List<String> waiting = queriesCounting(trio::equals);
+        add(
+                "tables-down",
+                "the trio that keeps the tables, " + some(trio.members()) + ", can't save or seal"
+                        + (away.isEmpty() ? "" : ", with " + some(away) + " down"),
+                away.isEmpty() ? view.millis() - 1000 * behind : since(away.getFirst()),
+                "INSERT and DELETE are refused" + andWaiting(waiting),
+                "Start those nodes, or mend the links between them",
                 waiting);
     }
 
@@ -373,8 +391,8 @@ final class Diagnosis {
 
     private List<String> queriesCounting(Predicate<Trio> which) {
         return running.stream()
-                .filter(query -> query.isOpen()
-                        && query.trios().stream().map(state.topology()::trio).anyMatch(which))
+                .filter(query ->
+                        query.isOpen() && state.sourcesOf(query).stream().anyMatch(which))
                 .map(Query::name)
                 .toList();
     }

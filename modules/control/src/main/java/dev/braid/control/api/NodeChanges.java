@@ -6,7 +6,6 @@ import dev.braid.cluster.Names;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
-import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
@@ -139,8 +138,8 @@ final class NodeChanges {
                     if (!state.triosOf(node).isEmpty())
                         throw new Refusal(
                                 409,
-                                node + " takes the ingest of "
-                                        + state.triosOf(node).getFirst().site() + "; use `braid nodes replace`");
+                                node + " is in the trio "
+                                        + state.triosOf(node).getLast().name() + "; use `braid nodes replace`");
                     if (!state.replicasOn(node).isEmpty() || draft.members.contains(node))
                         throw new Refusal(
                                 409,
@@ -165,10 +164,7 @@ final class NodeChanges {
                         throw new Refusal(
                                 409,
                                 node + " is the last node of " + site.name() + ", which ingests; add another first");
-                    else
-                        draft.topology = new Topology(draft.topology.sites().stream()
-                                .filter(other -> !other.equals(site))
-                                .toList());
+                    else draft.topology = draft.topology.without(site);
                     draft.suspendedSites.removeIf(name -> draft.topology.findSite(name) == null);
                     draft.draining.remove(node);
                 },

@@ -19,21 +19,39 @@ import org.slf4j.LoggerFactory;
 final class PlanningQueue {
     private static final Logger LOG = LoggerFactory.getLogger(PlanningQueue.class);
     private static final int MOST_WAITING = 8;
+    private static final int MOST_WAITING_CHANGES = 256;
+    private static final int SMALL_BYTES = 16 << 10;
     private static final int MOST_SCRIPT_BYTES = 1 << 20;
 
     private final ApiContext context;
     private final Deque<Runnable> waiting = new ArrayDeque<>();
+    private final boolean needsPlacer;
     private boolean busy;
 
-    PlanningQueue(ApiContext context) {
+    private PlanningQueue(ApiContext context, boolean needsPlacer) {
         this.context = context;
+        this.needsPlacer = needsPlacer;
+    }
+
+    static PlanningQueue ofPlacer(ApiContext context) {
+        return new PlanningQueue(context, true);
+    }
+
+    /** For changes to tables, which are many and mostly quick. */
+    static PlanningQueue ofAnyNode(ApiContext context) {
+        return new PlanningQueue(context, false);
+    }
+
+    static String scriptOf(Call call) {
+        if (call.request().body().length > MOST_SCRIPT_BYTES) throw new Refusal(413, "a script may have 1 MiB at most");
+        String script = new String(call.request().body(), StandardCharsets.UTF_8);
+        if (script.isBlank()) throw new Refusal(400, "the body must be SQL");
+        return script;
     }
 
     /** Plans the call's body on top of the present definitions, for queries that start at that window or else now. */
     void plan(Call call, OptionalLong from, Consumer<PlannedScript> then) {
-        if (call.request().body().length > MOST_SCRIPT_BYTES) throw new Refusal(413, "a script may have 1 MiB at most");
-        String script = new String(call.request().body(), StandardCharsets.UTF_8);
-        if (script.isBlank()) throw new Refusal(400, "the body must be SQL");
+        String script = scriptOf(call);
         ClusterState state = context.state();
         long startMillis =
                 Windows.startMillis(from.orElse(Windows.of(context.loop().wallMillis())));
@@ -41,7 +59,8 @@ final class PlanningQueue {
     }
 
     <T> void run(Call call, Supplier<T> work, Consumer<T> then) {
-        if (waiting.size() >= MOST_WAITING)
+        int bytes = call.request().body().length;
+        if (waiting.size() >= (needsPlacer || bytes > SMALL_BYTES ? MOST_WAITING : MOST_WAITING_CHANGES))
             throw new Refusal(429, "too many scripts are waiting to be planned; try again shortly");
         waiting.add(
                 () -> context.loop().offload(Loop.Priority.PROTECTED_QUERY, () -> attempt(call, work, then), step -> {
@@ -63,9 +82,12 @@ final class PlanningQueue {
         try {
             T outcome = work.get();
             return () -> {
-                if (!context.placer().isPlacer()) throw new Refusal(503, "the placer changed meanwhile; try again");
+                if (needsPlacer && !context.placer().isPlacer())
+                    throw new Refusal(503, "the placer changed meanwhile; try again");
                 then.accept(outcome);
             };
+        } catch (Refusal refusal) {
+            return () -> call.refuse(refusal);
         } catch (SqlException mistake) {
             return () -> call.refuse(mistake);
         } catch (RuntimeException | StackOverflowError | AssertionError fault) {

@@ -3,13 +3,17 @@ package dev.braid.control.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.braid.catalog.Catalog;
+import dev.braid.catalog.KeyedTable;
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.Table;
 import dev.braid.catalog.Zones;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.catalog.ServedRequest;
 import dev.braid.control.catalog.SliceOrder;
+import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.Handovers;
 import dev.braid.control.lifecycle.PlannedScript;
 import dev.braid.control.lifecycle.ScriptEditor;
@@ -23,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class QueryChanges {
     private static final int MOST_WINDOWS_AHEAD = 3600;
     private static final double HANDOVER_SECONDS = 15;
+    private static final double SPREAD_SECONDS = 4;
 
     private final ApiContext context;
     private final PlanningQueue scripts;
@@ -49,6 +55,10 @@ final class QueryChanges {
                 throw new Refusal(
                         403,
                         "only an admin may declare or alter a stream: use POST /v1/sql, or `braid query create --streams`");
+            if (!mayDeclareStreams && declarations.stream().anyMatch(this::dropsData))
+                throw new Refusal(
+                        403,
+                        "only an admin may drop a stream, or a table with a primary key: use POST /v1/sql, or `braid query create --streams`");
             List<String> names = script.queryNames();
             if (new HashSet<>(names).size() < names.size())
                 throw new Refusal(400, "the script declares one query twice");
@@ -57,6 +67,7 @@ final class QueryChanges {
                 explanations.explain(call, declarations);
                 return;
             }
+            List<Table> tables = keyedTables();
             var refusals = new ArrayList<Refusal>();
             var firstId = new AtomicLong();
             context.change(
@@ -70,10 +81,31 @@ final class QueryChanges {
                             firstId.set(served.nextQueryId());
                         context.await(call, () -> isSettled(names), HANDOVER_SECONDS, () -> {
                             if (!refusals.isEmpty()) throw refusals.getFirst();
-                            report(call, script, firstId.get());
+                            awaitTables(call, tables, () -> report(call, script, firstId.get()));
                         });
                     });
         });
+    }
+
+    private boolean dropsData(Planner.Declaration declaration) {
+        Catalog catalog = context.state().catalog();
+        return declaration instanceof Planner.Dropped(String name, var _)
+                && (catalog.findStream(name) != null || catalog.findTable(name) != null);
+    }
+
+    private List<Table> keyedTables() {
+        return context.state().catalog().keyedTables().stream()
+                .map(KeyedTable::table)
+                .toList();
+    }
+
+    /** Any node changes a table by its own catalog. So the running ones hear of a new or dropped table before the caller does. */
+    private void awaitTables(Call call, List<Table> before, Runnable then) {
+        long version = context.state().catalog().version();
+        BooleanSupplier heard = () -> context.state().topology().nodes().stream()
+                .allMatch(node -> !(context.view().report(node.id()) instanceof NodeReport report)
+                        || report.version() >= version);
+        context.await(call, heard, before.equals(keyedTables()) ? 0 : SPREAD_SECONDS, then);
     }
 
     void drop(Call call) {
@@ -204,7 +236,9 @@ final class QueryChanges {
         ArrayNode definitions = page.putArray("definitions");
         for (Planner.Declaration declaration : script.declarations()) {
             if (!(declaration instanceof Planner.DeclaredQuery declared)) {
-                definitions.add(declaration.name());
+                if (declaration instanceof Planner.Dropped)
+                    page.withArray("dropped").add(declaration.name());
+                else if (!(declaration instanceof Planner.DeclaredChange)) definitions.add(declaration.name());
                 continue;
             }
             Query query = outcome(declared, firstId);

@@ -12,6 +12,8 @@ import dev.braid.control.catalog.Outliner;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.catalog.SliceOrder;
 import dev.braid.control.placer.Sizing;
+import dev.braid.control.table.KeyedTables;
+import dev.braid.operators.plan.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -70,10 +72,12 @@ final class Restore {
                 });
     }
 
-    private static void define(Draft draft, BackupSql sql) {
+    private void define(Draft draft, BackupSql sql) {
         draft.definitions = draft.definitions.inserting(sql.shared, sql.saved.at(sql.needed));
         for (Definitions.Definition text : sql.saved.at(sql.widening)) draft.definitions = draft.definitions.with(text);
         sql.streams.forEach(draft::setStream);
+        for (TableDefinition table : sql.tables)
+            KeyedTables.create(draft, table, context.window(), context.view()::isUp);
     }
 
     private void start(Draft draft, BackupSql sql, List<String> restored, List<String> problems) {

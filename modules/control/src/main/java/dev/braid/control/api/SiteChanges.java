@@ -93,7 +93,8 @@ final class SiteChanges {
                 draft -> {
                     draft.suspendedSites.addAll(sites);
                     if (call.isForced()) draft.forcedSites.addAll(sites);
-                    if (draft.topology.trios().stream().allMatch(trio -> draft.suspendedSites.contains(trio.site())))
+                    if (draft.topology.trios().stream()
+                            .allMatch(trio -> trio.keepsTables() || draft.suspendedSites.contains(trio.site())))
                         throw new Refusal(409, "that would suspend every site that ingests");
                     List<Query> hopeful = stillCounting(sites).stream()
                             .filter(query -> !draft.triosFor(query.plan()).isEmpty())

@@ -19,6 +19,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -193,6 +194,15 @@ public record ClusterState(
                 .map(trio -> topology().site(topology().trio(trio).site()).region())
                 .distinct()
                 .sorted()
+                .toList();
+    }
+
+    /** A version's trios, and the table trio if it reads that. None of its windows can do without any of them. */
+    public List<Trio> sourcesOf(Query query) {
+        return Stream.concat(
+                        triosOf(query).stream(),
+                        Stream.ofNullable(
+                                query.plan().readsKeyedTable() ? topology().tableTrio() : null))
                 .toList();
     }
 

@@ -1,6 +1,7 @@
 package dev.braid.control.catalog;
 
 import dev.braid.catalog.Query;
+import dev.braid.operators.plan.Outline;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
@@ -55,6 +56,16 @@ public record Definitions(List<Definition> all, SortedMap<Digest, Integer> bindi
         var places = new BitSet();
         mark(places, names, place);
         return withTheirUses(places, outliner);
+    }
+
+    /** The texts that some statements need. Only these are bound again, since a large table takes seconds. */
+    public List<String> usedBy(List<Outline> statements, Outliner outliner) {
+        var names = new ArrayList<String>();
+        for (Outline statement : statements) {
+            names.add(statement.name());
+            names.addAll(statement.mentions());
+        }
+        return texts(reached(names, all.size(), outliner));
     }
 
     public List<String> texts() {
@@ -114,6 +125,16 @@ public record Definitions(List<Definition> all, SortedMap<Digest, Integer> bindi
         withTheirUses(needed, outliner);
         bound.replaceAll((_, place) -> needed.get(0, place).cardinality());
         return new Definitions(at(needed), bound);
+    }
+
+    /** With no text of this name. */
+    public Definitions without(String name) {
+        var kept = new BitSet();
+        for (int place = 0; place < all.size(); place++)
+            kept.set(place, !all.get(place).name().equals(name));
+        var bound = new TreeMap<>(bindings);
+        bound.replaceAll((_, place) -> kept.get(0, place).cardinality());
+        return new Definitions(at(kept), bound);
     }
 
     public List<Definition> at(BitSet places) {

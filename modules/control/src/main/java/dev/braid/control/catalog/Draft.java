@@ -2,6 +2,7 @@ package dev.braid.control.catalog;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
+import dev.braid.catalog.KeyedTable;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Placement;
 import dev.braid.catalog.Query;
@@ -24,12 +25,14 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The next version while it is being edited. */
 public final class Draft {
     public final long version;
     public final List<NodeId> members;
     public final List<StreamDefinition> streams;
+    public final List<KeyedTable> keyedTables;
     public final List<Query> queries;
     public final List<SharedJob> sharedJobs;
     public final List<Feed> feeds;
@@ -49,7 +52,7 @@ public final class Draft {
     public Definitions definitions;
     public Topology topology;
     public NodeId placer;
-    public long oneOffsSortedFrom;
+
     public long keepWindows;
     public long safeBeforeWindow;
     public long expiredBeforeWindow;
@@ -75,7 +78,7 @@ public final class Draft {
         safeBeforeWindow = catalog.safeBeforeWindow();
         revokedTokens = new TreeSet<>(catalog.revokedTokens());
         placer = base.placer();
-        oneOffsSortedFrom = catalog.oneOffsSortedFrom();
+        keyedTables = new ArrayList<>(catalog.keyedTables());
         expiredBeforeWindow = base.expiredBeforeWindow();
         nextQueryId = base.nextQueryId();
         definitions = base.definitions();
@@ -170,6 +173,13 @@ public final class Draft {
         definitions = definitions.with(new Definitions.Definition(declaration.name(), declaration.sql()));
     }
 
+    public @Nullable KeyedTable findTable(String name) {
+        return keyedTables.stream()
+                .filter(table -> table.name().equals(name))
+                .findFirst()
+                .orElse(null);
+    }
+
     public void setStream(StreamDefinition stream) {
         int index = streams.stream().map(StreamDefinition::name).toList().indexOf(stream.name());
         if (index < 0) streams.add(stream);
@@ -201,7 +211,7 @@ public final class Draft {
 
     /** Keeps a plan's input from a window on. That of a held trio reaches back further than the other trios' does. */
     public void keepInput(QueryPlan plan, long fromWindow) {
-        List<String> trios = Zones.trios(topology, plan);
+        List<String> trios = Zones.logs(topology, plan);
         feeds.replaceAll(feed -> feed.isHeld() && trios.contains(feed.trio())
                 ? feed.heldFrom(Math.min(feed.heldFromWindow(), fromWindow))
                 : feed);
@@ -323,7 +333,7 @@ public final class Draft {
                 safeBeforeWindow,
                 List.copyOf(revokedTokens),
                 List.copyOf(sharedJobs),
-                oneOffsSortedFrom);
+                List.copyOf(keyedTables));
         return new ClusterState(
                 catalog,
                 placer,

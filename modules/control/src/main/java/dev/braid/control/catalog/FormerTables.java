@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -70,10 +71,7 @@ record FormerTables(
     }
 
     private Table shared(Query version, StageTable latest) {
-        LatestTable fed = LatestTable.of(version.plan()).stream()
-                .filter(table -> table.stage() == latest.stage() && table.operator() == latest.operator())
-                .findFirst()
-                .orElseThrow();
+        LatestTable fed = Objects.requireNonNull(LatestTable.at(version.plan(), latest));
         String exact = fed.nameIn04(version.plan());
         String name = shares.containsKey(exact) ? exact : fed.nameIn03(version.plan());
         long first = shares.getOrDefault(name, version.inputFromWindow());

@@ -150,7 +150,7 @@ public final class QueryCodec {
         throw new MalformedException("no stage has the scope " + name);
     }
 
-    private static void writeSchema(WireWriter out, Schema schema) {
+    static void writeSchema(WireWriter out, Schema schema) {
         out.list(
                 schema.fields(),
                 (_, field) -> out.text(field.name())
@@ -159,7 +159,7 @@ public final class QueryCodec {
                         .u8(field.added() ? ADDED : field.nullable() ? NULLABLE : REQUIRED));
     }
 
-    private static Schema readSchema(WireReader in) {
+    static Schema readSchema(WireReader in) {
         return new Schema(Fields.readList(in, _ -> {
             String name = in.text();
             var type = new Type(in.oneOf(Type.Kind.values()), Fields.readInt(in));

@@ -40,7 +40,7 @@ final class StateCodec {
     private static final String EXPIRED = "expired";
     private static final String SHARED = "shared";
     private static final String SLICE_ORDERS = "slice-orders";
-    private static final String LEVEL = "level";
+    private static final String KEYED_TABLES = "keyed-tables";
     private static final String BINDINGS = "bindings";
     private static final String HELD_FEEDS = "held-feeds";
     private static final String FAILOVERS = "failovers";
@@ -131,8 +131,7 @@ final class StateCodec {
                         state.definitions().bindings().entrySet(),
                         (out, binding) -> out.digest(binding.getKey()).varint(binding.getValue()));
         Fields.writeTexts(section.apply(REVOKED), catalog.revokedTokens());
-        if (catalog.oneOffsSortedFrom() != Catalog.NOT_YET)
-            section.apply(LEVEL).varint(1).varint(catalog.oneOffsSortedFrom());
+        section.apply(KEYED_TABLES).list(catalog.keyedTables(), TableCodec::writeKeyed);
         section.apply(EXPIRED).varint(state.expiredBeforeWindow());
         section.apply(SLICE_ORDERS).list(state.sliceOrders(), (out, order) -> {
             Fields.writeOptional(out.text(order.query()).varint(order.stage()), order.zone(), WireWriter::text);
@@ -198,7 +197,7 @@ final class StateCodec {
                 head.safeBeforeWindow(),
                 sections.read(REVOKED, in -> TokenNames.idsAndNames(Fields.readTexts(in))),
                 List.copyOf(jobs),
-                sections.readOr(LEVEL, StateCodec::readOneOffsSortedFrom, Catalog.NOT_YET));
+                sections.readOr(KEYED_TABLES, in -> Fields.readList(in, TableCodec::readKeyed), List.of()));
         PendingCodec.Handovers handovers = sections.read(HANDOVERS, PendingCodec::readHandovers);
         return new ClusterState(
                 catalog,
@@ -327,11 +326,5 @@ final class StateCodec {
     private static SliceOrder readSliceOrder(WireReader in) {
         return new SliceOrder(
                 in.text(), Fields.readInt(in), Fields.readOptional(in, WireReader::text), Fields.readInt(in));
-    }
-
-    /** A number that is always 1 comes first. */
-    private static long readOneOffsSortedFrom(WireReader in) {
-        in.varint();
-        return in.varint();
     }
 }

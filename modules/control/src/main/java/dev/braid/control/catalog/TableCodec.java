@@ -1,20 +1,19 @@
 package dev.braid.control.catalog;
 
 import dev.braid.catalog.Baseline;
+import dev.braid.catalog.KeyedTable;
 import dev.braid.catalog.Table;
 import dev.braid.catalog.TableUse;
+import dev.braid.operators.plan.TableDefinition;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 
-/** Encodes the tables that a version reads. */
+/** Encodes tables, and what versions know of those that they read. */
 final class TableCodec {
     private TableCodec() {}
 
     static void write(WireWriter out, TableUse use) {
-        Table table = use.table();
-        out.varint(use.stage()).varint(use.operator());
-        out.text(table.id()).varint(table.firstWindow()).varint(table.inputFromWindow());
-        Fields.writeOptional(out, table.shareName(), WireWriter::text);
+        writeTable(out.varint(use.stage()).varint(use.operator()), use.table());
         Fields.writeOptional(out, use.baseline(), TableCodec::writeBaseline);
         Fields.writeOptional(out, use.proposed(), TableCodec::writeBaseline);
         Fields.writeOptional(out, use.reserve(), TableCodec::writeBaseline);
@@ -24,10 +23,37 @@ final class TableCodec {
         return new TableUse(
                 Fields.readInt(in),
                 Fields.readInt(in),
-                new Table(in.text(), in.varint(), in.varint(), Fields.readOptional(in, WireReader::text)),
+                readTable(in),
                 Fields.readOptional(in, TableCodec::readBaseline),
                 Fields.readOptional(in, TableCodec::readBaseline),
                 Fields.readOptional(in, TableCodec::readBaseline));
+    }
+
+    static void writeKeyed(WireWriter out, KeyedTable keyed) {
+        TableDefinition definition = keyed.definition();
+        var plan = new WireWriter();
+        QueryCodec.writePlan(plan, definition.plan());
+        QueryCodec.writeSchema(out.text(definition.name()), definition.columns());
+        writeTable(out.list(definition.key(), (_, column) -> out.varint(column)).bytes(plan.toBytes()), keyed.table());
+    }
+
+    static KeyedTable readKeyed(WireReader in) {
+        return new KeyedTable(
+                new TableDefinition(
+                        in.text(),
+                        QueryCodec.readSchema(in),
+                        Fields.readList(in, Fields::readInt),
+                        QueryCodec.readPlan(new WireReader(in.bytes()))),
+                readTable(in));
+    }
+
+    private static void writeTable(WireWriter out, Table table) {
+        out.text(table.id()).varint(table.firstWindow()).varint(table.inputFromWindow());
+        Fields.writeOptional(out, table.shareName(), WireWriter::text);
+    }
+
+    private static Table readTable(WireReader in) {
+        return new Table(in.text(), in.varint(), in.varint(), Fields.readOptional(in, WireReader::text));
     }
 
     private static void writeBaseline(WireWriter out, Baseline baseline) {

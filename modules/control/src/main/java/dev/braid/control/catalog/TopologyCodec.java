@@ -23,13 +23,15 @@ final class TopologyCodec {
             out.list(
                     site.gainedStreams().entrySet(),
                     (_, gained) -> out.text(gained.getKey()).varint(gained.getValue()));
+        if (topology.tableTrio() instanceof Trio trio) out.list(trio.members(), Fields::writeNode);
     }
 
     static Topology read(WireReader in) {
         try {
             var sites = new ArrayList<>(in.list(TopologyCodec::readSite));
             if (in.remaining() > 0) sites.replaceAll(site -> site.withStreams(site.streams(), readGainedStreams(in)));
-            return new Topology(sites);
+            var topology = new Topology(sites);
+            return in.remaining() > 0 ? topology.withTableTrio(Fields.readList(in, Fields::readNode)) : topology;
         } catch (IllegalArgumentException clash) {
             throw new MalformedException(String.valueOf(clash.getMessage()));
         }

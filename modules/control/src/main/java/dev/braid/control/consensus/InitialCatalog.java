@@ -14,6 +14,7 @@ import dev.braid.control.lifecycle.RegionalFeeds;
 import dev.braid.control.placement.Families;
 import dev.braid.control.placement.PlacementInput;
 import dev.braid.control.placement.WorkingPlacement;
+import dev.braid.control.table.KeyedTables;
 import dev.braid.control.table.TableChoice;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.SqlException;
@@ -60,9 +61,11 @@ public final class InitialCatalog {
                 long first = firstWindow - query.plan().latenessWindows();
                 draft.keepInput(query.plan(), first);
                 draft.queries.add(TableChoice.withEmptyTables(
-                                draft.newVersion(query.name(), query.sql(), query.plan(), first, first))
+                                draft, draft.newVersion(query.name(), query.sql(), query.plan(), first, first))
                         .with(Priority.PROTECTED));
-            } else draft.define(declaration, outliner);
+            } else if (declaration instanceof Planner.DeclaredTable table)
+                KeyedTables.declare(draft, table, outliner, firstWindow, _ -> true);
+            else draft.define(declaration, outliner);
         }
         for (SharedJob job : jobs) {
             Query fused = job.query();
@@ -83,6 +86,11 @@ public final class InitialCatalog {
             try {
                 for (Planner.Declaration declaration : planner.plan(defined.definitions.texts(), script.text())) {
                     declarations.add(declaration);
+                    if (declaration instanceof Planner.DeclaredChange || declaration instanceof Planner.Dropped)
+                        throw new MalformedException(
+                                script.name() + ": the cluster file's scripts can only declare; send `"
+                                        + declaration.sql().split("\\s", 2)[0]
+                                        + "` statements to the running cluster with `braid query create`");
                     if (!(declaration instanceof Planner.DeclaredQuery query)) {
                         defined.define(declaration, outliner);
                     } else if (RegionalFeeds.problemWith(query) instanceof String problem)

@@ -48,7 +48,7 @@ public final class ReportBuilder {
     private final Set<Partition> compared = new HashSet<>();
     private final Set<Long> running = new HashSet<>();
 
-    private List<String> lentToSuspendedSites = List.of();
+    private List<String> lentSeats = List.of();
     private long version;
     private boolean awaited;
 
@@ -78,9 +78,11 @@ public final class ReportBuilder {
     /** Call once the components have been given this version. */
     void follow(ClusterState state) {
         version = state.catalog().version();
-        lentToSuspendedSites = state.triosOf(self).stream()
-                .filter(trio -> state.suspendedSites().contains(trio.site())
-                        && !trio.site().equals(state.topology().siteOf(self).name()))
+        lentSeats = state.triosOf(self).stream()
+                .filter(trio -> trio.keepsTables()
+                        || (state.suspendedSites().contains(trio.site())
+                                && !trio.site()
+                                        .equals(state.topology().siteOf(self).name())))
                 .map(Trio::name)
                 .toList();
         compared.clear();
@@ -98,12 +100,11 @@ public final class ReportBuilder {
         return awaited;
     }
 
-    /** A retired site's trio may never merge again, and must not keep its neighbour from being ready. */
+    /** A retired site's trio may never merge again, and must not keep its neighbour from being ready. Nor must the table trio at a site that is cut off. */
     public boolean isIngestReady() {
         return ingest.ready()
-                || (!lentToSuspendedSites.isEmpty()
-                        && ingest.trios().stream()
-                                .allMatch(trio -> trio.ready() || lentToSuspendedSites.contains(trio.trio())));
+                || (!lentSeats.isEmpty()
+                        && ingest.trios().stream().allMatch(trio -> trio.ready() || lentSeats.contains(trio.trio())));
     }
 
     public NodeReport report(boolean detailed) {

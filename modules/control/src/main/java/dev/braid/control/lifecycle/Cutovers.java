@@ -72,7 +72,7 @@ final class Cutovers {
 
     /** Whether one of a version's trios obeys the hold, so that no node can finish a window past the present. */
     boolean isStarved(ClusterState state, Query version, Handover handover) {
-        return state.triosOf(version).stream()
+        return state.sourcesOf(version).stream()
                 .anyMatch(trio -> isMostOf(trio, member -> hasHeard(member, handover))
                         && trio.members().stream()
                                 .allMatch(member -> view.health(member) == Health.DOWN || hasHeard(member, handover)));
@@ -95,7 +95,7 @@ final class Cutovers {
 
     /** Whether enough nodes are up to {@linkplain #isConfirmed confirm} a planned end. */
     boolean canConfirmAhead(ClusterState state, Query query) {
-        return state.triosOf(query).stream().anyMatch(trio -> isMostOf(trio, view::isUp))
+        return state.sourcesOf(query).stream().anyMatch(trio -> isMostOf(trio, view::isUp))
                 || state.topology().sites().stream()
                         .filter(Site::consoles)
                         .flatMap(site -> site.nodes().stream())

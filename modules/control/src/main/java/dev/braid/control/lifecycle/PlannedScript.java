@@ -3,9 +3,7 @@ package dev.braid.control.lifecycle;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Definitions;
 import dev.braid.control.catalog.Outliner;
-import dev.braid.operators.plan.Outline;
 import dev.braid.operators.plan.Planner;
-import java.util.ArrayList;
 import java.util.List;
 
 /** @param basis the definitions that it was planned on */
@@ -15,13 +13,7 @@ public record PlannedScript(String sql, Definitions basis, Outliner outliner, Li
         var outliner = new Outliner(planner);
         outliner.read(state);
         Definitions basis = state.definitions();
-        var names = new ArrayList<String>();
-        for (Outline statement : planner.outline(sql)) {
-            names.add(statement.name());
-            names.addAll(statement.mentions());
-        }
-        // Only the definitions that it uses are bound again, since a large table takes seconds.
-        List<String> used = basis.texts(basis.reached(names, basis.all().size(), outliner));
+        List<String> used = basis.usedBy(planner.outline(sql), outliner);
         List<Planner.Declaration> declarations = planner.planStartingAt(used, sql, startMillis);
         declarations.forEach(declaration -> outliner.of(declaration.sql()));
         return new PlannedScript(sql, basis, outliner, declarations);

@@ -16,6 +16,7 @@ import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.placement.Families;
+import dev.braid.control.table.KeyedTables;
 import dev.braid.control.table.TableChoice;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
@@ -47,11 +48,18 @@ public final class ScriptEditor {
     /** @param from the first window of the queries that it creates, if that isn't the present */
     public void declare(Draft draft, PlannedScript script, OptionalLong from) {
         edit(draft, script.basis(), script.outliner(), () -> {
-            for (Planner.Declaration declaration : script.declarations()) {
-                if (declaration instanceof Planner.DeclaredQuery query)
-                    declareQuery(draft, query, draft.definitions.all().size(), from);
-                else draft.define(declaration, script.outliner());
-            }
+            for (Planner.Declaration declaration : script.declarations())
+                switch (declaration) {
+                    case Planner.DeclaredQuery query ->
+                        declareQuery(draft, query, draft.definitions.all().size(), from);
+                    case Planner.DeclaredTable table ->
+                        KeyedTables.declare(draft, table, script.outliner(), Windows.of(view.millis()), view::isUp);
+                    case Planner.DeclaredStream _, Planner.DeclaredName _ ->
+                        draft.define(declaration, script.outliner());
+                    case Planner.Dropped dropped -> Drops.drop(draft, dropped.name(), script.outliner());
+                    // The node that took the script makes these afterwards.
+                    case Planner.DeclaredChange _ -> {}
+                }
         });
     }
 
@@ -97,12 +105,13 @@ public final class ScriptEditor {
                                     : "none ingests it. Declare it in a script of its own, add it to a site's `streams`, and run `braid site add`"));
         }
         if (RegionalFeeds.problemWith(declared) instanceof String problem) throw new Refusal(422, problem);
-        if (draft.triosFor(query.plan()).isEmpty())
+        if (draft.triosFor(query.plan()).isEmpty()
+                && !Zones.trios(draft.topology, query.plan()).isEmpty())
             throw new Refusal(422, "every site that " + query.name() + " reads is suspended");
     }
 
     /** The newest version of each query that exists, and those that may be about to take its place. */
-    private static List<Query> mayBeBackedUp(Draft draft) {
+    static List<Query> mayBeBackedUp(Draft draft) {
         var queries = new ArrayList<>(draft.toState().existingQueries());
         for (Handover handover : draft.handovers) if (handover.successor() != null) queries.add(handover.successor());
         queries.removeIf(Query::isRegionalFeed);

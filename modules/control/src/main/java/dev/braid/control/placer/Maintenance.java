@@ -68,7 +68,7 @@ final class Maintenance {
         for (Query query : state.catalog().queriesAndJobs()) {
             if (!holdsOnlyItsOwnSites(state, query)) continue;
             apart.add(query.id());
-            for (String trio : Zones.trios(state.topology(), query.plan()))
+            for (String trio : Zones.logs(state.topology(), query.plan()))
                 waiting.computeIfAbsent(trio, _ -> new HashSet<>()).add(query.id());
         }
         long safe = neededFrom(state, query -> !apart.contains(query.id()), keepWindows, fitsFrom);
@@ -99,10 +99,11 @@ final class Maintenance {
 
     /** A query that reads suspended sites alone may wait for ever. */
     private static boolean holdsOnlyItsOwnSites(ClusterState state, Query query) {
-        if (state.suspendedSites().isEmpty()) return false;
-        return Zones.trios(state.topology(), query.plan()).stream()
-                .allMatch(trio -> state.suspendedSites()
-                        .contains(state.topology().trio(trio).site()));
+        List<String> trios = Zones.trios(state.topology(), query.plan());
+        return !trios.isEmpty()
+                && trios.stream()
+                        .allMatch(trio -> state.suspendedSites()
+                                .contains(state.topology().trio(trio).site()));
     }
 
     /** The oldest window of input that these versions or their successors may need, or 0 if that isn't known. */

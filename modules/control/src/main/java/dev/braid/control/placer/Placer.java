@@ -53,7 +53,6 @@ public final class Placer {
                 new Migrations(loop, view, fitness, catchUps, incidents, sizing, reconciler)::advance);
 
         final List<Passes.Pass> everySecond = List.of(
-                (_, draft) -> OneOffOrder.advance(draft, view),
                 new StoredTexts(loop, planner)::review,
                 querySites::renewVersions,
                 querySites::openGainedStreams,

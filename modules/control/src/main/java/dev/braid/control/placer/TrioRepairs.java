@@ -8,11 +8,13 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.messaging.Seconds;
+import dev.braid.control.table.KeyedTables;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives the seat of a trio's member that has been dead for ten minutes to a spare node of the trio's site. */
+/** Gives the seat of a trio's member that has been dead for ten minutes to a spare node of the trio's site, or for the table trio of any. */
 final class TrioRepairs {
     private static final Logger LOG = LoggerFactory.getLogger(TrioRepairs.class);
 
@@ -25,7 +27,9 @@ final class TrioRepairs {
         for (Trio trio : state.topology().trios())
             for (NodeId member : trio.members()) {
                 if (view.silentNanos(member) < DEAD_NANOS || !isFencedOff(trio, member, view)) continue;
-                NodeId heir = spare(state, trio, view, fitness);
+                NodeId heir = trio.keepsTables()
+                        ? tableSpare(draft, trio, member, view, fitness)
+                        : spare(state, trio, view, fitness);
                 if (heir == null) continue;
                 LOG.warn("{} has been dead for ten minutes, so {} takes its seat in {}", member, heir, trio.name());
                 draft.topology = draft.topology.withSeat(trio, member, heir);
@@ -50,5 +54,14 @@ final class TrioRepairs {
             if (state.triosOf(node.id()).isEmpty() && view.report(node.id()) != null && fitness.isUsable(node.id()))
                 return node.id();
         return null;
+    }
+
+    private static @Nullable NodeId tableSpare(
+            Draft draft, Trio trio, NodeId dead, ClusterView view, NodeFitness fitness) {
+        List<NodeId> staying =
+                trio.members().stream().filter(member -> !member.equals(dead)).toList();
+        return KeyedTables.candidates(draft, staying, node -> view.report(node) != null && fitness.isUsable(node))
+                .findFirst()
+                .orElse(null);
     }
 }

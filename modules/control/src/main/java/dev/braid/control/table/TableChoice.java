@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,12 +63,14 @@ public final class TableChoice {
     }
 
     /** For a version of a new cluster, which has no earlier table. */
-    public static Query withEmptyTables(Query version) {
+    public static Query withEmptyTables(Draft draft, Query version) {
         return version.withTables(StageTable.all(version.plan()).stream()
-                .map(latest -> {
-                    Table table = emptyTable(latest, version.plan(), version.firstWindow(), version.inputFromWindow());
-                    return TableUse.of(latest, table);
-                })
+                .map(latest -> TableUse.of(
+                        latest,
+                        Objects.requireNonNullElseGet(
+                                keyedTable(draft, latest, version.plan()),
+                                () -> emptyTable(
+                                        latest, version.plan(), version.firstWindow(), version.inputFromWindow()))))
                 .toList());
     }
 
@@ -111,18 +114,27 @@ public final class TableChoice {
     private List<TableUse> tablesFor(QueryPlan plan, long firstWindow, long inputFromWindow) {
         var uses = new ArrayList<TableUse>();
         for (StageTable latest : StageTable.all(plan)) {
-            Table table = Stream.concat(followed().stream().map(TableUse::table), keptByOthers(firstWindow))
-                    .filter(kept -> latest.canRead(kept.id()) && kept.firstWindow() <= firstWindow)
-                    .findFirst()
+            Table table = Optional.ofNullable(keyedTable(draft, latest, plan))
+                    .or(() -> Stream.concat(followed().stream().map(TableUse::table), keptByOthers(firstWindow))
+                            .filter(kept -> latest.canRead(kept.id()) && kept.firstWindow() <= firstWindow)
+                            .findFirst())
                     .orElseGet(() -> emptyTable(latest, plan, firstWindow, inputFromWindow));
             uses.add(TableUse.of(latest, table));
         }
         return List.copyOf(uses);
     }
 
+    private static @Nullable Table keyedTable(Draft draft, StageTable latest, QueryPlan plan) {
+        String name = LatestTable.at(plan, latest) instanceof LatestTable fed
+                ? plan.stages().get(fed.siteStage()).keyedTable()
+                : null;
+        return name == null
+                ? null
+                : Objects.requireNonNull(draft.findTable(name)).table();
+    }
+
     private static Table emptyTable(StageTable latest, QueryPlan plan, long firstWindow, long inputFromWindow) {
-        return LatestTable.of(plan).stream()
-                        .anyMatch(fed -> fed.stage() == latest.stage() && fed.operator() == latest.operator())
+        return LatestTable.at(plan, latest) != null
                 ? Table.ofShares(latest.id(), firstWindow)
                 : new Table(latest.id(), firstWindow, inputFromWindow, null);
     }
@@ -167,7 +179,7 @@ public final class TableChoice {
                 .toList();
         return !ended.isEmpty()
                 && uses.stream()
-                        .filter(use -> isNew(use.table()))
+                        .filter(use -> !use.table().isKeyed() && isNew(use.table()))
                         .map(use -> StageTable.outline(plan, use.stage(), use.operator()))
                         .anyMatch(outline -> ended.stream().anyMatch(outline::resembles));
     }
@@ -181,6 +193,7 @@ public final class TableChoice {
     private List<TableUse> ending(QueryPlan plan) {
         List<StageTable> latests = followed().isEmpty() ? List.of() : StageTable.all(plan);
         return followed().stream()
+                .filter(use -> !use.table().isKeyed())
                 .filter(use -> latests.stream()
                         .noneMatch(latest -> latest.canRead(use.table().id())))
                 .toList();

@@ -28,6 +28,15 @@ public record LatestTable(int stage, int operator, int edge, int siteStage, List
         return List.copyOf(tables);
     }
 
+    /** Null if its changes don't come straight from a site stage. */
+    public static @Nullable LatestTable at(QueryPlan plan, StageTable table) {
+        return find(
+                plan,
+                table.stage(),
+                Program.decode(plan.stages().get(table.stage()).program()).operators(),
+                table.operator());
+    }
+
     /** Nodes ask on their loop, so most programs must not be decoded. */
     public static boolean mentionsLatest(Stage stage) {
         return new String(stage.program(), StandardCharsets.ISO_8859_1).contains(Operator.Latest.class.getSimpleName());

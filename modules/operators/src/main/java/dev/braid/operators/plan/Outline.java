@@ -12,7 +12,12 @@ public record Outline(Kind kind, String name, Set<String> mentions) {
     public enum Kind {
         STREAM,
         QUERY,
-        /** A view, table or function. */
+        /** A table with a primary key. */
+        TABLE,
+        /** An INSERT or a DELETE, which names its table. */
+        CHANGE,
+        DROP,
+        /** A view, fixed table or function. */
         OTHER
     }
 }

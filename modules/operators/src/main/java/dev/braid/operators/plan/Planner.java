@@ -18,6 +18,15 @@ public interface Planner {
     /** A view, table or function: something that only later SQL uses. Without {@code replace}, one that exists stays as it is. */
     record DeclaredName(String name, String sql, boolean replace) implements Declaration {}
 
+    /** A table with a primary key. */
+    record DeclaredTable(String name, String sql, TableDefinition table) implements Declaration {}
+
+    /** An {@code INSERT} or a {@code DELETE}, with its table's name. It declares nothing, and later scripts don't get its text. */
+    record DeclaredChange(String name, String sql, TableChange change) implements Declaration {}
+
+    /** A {@code DROP} of a name that exists, as it was declared. */
+    record Dropped(String name, String sql) implements Declaration {}
+
     /**
      * A query. If {@code replace}, it may take the place of one with its name.
      *
@@ -45,6 +54,11 @@ public interface Planner {
     /** The same for a text that an earlier release ran. It is spared new checks of its spelling, and refused if its meaning has changed. */
     default List<Declaration> planStored(List<String> earlier, String script) {
         return plan(earlier, script);
+    }
+
+    /** Plans a script's changes to tables, and passes over its other statements. */
+    default List<DeclaredChange> planChanges(List<String> earlier, String script) {
+        throw new UnsupportedOperationException();
     }
 
     /** One for each statement. It is much quicker than planning, and throws only for text that has no tokens. */

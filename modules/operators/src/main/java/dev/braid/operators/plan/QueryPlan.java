@@ -11,6 +11,15 @@ public record QueryPlan(int encodingVersion, Schema output, List<Stage> stages, 
         this(encodingVersion, output, stages, QueryOptions.DEFAULT);
     }
 
+    /** How far behind its trio's log a site stage reads. A table with a primary key has no late rows to wait for. */
+    public long latenessWindows(int stage) {
+        return stages.get(stage).keyedTable() == null ? latenessWindows() : 0;
+    }
+
+    public boolean readsKeyedTable() {
+        return stages.stream().anyMatch(stage -> stage.keyedTable() != null);
+    }
+
     public boolean hasUnboundedHistory() {
         return stages.stream().anyMatch(stage -> stage.historyWindows() == Stage.UNBOUNDED);
     }
@@ -56,7 +65,8 @@ public record QueryPlan(int encodingVersion, Schema output, List<Stage> stages, 
     /** The plan of a regional feed: the same stages, over the rows of one region's sites. */
     public QueryPlan within(String region) {
         List<Stage> narrowed = stages.stream()
-                .map(stage -> stage.scope() == Stage.Scope.SITE || stage.scope() == Stage.Scope.REGION
+                .map(stage -> (stage.scope() == Stage.Scope.SITE && stage.keyedTable() == null)
+                                || stage.scope() == Stage.Scope.REGION
                         ? stage.with(stage.reach().within(region))
                         : stage)
                 .toList();

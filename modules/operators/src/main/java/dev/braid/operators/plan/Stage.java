@@ -24,6 +24,11 @@ public record Stage(
         byte[] program) {
     public static final int UNBOUNDED = Integer.MAX_VALUE;
 
+    /** The table with a primary key whose changes a site stage reads, if it does. */
+    public @Nullable String keyedTable() {
+        return TableDefinition.tableOf(stream);
+    }
+
     /** Whether new slices could take over from those that run, by replaying its history. */
     public boolean canBeResliced() {
         return splittable && historyWindows != UNBOUNDED;

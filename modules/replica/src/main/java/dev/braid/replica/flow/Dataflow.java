@@ -117,7 +117,7 @@ public final class Dataflow {
     public long firstFrame(Query query, int stage, String zone) {
         long first = query.inputFromWindow();
         return query.plan().stages().get(stage).stream() instanceof String stream
-                ? Math.max(first, firstRows(zone, stream) - query.plan().latenessWindows())
+                ? Math.max(first, firstRows(zone, stream) - query.plan().latenessWindows(stage))
                 : first;
     }
 

@@ -21,7 +21,6 @@ import dev.braid.replica.output.Outlets;
 import dev.braid.replica.resources.Worker;
 import dev.braid.replica.run.StageContext;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -73,8 +72,11 @@ final class SiteStage {
         this.idle = idle;
         loop = context.loop();
         retains = retainedWindows(query, partition.stage()) > 0;
-        stream = Objects.requireNonNull(query.plan().stages().get(partition.stage()).stream());
-        feedsTable = code.tables().stream().anyMatch(table -> table.siteStage() == partition.stage());
+        stream = query.logStreamOf(partition.stage());
+        // A change to a table with a primary key that turns out late is made again.
+        feedsTable = code.tables().stream()
+                .anyMatch(table -> table.siteStage() == partition.stage()
+                        && !code.tableOf(table).isKeyed());
         limit = Horizons.limit(query, partition.stage());
         worker = new Worker(context.meter(), code, failed);
         outlets = new Outlets(

@@ -127,10 +127,11 @@ final class Compaction {
         work(
                 () -> {
                     gathering().changes().add(gathering().runner().run(sealed.window(), sealed.batches()));
-                    gathering()
-                            .runner()
-                            .runLate(sealed.arrivals())
-                            .forEach(gathering().changes()::add);
+                    if (source.takesLateRows())
+                        gathering()
+                                .runner()
+                                .runLate(sealed.arrivals())
+                                .forEach(gathering().changes()::add);
                     long bytes = gathering().changes().heapBytes();
                     room.resize(bytes);
                     return bytes;

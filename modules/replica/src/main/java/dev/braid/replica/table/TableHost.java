@@ -1,16 +1,21 @@
 package dev.braid.replica.table;
 
 import dev.braid.catalog.Catalog;
+import dev.braid.catalog.KeyedTable;
+import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
 import dev.braid.catalog.Table;
 import dev.braid.catalog.TableUse;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SealedLog;
+import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.plan.LatestTable;
+import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.overlay.StreamKey;
@@ -31,7 +36,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the tables that this node's trios feed, for as long as some query reads them or may be mended to. A suspended site
+ * Keeps the tables that this node's trios feed, for as long as some query reads them or may be mended to, or until they are dropped. A suspended site
  * keeps its own up to date as well, so that they are whole when it is resumed.
  */
 public final class TableHost {
@@ -67,7 +72,7 @@ public final class TableHost {
         this.lost = lost;
     }
 
-    public void follow(Dataflow flow, Function<Query, QueryCode> code) {
+    public void follow(Dataflow flow, Function<Query, QueryCode> code, Function<QueryPlan, CompiledQuery> compiler) {
         Catalog catalog = flow.catalog();
         var wanted = new HashMap<TableName, List<Reader>>();
         for (Trio trio : catalog.topology().trios()) {
@@ -78,19 +83,24 @@ public final class TableHost {
             List<NodeId> mates = trio.members().stream()
                     .filter(member -> !member.equals(self))
                     .toList();
+            for (KeyedTable keyed : trio.keepsTables() ? catalog.keyedTables() : List.<KeyedTable>of())
+                keep(keyed, site, log, compiler, wanted).follow(mates, catalog.keepWindows());
+
             for (Query query : catalog.queries())
                 for (LatestTable table :
                         catalog.keepsTables(query) ? code.apply(query).sharedTables() : List.<LatestTable>of()) {
                     Stage stage = query.plan().stages().get(table.siteStage());
                     // A site that doesn't ingest the stream keeps an empty share, which it needs if it ever does.
                     if (!stage.reach().includes(site.region(), site.name())) continue;
+                    // A table with a primary key stays after its drop for the last windows of a version that has ended.
+                    if (trio.keepsTables() != (stage.keyedTable() != null)) continue;
                     Table read = code.apply(query).tableOf(table);
                     var name = TableName.of(read, trio.name());
                     long first = Math.max(
                             name.firstWindow(),
-                            flow.firstSeal(trio.name()) - query.plan().latenessWindows());
+                            flow.firstSeal(trio.name()) - query.plan().latenessWindows(table.siteStage()));
                     var source = new TableSource(
-                            table, code.apply(query), Objects.requireNonNull(stage.stream()), site, first);
+                            table, code.apply(query), query.logStreamOf(table.siteStage()), site, first);
                     tableFor(name, source, log).follow(mates, catalog.keepWindows());
                     wanted.computeIfAbsent(name, _ -> new ArrayList<>()).add(new Reader(query, read));
                 }
@@ -100,8 +110,32 @@ public final class TableHost {
         wanted.forEach(this::noteMisled);
     }
 
+    /** Its own plan stands for a query, since it may have no reader. */
+    private TrioTable keep(
+            KeyedTable keyed,
+            Site site,
+            SealedLog log,
+            Function<QueryPlan, CompiledQuery> compiler,
+            Map<TableName, List<Reader>> wanted) {
+        var name = TableName.of(keyed.table(), Topology.TABLES);
+        wanted.put(name, new ArrayList<>());
+        if (tables.get(name) instanceof TrioTable kept && kept.trioLog.equals(log)) return kept;
+
+        QueryPlan plan = keyed.definition().plan();
+        long first = name.firstWindow();
+        Query owner = new Query(
+                        0, keyed.name(), "", plan, first, Query.OPEN, null, Query.OPEN, first, List.of(), List.of())
+                .with(Priority.PROTECTED);
+        return tableFor(
+                name,
+                new TableSource(
+                        LatestTable.of(plan).getFirst(), new QueryCode(owner, compiler), keyed.stream(), site, first),
+                log);
+    }
+
     /** 0.3 gave some different tables one name, and filled it by the oldest version. Once one has been replaced, that may have been either. */
     private void noteMisled(TableName name, List<Reader> readers) {
+        if (readers.isEmpty()) return;
         String oldest = readers.getFirst().table().id();
         List<Reader> others = readers.stream()
                 .filter(reader -> !reader.table().id().equals(oldest))
@@ -118,10 +152,15 @@ public final class TableHost {
             return StopReasons.stateLost(
                     "an earlier release stored its table and another under one name, so their rows may be mixed");
         for (TableUse use : query.tables())
-            for (String trio : use.table().hasShares() ? query.trios() : List.<String>of())
+            for (String trio : triosWithShares(query, use.table()))
                 if (tables.get(TableName.of(use.table(), trio)) instanceof TrioTable kept && kept.failure() != null)
                     return kept.failure();
         return null;
+    }
+
+    private static List<String> triosWithShares(Query query, Table table) {
+        if (table.isKeyed()) return List.of(Topology.TABLES);
+        return table.hasShares() ? query.trios() : List.of();
     }
 
     public boolean isCopying() {

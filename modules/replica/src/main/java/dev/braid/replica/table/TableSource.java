@@ -1,6 +1,7 @@
 package dev.braid.replica.table;
 
 import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
 import dev.braid.operators.Compactor;
 import dev.braid.operators.SiteRunner;
 import dev.braid.operators.plan.LatestTable;
@@ -12,6 +13,11 @@ import dev.braid.replica.flow.QueryCode;
  * @param firstWindow the first that both the table and the trio have
  */
 record TableSource(LatestTable table, QueryCode code, String stream, Site site, long firstWindow) {
+    /** A change to a table with a primary key that turns out late is made again. */
+    boolean takesLateRows() {
+        return !site.name().equals(Topology.TABLES);
+    }
+
     SiteRunner newRunner() {
         return code.get().siteRunner(table.siteStage(), site.region(), site.name());
     }

@@ -82,7 +82,8 @@ final class TrioTable {
         this.name = name;
         this.source = source;
         trioLog = log;
-        this.log = log.delayedBy(source.code().query().plan().latenessWindows());
+        this.log = log.delayedBy(
+                source.code().query().plan().latenessWindows(source.table().siteStage()));
         this.lost = lost;
         checkpoints = new TableCheckpoints(platform, name);
     }

@@ -110,7 +110,7 @@ class FencedStreamsTest {
                         0,
                         List.of(),
                         List.of(job),
-                        0),
+                        List.of()),
                 NODE);
     }
 

@@ -19,6 +19,11 @@ public final class RememberingPlanner implements Planner {
     }
 
     @Override
+    public List<DeclaredChange> planChanges(List<String> earlier, String script) {
+        return planner.planChanges(earlier, script);
+    }
+
+    @Override
     public List<Outline> outline(String script) {
         return planner.outline(script);
     }

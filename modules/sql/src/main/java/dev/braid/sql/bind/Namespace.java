@@ -19,7 +19,7 @@ public record Namespace(
     }
 
     /** A copy that also has an item of a {@code WITH}. */
-    Namespace with(String name, Relation relation) {
+    public Namespace with(String name, Relation relation) {
         var more = new TreeMap<>(relations);
         more.put(name, relation);
         return new Namespace(more, functions, ofEarlierRelease);

@@ -33,19 +33,32 @@ public final class Outlines {
 
     private Outline statement() {
         boolean alters = token.is("ALTER");
-        while (Stream.of("CREATE", "OR", "REPLACE", "ALTER").anyMatch(token::is)) take();
+        boolean changes = token.is("INSERT") || token.is("DELETE");
+        boolean drops = token.is("DROP");
+        while (Stream.of("CREATE", "OR", "REPLACE", "ALTER", "INSERT", "DELETE", "DROP")
+                .anyMatch(token::is)) take();
         SqlToken kind = take();
-        String name = take().text();
+        SqlToken named = take();
+        if (drops && named.is("IF") && token.is("EXISTS")) {
+            take();
+            named = take();
+        }
+        String name = named.text();
+        boolean keyed = false;
         var mentions = new TreeSet<String>();
-        boolean selects = kind.is("VIEW") || kind.is("QUERY");
+        boolean selects = kind.is("VIEW") || kind.is("QUERY") || kind.is("FROM");
         for (SqlToken before = kind; !token.is(";") && token.kind() != SqlToken.Kind.END; ) {
             SqlToken word = take();
             if (selects
                     && (word.kind() == SqlToken.Kind.WORD || word.kind() == SqlToken.Kind.QUOTED_NAME)
                     && (token.is("(") || BEFORE_COLUMNS.stream().noneMatch(before::is)))
                 mentions.add(word.text().toLowerCase(Locale.ROOT));
+            keyed |= kind.is("TABLE") && before.is("PRIMARY") && word.is("KEY");
             before = word;
         }
+        if (changes) return new Outline(Outline.Kind.CHANGE, name, mentions);
+        if (drops) return new Outline(Outline.Kind.DROP, name, Set.of());
+        if (keyed) return new Outline(Outline.Kind.TABLE, name, Set.of());
         if (kind.is("STREAM"))
             return new Outline(Outline.Kind.STREAM, name, alters ? Set.of(name.toLowerCase(Locale.ROOT)) : Set.of());
         return new Outline(kind.is("QUERY") ? Outline.Kind.QUERY : Outline.Kind.OTHER, name, mentions);

@@ -35,7 +35,9 @@ public final class Script {
         while (true) {
             SqlToken token = lexer.next();
             if (!token.is(";") && token.kind() != SqlToken.Kind.END) {
-                if (tokens.size() == MAX_TABLE_TOKENS) throw token.at().refuse("this statement is too long");
+                // The script's length bounds an INSERT, which Calcite never sees.
+                if (tokens.size() == MAX_TABLE_TOKENS && !tokens.getFirst().is("INSERT"))
+                    throw token.at().refuse("this statement is too long");
                 tokens.add(token);
                 continue;
             }
@@ -54,6 +56,11 @@ public final class Script {
         if (in.peek().is("SELECT") || in.peek().is("WITH"))
             throw in.peek().at().refuse("a query needs a name: write CREATE QUERY name AS before it");
         if (in.skip("ALTER")) return alteration();
+        if (in.skip("INSERT")) return insertion();
+        if (in.skip("DELETE")) return deletion();
+        if (in.skip("DROP")) return drop();
+        if (in.peek().is("UPDATE"))
+            throw in.peek().at().refuse("there is no UPDATE; INSERT replaces the row with its key");
         in.expect("CREATE");
         boolean replace = in.skip("OR");
         if (replace) in.expect("REPLACE");
@@ -68,10 +75,41 @@ public final class Script {
             case "STREAM" -> new Statement.Stream(StreamSyntax.stream(name.text(), in));
             case "QUERY" -> QuerySyntax.query(in, () -> select(MAX_SELECT_TOKENS));
             case "VIEW" -> new Statement.View(select(MAX_SELECT_TOKENS));
-            case "TABLE" -> new Statement.Table(StreamSyntax.tableColumns(in), select(MAX_TABLE_TOKENS));
+            case "TABLE" -> TableSyntax.table(in, () -> select(MAX_TABLE_TOKENS));
             default -> function();
         };
         return new Statement(name.text(), name.at(), textFrom(all.getFirst()), replace, body);
+    }
+
+    private Statement insertion() {
+        in.expect("INTO");
+        SqlToken name = in.name("a table's name");
+        return new Statement(name.text(), name.at(), textFrom(all.getFirst()), false, TableSyntax.insert(in));
+    }
+
+    /** Its rows are those of the same text as a SELECT, which begins so that the places of mistakes stay right. */
+    private Statement deletion() {
+        SqlToken from = in.peek();
+        in.expect("FROM");
+        SqlToken name = in.name("a table's name");
+        checkSize(new SqlTokens(all), MAX_SELECT_TOKENS);
+        String select = "SELECT*";
+        var at = new Position(from.at().line(), Math.max(1, from.at().column() - select.length()));
+        var rows = TableSyntax.hasCondition(in) ? new Statement.Select(select + textFrom(from), at) : null;
+        return new Statement(name.text(), name.at(), textFrom(all.getFirst()), false, new Statement.Delete(rows));
+    }
+
+    private Statement drop() {
+        if (in.peek().is("QUERY"))
+            throw in.peek().at().refuse("drop a query with `braid query drop`, or DELETE /v1/queries/NAME");
+        if (Stream.of("STREAM", "VIEW", "TABLE", "FUNCTION").noneMatch(in.peek()::is))
+            throw in.expected("STREAM, VIEW, TABLE or FUNCTION");
+        String kind = in.take().text().toUpperCase(Locale.ROOT);
+        boolean ifExists = in.peekSecond().is("EXISTS") && in.skip("IF") && in.skip("EXISTS");
+        SqlToken name = in.name("a name");
+        in.expectEnd();
+        return new Statement(
+                name.text(), name.at(), textFrom(all.getFirst()), false, new Statement.Drop(kind, ifExists));
     }
 
     private Statement alteration() {
@@ -90,16 +128,21 @@ public final class Script {
         in.expect("AS");
         SqlToken first = in.peek();
         if (first.kind() == SqlToken.Kind.END) throw in.expected("a SELECT");
+        checkSize(in, maxTokens);
+        return new Statement.Select(textFrom(first), first.at());
+    }
+
+    /** Takes the rest of the tokens. */
+    private void checkSize(SqlTokens rest, int maxTokens) {
         if (all.size() > maxTokens)
-            throw first.at().refuse("this has over " + maxTokens + " words and signs; divide it into views");
+            throw rest.peek().at().refuse("this has over " + maxTokens + " words and signs; divide it into views");
         int depth = 0;
-        for (SqlToken token = in.take(); token.kind() != SqlToken.Kind.END; token = in.take()) {
+        for (SqlToken token = rest.take(); token.kind() != SqlToken.Kind.END; token = rest.take()) {
             if (token.is("CREATE")) throw token.at().refuse("a semicolon is missing before CREATE");
             if (token.is(")")) depth--;
             if (token.is("(") && ++depth > MAX_NESTING)
                 throw token.at().refuse("parentheses may nest at most " + MAX_NESTING + " deep");
         }
-        return new Statement.Select(textFrom(first), first.at());
     }
 
     private Statement.Function function() {

@@ -19,6 +19,10 @@ final class SqlTokens {
         return tokens.get(next);
     }
 
+    SqlToken peekSecond() {
+        return tokens.get(Math.min(next + 1, tokens.size() - 1));
+    }
+
     SqlToken take() {
         SqlToken token = peek();
         if (token.kind() != SqlToken.Kind.END) next++;

@@ -4,10 +4,12 @@ import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.QueryOptions;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One {@code CREATE} or {@code ALTER} statement.
+ * One statement.
  *
  * @param at where its name is
  * @param sql its whole text
@@ -46,6 +48,27 @@ public record Statement(String name, Position at, String sql, boolean replace, B
 
     /** Fixed rows. */
     public record Table(Schema schema, Select values) implements Body {}
+
+    /** Rows that statements change. */
+    public record KeyedTable(Schema schema, List<Integer> key) implements Body {}
+
+    /** Changes the rows of the table with the statement's name. */
+    public sealed interface Change extends Body {}
+
+    /** @param columns empty for all, in their order */
+    public record Insert(List<Word> columns, List<List<Constant>> rows) implements Change {}
+
+    /** @param rows those that go, or null for all */
+    public record Delete(@Nullable Select rows) implements Change {}
+
+    /** @param kind STREAM, VIEW, TABLE or FUNCTION */
+    public record Drop(String kind, boolean ifExists) implements Body {}
+
+    /** A name, and where it is. */
+    public record Word(String text, Position at) {}
+
+    /** Quoted text, or else a number, true, false or null as JSON has them. */
+    public record Constant(String text, boolean isQuoted, Position at) {}
 
     /** A static Java method. */
     public record Function(String className, String method) implements Body {}

@@ -28,7 +28,7 @@ public final class StreamSyntax {
 
     static StreamDefinition stream(String name, SqlTokens in) {
         Position at = in.peek().at();
-        var fields = new ArrayList<>(columns(in, true));
+        var fields = new ArrayList<>(columns(in));
         int ts = new Schema(fields).indexOf("ts");
         if (ts < 0 || !fields.remove(ts).type().equals(Type.TIMESTAMP))
             throw at.refuse("a stream needs the column ts TIMESTAMP");
@@ -55,16 +55,12 @@ public final class StreamSyntax {
         return new Field(field.name(), field.type(), true, true);
     }
 
-    static Schema tableColumns(SqlTokens in) {
-        return new Schema(List.copyOf(columns(in, false)));
-    }
-
-    private static List<Field> columns(SqlTokens in, boolean ofStream) {
+    private static List<Field> columns(SqlTokens in) {
         var seen = new HashSet<String>();
-        return in.list(() -> column(in, ofStream, seen));
+        return in.list(() -> column(in, true, seen));
     }
 
-    private static Field column(SqlTokens in, boolean ofStream, Set<String> seen) {
+    static Field column(SqlTokens in, boolean ofStream, Set<String> seen) {
         SqlToken name = in.name("a column's name");
         String folded = name.text().toLowerCase(Locale.ROOT);
         if (ofStream && StreamDefinition.IMPLICIT_COLUMNS.contains(folded))

@@ -1,0 +1,102 @@
+package dev.braid.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.agent.formats.Csv;
+import dev.braid.agent.formats.TextInput;
+import dev.braid.agent.formats.TextValues;
+import dev.braid.client.RowValues;
+import dev.braid.frame.Field;
+import dev.braid.frame.JsonRows;
+import dev.braid.frame.Rows;
+import dev.braid.frame.Schema;
+import dev.braid.frame.Type;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code braid table}. */
+@Command(name = "table", description = "Lists, loads and prints the tables that have a primary key.")
+public final class TableCommand extends Group {
+    @Command(description = "Lists the tables.")
+    int list(@Mixin Connection cluster) throws IOException {
+        cluster.show(
+                cluster.get("tables"),
+                page -> Screen.table(
+                        page.path("tables"),
+                        "TABLE,PRIMARY KEY,COLUMNS",
+                        table -> List.of(
+                                table.path("table").asText(),
+                                Screen.join(table.path("primary_key")),
+                                String.join(", ", table.path("columns").findValuesAsText("name")))));
+        return 0;
+    }
+
+    @Command(
+            description =
+                    "Inserts the rows of a CSV file, whose header names the columns. A bad row stops it before any is sent.")
+    int load(
+            @Mixin Connection cluster,
+            @Parameters(paramLabel = "TABLE") String name,
+            @Parameters(paramLabel = "FILE", description = "The file, or - for the standard input.") Path file,
+            @Option(names = "--replace", description = "Also deletes the rows that the file lacks.") boolean replace,
+            @Option(
+                            names = "--time-pattern",
+                            description =
+                                    "The form of times that don't start with the year, such as 'dd/MM/yyyy HH:mm'.")
+                    @Nullable
+                    String timePattern,
+            @Option(
+                            names = "--zone",
+                            defaultValue = "UTC",
+                            description = "The zone of times that name none. Default: UTC.")
+                    ZoneId zone)
+            throws IOException {
+        Schema columns = columnsOf(cluster.get("tables/" + Connection.escape(name)));
+        var rows = new Rows(columns);
+        try (InputStream bytes = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
+            TextInput.read(
+                    file.toString(),
+                    bytes,
+                    new Csv(columns, new TextValues(timePattern, zone, true)),
+                    row -> RowValues.append(rows, row));
+        }
+
+        List<String> objects = IntStream.range(0, rows.size())
+                .mapToObj(row -> new String(JsonRows.object(rows, row), StandardCharsets.UTF_8))
+                .toList();
+        cluster.show(
+                TableUpload.send(cluster, name, objects, replace),
+                answer -> Screen.print("Loaded " + rows.size() + (rows.size() == 1 ? " row" : " rows") + " into " + name
+                        + ", which counts from window " + answer.path("from_window") + "."));
+        return 0;
+    }
+
+    @Command(description = "Prints a table's rows, as a line of JSON each.")
+    int rows(@Mixin Connection cluster, @Parameters(paramLabel = "TABLE") String name) throws IOException {
+        for (JsonNode row :
+                cluster.get("tables/" + Connection.escape(name) + "/rows").path("rows"))
+            System.out.writeBytes((row + "\n").getBytes(StandardCharsets.UTF_8));
+        System.out.flush();
+        return 0;
+    }
+
+    private static Schema columnsOf(JsonNode table) {
+        return new Schema(table.path("columns")
+                .valueStream()
+                .map(column -> new Field(
+                        column.path("name").asText(),
+                        Type.parse(column.path("type").asText()),
+                        column.path("nullable").asBoolean()))
+                .toList());
+    }
+}

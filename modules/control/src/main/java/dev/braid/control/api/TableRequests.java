@@ -1,0 +1,312 @@
+package dev.braid.control.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import dev.braid.catalog.Catalog;
+import dev.braid.catalog.KeyedTable;
+import dev.braid.control.Control;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Definitions;
+import dev.braid.control.catalog.Outliner;
+import dev.braid.control.catalog.Refusal;
+import dev.braid.control.table.TableAccess;
+import dev.braid.frame.JsonRows;
+import dev.braid.frame.Rows;
+import dev.braid.operators.plan.Outline;
+import dev.braid.operators.plan.Planner;
+import dev.braid.operators.plan.TableChange;
+import dev.braid.operators.plan.TableDefinition;
+import dev.braid.wire.MalformedException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+
+/** Serves what reads or changes the rows of tables with a primary key, at the node that took the request. */
+final class TableRequests {
+    private static final Pattern CHANGE = Pattern.compile("(?i)\\b(INSERT|DELETE)\\b");
+
+    /** How long this node may take to hear of a table that another request has just created. */
+    private static final double CATALOG_SECONDS = 2;
+
+    /** Has the placer serve a request. */
+    interface ToPlacer extends BiConsumer<Control.Request, Consumer<Control.Response>> {}
+
+    private record Edit(KeyedTable table, List<TableChange> changes) {}
+
+    private final ApiContext context;
+    private final ToPlacer placer;
+    private final PlanningQueue work;
+    private final TableAccess access;
+
+    TableRequests(ApiContext context, ToPlacer placer, Staleness staleness) {
+        this.context = context;
+        this.placer = placer;
+        work = PlanningQueue.ofAnyNode(context);
+        access = new TableAccess(
+                new TableAccess.Parts(context.loop(), context.ingest(), context.replicas(), staleness::hasJustWoken));
+    }
+
+    static boolean mayChangeRows(Control.Request script) {
+        return !"true".equals(script.parameters().get("dry_run"))
+                && CHANGE.matcher(new String(script.body(), StandardCharsets.ISO_8859_1))
+                        .find();
+    }
+
+    /** The placer first applies a script's other statements, and in doing so checks them all. */
+    void script(Call call) {
+        String sql = PlanningQueue.scriptOf(call);
+        work.run(call, () -> context.planner().outline(sql), statements -> {
+            List<Outline> changes = statements.stream()
+                    .filter(statement -> statement.kind() == Outline.Kind.CHANGE)
+                    .toList();
+            if (changes.isEmpty()) placer.accept(call.request(), call.reply());
+            else if (changes.size() == statements.size()) plan(call, sql, changes, emptyAnswer());
+            else viaPlacer(call, call.request(), answer -> plan(call, sql, changes, answer));
+        });
+    }
+
+    void list(Call call) {
+        ObjectNode page = ApiJson.object();
+        ArrayNode tables = page.putArray("tables");
+        for (KeyedTable table : context.state().catalog().keyedTables()) tables.add(describe(table));
+        call.answer(page);
+    }
+
+    void show(Call call) {
+        withTable(call, table -> call.answer(describe(table)));
+    }
+
+    void rows(Call call) {
+        withTable(call, table -> read(call, table, describe(table), call::answer));
+    }
+
+    /** A PUT replaces all the rows. */
+    void load(Call call) {
+        withTable(
+                call,
+                table -> work.run(call, () -> parse(call.request().body(), table), rows -> {
+                    List<TableChange> changes = call.request().method().equals("PUT")
+                            ? List.of(new TableChange.Delete(table.definition().plan()), new TableChange.Insert(rows))
+                            : List.of(new TableChange.Insert(rows));
+                    apply(call, List.of(new Edit(table, changes)), ApiJson.object(), call::answer);
+                }));
+    }
+
+    /** Adds every table's rows to a backup, and answers with it. */
+    void backUp(Call call, ObjectNode backup) {
+        backUp(call, backup, context.state().catalog().keyedTables());
+    }
+
+    private void backUp(Call call, ObjectNode backup, List<KeyedTable> left) {
+        if (left.isEmpty()) call.answer(backup);
+        else
+            read(call, left.getFirst(), describe(left.getFirst()), saved -> {
+                backup.withArray("tables").add(saved);
+                backUp(call, backup, left.subList(1, left.size()));
+            });
+    }
+
+    /** The placer restores the rest. A table that has rows is left as it is. */
+    void restore(Call call) {
+        work.run(call, call::json, parsed -> {
+            if (!(parsed instanceof ObjectNode backup) || backup.path("tables").isEmpty()) {
+                placer.accept(call.request(), call.reply());
+                return;
+            }
+            JsonNode tables = backup.remove("tables");
+            Control.Request sent = call.request();
+            var rest = new Control.Request(
+                    sent.method(),
+                    sent.path(),
+                    sent.parameters(),
+                    backup.toString().getBytes(StandardCharsets.UTF_8),
+                    sent.allowed());
+            viaPlacer(
+                    call,
+                    rest,
+                    answer -> awaitTables(call, tables.findValuesAsText("table"), () -> fill(call, tables, answer)));
+        });
+    }
+
+    private void fill(Call call, JsonNode saved, ObjectNode answer) {
+        Catalog catalog = context.state().catalog();
+        work.run(
+                call,
+                () -> {
+                    var edits = new ArrayList<Edit>();
+                    for (JsonNode item : saved) {
+                        String name = item.path("table").asText();
+                        if (catalog.findTable(name) instanceof KeyedTable table && hasColumnsOf(table, item))
+                            edits.add(new Edit(
+                                    table,
+                                    List.of(new TableChange.Fill(parse(
+                                            item.path("rows").toString().getBytes(StandardCharsets.UTF_8), table)))));
+                        else
+                            answer.withArray("problems")
+                                    .add("The rows of " + name
+                                            + " were not restored, since the cluster has that name with other columns");
+                    }
+                    return edits;
+                },
+                edits -> apply(call, edits, answer, call::answer));
+    }
+
+    private static boolean hasColumnsOf(KeyedTable table, JsonNode saved) {
+        ObjectNode own = describe(table);
+        return own.get("columns").equals(saved.get("columns"))
+                && own.get("primary_key").equals(saved.get("primary_key"));
+    }
+
+    private static Rows parse(byte[] json, KeyedTable table) {
+        try {
+            return JsonRows.read(json, table.definition().columns());
+        } catch (MalformedException e) {
+            throw new Refusal(400, table.name() + " was not changed; " + e.getMessage());
+        }
+    }
+
+    private void viaPlacer(Call call, Control.Request request, Consumer<ObjectNode> then) {
+        placer.accept(
+                request,
+                response -> call.attempt(() -> {
+                    if (response.status() == 200) then.accept((ObjectNode) ApiJson.parse(response.json()));
+                    else call.reply().accept(response);
+                }));
+    }
+
+    private static ObjectNode emptyAnswer() {
+        ObjectNode answer = ApiJson.object();
+        answer.putArray("queries");
+        answer.putArray("definitions");
+        return answer;
+    }
+
+    private void awaitTables(Call call, List<String> names, Runnable then) {
+        context.await(call, () -> names.stream().allMatch(this::isDeclared), CATALOG_SECONDS, then);
+    }
+
+    private boolean isDeclared(String name) {
+        Definitions definitions = context.state().definitions();
+        return definitions.find(name, definitions.all().size()) >= 0;
+    }
+
+    private void withTable(Call call, Consumer<KeyedTable> then) {
+        awaitTables(call, List.of(call.name()), () -> {
+            if (!(context.state().catalog().findTable(call.name()) instanceof KeyedTable table))
+                throw new Refusal(404, "no table with a primary key is named " + call.name());
+            then.accept(table);
+        });
+    }
+
+    private void plan(Call call, String sql, List<Outline> changes, ObjectNode answer) {
+        awaitTables(call, changes.stream().map(Outline::name).toList(), () -> {
+            ClusterState state = context.state();
+            work.run(call, () -> editsOf(sql, changes, state), edits -> apply(call, edits, answer, call::answer));
+        });
+    }
+
+    private List<Edit> editsOf(String sql, List<Outline> statements, ClusterState state) {
+        List<String> earlier = state.definitions().usedBy(statements, new Outliner(context.planner()));
+        var edits = new LinkedHashMap<String, Edit>();
+        for (Planner.DeclaredChange declared : context.planner().planChanges(earlier, sql))
+            edits.computeIfAbsent(
+                            declared.name(),
+                            name -> new Edit(
+                                    Objects.requireNonNull(state.catalog().findTable(name)), new ArrayList<>()))
+                    .changes()
+                    .add(declared.change());
+        return List.copyOf(edits.values());
+    }
+
+    /** One table after the other, so a failure says which have been changed. */
+    private void apply(Call call, List<Edit> edits, ObjectNode answer, Consumer<ObjectNode> then) {
+        if (edits.isEmpty()) {
+            then.accept(answer);
+            return;
+        }
+
+        Edit edit = edits.getFirst();
+        access.change(
+                edit.table(),
+                edit.changes(),
+                call.request().body().length,
+                call.deadlineNanos(),
+                outcome -> call.attempt(() -> {
+                    switch (outcome) {
+                        case TableAccess.Refused(Refusal refusal) -> throw afterSome(refusal, answer);
+                        case TableAccess.Done done -> {
+                            note(edit, done, answer);
+                            apply(call, edits.subList(1, edits.size()), answer, then);
+                        }
+                    }
+                }));
+    }
+
+    private static Refusal afterSome(Refusal refusal, ObjectNode answer) {
+        var done = new ArrayList<>(answer.path("changes").findValuesAsText("table"));
+        answer.path("definitions").forEach(name -> done.add(name.asText()));
+        answer.path("queries").forEach(query -> done.add(query.path("name").asText()));
+        return done.isEmpty()
+                ? refusal
+                : new Refusal(
+                        refusal.status(),
+                        refusal.getMessage() + ". What came before has taken effect: "
+                                + String.join(", ", new LinkedHashSet<>(done)));
+    }
+
+    private static void note(Edit edit, TableAccess.Done done, ObjectNode answer) {
+        int inserted = 0;
+        int deleted = 0;
+        for (int index = 0; index < edit.changes().size(); index++)
+            if (edit.changes().get(index) instanceof TableChange.Delete)
+                deleted += done.counts().get(index);
+            else inserted += done.counts().get(index);
+
+        answer.put(
+                "from_window",
+                Math.max(done.fromWindow(), answer.path("from_window").asLong()));
+        answer.withArray("changes")
+                .addObject()
+                .put("table", edit.table().name())
+                .put("inserted", inserted)
+                .put("deleted", deleted)
+                .put("from_window", done.fromWindow());
+    }
+
+    private void read(Call call, KeyedTable table, ObjectNode page, Consumer<ObjectNode> then) {
+        access.read(
+                table,
+                call.deadlineNanos(),
+                outcome -> call.attempt(() -> {
+                    switch (outcome) {
+                        case TableAccess.Refused(Refusal refusal) -> throw refusal;
+                        case TableAccess.Done done ->
+                            then.accept(page.putRawValue(
+                                    "rows",
+                                    new RawValue(
+                                            new String(Objects.requireNonNull(done.rows()), StandardCharsets.UTF_8))));
+                    }
+                }));
+    }
+
+    private static ObjectNode describe(KeyedTable table) {
+        TableDefinition definition = table.definition();
+        ObjectNode page = ApiJson.object().put("table", table.name());
+        CatalogPages.putColumns(page, definition.columns());
+        ApiJson.putTexts(
+                page,
+                "primary_key",
+                definition.key().stream()
+                        .map(column -> definition.columns().field(column).name())
+                        .toList());
+        return page;
+    }
+}

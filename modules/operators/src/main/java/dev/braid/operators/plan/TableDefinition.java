@@ -1,0 +1,58 @@
+package dev.braid.operators.plan;
+
+import dev.braid.frame.Field;
+import dev.braid.frame.Schema;
+import dev.braid.frame.Type;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table with a primary key, which statements change. It is the LATEST of a stream of its own, whose rows are {@linkplain #changes() changes}.
+ *
+ * @param key the indexes of its key's columns
+ * @param plan gives its rows, each followed by its {@link #ORDER}
+ */
+public record TableDefinition(String name, Schema columns, List<Integer> key, QueryPlan plan) {
+    /**
+     * What decides between the changes of one key. The highest number counts, and then the least writer and step. A deletion has those of
+     * the row that it deletes, and comes first because it is not live.
+     */
+    public static final List<Field> ORDER = List.of(
+            new Field("#number", Type.BIGINT, false),
+            new Field("#writer", Type.BIGINT, false),
+            new Field("#step", Type.BIGINT, false));
+
+    /** Where a change has its {@link #ORDER}, whether it is live, and the table's columns. Its time comes first. */
+    public static final int NUMBER = 1, LIVE = 4, FIRST_COLUMN = 5;
+
+    private static final String STREAM_PREFIX = "#";
+
+    /** What plans call a table's stream. No name in SQL can begin so. */
+    public static String streamOf(String table) {
+        return STREAM_PREFIX + table;
+    }
+
+    /** Null for any other stream. */
+    public static @Nullable String tableOf(@Nullable String stream) {
+        return stream != null && stream.startsWith(STREAM_PREFIX) ? stream.substring(STREAM_PREFIX.length()) : null;
+    }
+
+    /** A deletion has only its key. */
+    public static Schema changesOf(Schema columns) {
+        var fields = new ArrayList<>(List.of(new Field("ts", Type.TIMESTAMP, false)));
+        fields.addAll(ORDER);
+        fields.add(new Field("#live", Type.BOOLEAN, false));
+        for (int column = 0; column < columns.size(); column++)
+            fields.add(new Field("#" + column, columns.field(column).type(), true));
+        return new Schema(List.copyOf(fields));
+    }
+
+    public boolean hasShapeOf(TableDefinition other) {
+        return name.equals(other.name) && columns.equals(other.columns) && key.equals(other.key);
+    }
+
+    public Schema changes() {
+        return changesOf(columns);
+    }
+}

@@ -1,0 +1,141 @@
+package dev.braid.sql;
+
+import dev.braid.frame.Batch;
+import dev.braid.frame.Column;
+import dev.braid.frame.OneOff;
+import dev.braid.frame.Rows;
+import dev.braid.operators.Engine;
+import dev.braid.operators.SiteRunner;
+import dev.braid.operators.plan.LatestTable;
+import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.TableChange;
+import dev.braid.operators.plan.TableDefinition;
+import dev.braid.wire.Digest;
+import dev.braid.wire.Windows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Turns statements into one batch of changes to a table with a primary key. It is first given what the table holds, if a statement
+ * {@linkplain #readsRows reads that}. One thread at a time, and not the loop. See journal/keyed-tables.md.
+ */
+public final class TableEdit {
+    /** A number begins with its window, so a writer need only look at the windows that are still open. */
+    private static final int WINDOW_SHIFT = 30;
+
+    private static final String SOURCE = "sql";
+
+    private final TableDefinition table;
+    private final long window;
+    private final long writer;
+    private final SiteRunner runner;
+    private final List<byte[]> frames = new ArrayList<>();
+    private final Rows changes;
+    private long number;
+
+    /** The changes will be of this window. {@code writer} tells them from others that are made at the same time. */
+    public TableEdit(TableDefinition table, long window, long writer) {
+        this.table = table;
+        this.window = window;
+        this.writer = writer;
+        number = window << WINDOW_SHIFT;
+        changes = new Rows(table.changes());
+        runner = Engine.compileUnreplicated(table.plan())
+                .siteRunner(LatestTable.of(table.plan()).getFirst().siteStage(), "", "");
+    }
+
+    public static boolean readsRows(TableChange change) {
+        return !(change instanceof TableChange.Insert);
+    }
+
+    /** Takes a part of the table as it was at some window. */
+    public void addPart(byte[] frame) {
+        frames.add(frame);
+    }
+
+    /** Takes a saved batch of that window or a later one. These changes will count after it. */
+    public void addSaved(Batch batch) {
+        var saved = new Rows(table.changes());
+        batch.appendTo(saved);
+        for (int row = 0; row < saved.size(); row++)
+            number = Math.max(number, saved.longs(TableDefinition.NUMBER).get(row) + 1);
+        frames.add(frameOf(batch));
+    }
+
+    /** Gives how many rows it inserts or deletes. Throws {@link QueryLimitException} if it must read a table that is too large. */
+    public int apply(TableChange change) {
+        int before = changes.size();
+        switch (change) {
+            case TableChange.Insert(Rows rows) -> insert(rows);
+            case TableChange.Fill(Rows rows) -> {
+                if (select(table.plan()).size() == 0) insert(rows);
+            }
+            case TableChange.Delete(QueryPlan selection) -> delete(select(selection));
+        }
+        return changes.size() - before;
+    }
+
+    public Rows rows() {
+        Rows selected = select(table.plan());
+        return new Rows(
+                table.columns(),
+                IntStream.range(0, table.columns().size())
+                        .mapToObj(selected::column)
+                        .toArray(Column[]::new));
+    }
+
+    /** All that the statements did. It may have no rows. */
+    public Batch batch() {
+        long start = Windows.startMillis(window);
+        return Batch.of(SOURCE, start, start + 1, true, changes)
+                .asOneOff(new OneOff(OneOff.Timing.GIVEN, new Digest(writer, number)));
+    }
+
+    /** The table after the statements so far. */
+    public List<byte[]> frames() {
+        return Stream.concat(frames.stream(), Stream.of(frameOf(batch()))).toList();
+    }
+
+    private byte[] frameOf(Batch batch) {
+        return runner.run(Windows.of(batch.from()), List.of(batch));
+    }
+
+    private Rows select(QueryPlan selection) {
+        var run = new ReferenceRun(selection, List.of(), window);
+        run.fillTable(table.name(), frames());
+        return run.next(List.of());
+    }
+
+    private void insert(Rows rows) {
+        for (int row = 0; row < rows.size(); row++) {
+            begin(number, writer, -changes.size(), true);
+            for (int column = 0; column < table.columns().size(); column++)
+                changes.column(TableDefinition.FIRST_COLUMN + column).addFrom(rows.column(column), row);
+        }
+    }
+
+    /** A deletion takes the place of the very row that was seen, so it can't undo an insertion that raced with it. */
+    private void delete(Rows selected) {
+        int order = table.columns().size();
+        for (int row = 0; row < selected.size(); row++) {
+            begin(
+                    selected.longs(order).get(row),
+                    selected.longs(order + 1).get(row),
+                    selected.longs(order + 2).get(row),
+                    false);
+            for (int column = 0; column < table.columns().size(); column++) {
+                Column values = changes.column(TableDefinition.FIRST_COLUMN + column);
+                if (table.key().contains(column)) values.addFrom(selected.column(column), row);
+                else values.addNull();
+            }
+        }
+    }
+
+    private void begin(long itsNumber, long itsWriter, long step, boolean live) {
+        long[] head = {Windows.startMillis(window), itsNumber, itsWriter, step, live ? 1 : 0};
+        for (int column = 0; column < head.length; column++)
+            changes.longs(column).add(head[column]);
+    }
+}
