@@ -87,7 +87,7 @@ public final class RunningNode implements AutoCloseable {
                     httpAddress,
                     () -> server.bind(
                             loop.eventLoop(),
-                            loop::socketThread,
+                            loop::clientsThread,
                             shell.sockets().serverChannels(),
                             httpAddress));
             listenForSiteMates(network, peerAddress);

@@ -11,12 +11,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The last of these clients, and any that follow, have their sockets on the second thread. */
+/** The last of these clients have their sockets on the second thread. */
 class ManyClientsTest {
     private static final int CLIENTS = 400;
 
@@ -24,12 +25,14 @@ class ManyClientsTest {
     private TestNode node;
 
     @BeforeEach
-    void start(@TempDir Path directory) throws IOException {
+    void start(@TempDir Path directory) throws Exception {
         node = new TestNode(directory);
+        Future<?> full = node.fillLoop();
         for (int i = 0; i < CLIENTS; i++) {
             clients.add(node.connect());
             clients.getLast().request("POST", BATCHES, INGEST, batch(0)).reply();
         }
+        full.cancel(false);
     }
 
     @AfterEach
@@ -51,7 +54,7 @@ class ManyClientsTest {
     void aConsoleGetsEveryWindow() throws IOException {
         long first = node.member.firstWindow;
         node.addWindows(500, "[\"" + "x".repeat(5000) + "\"]");
-        try (Wire console = node.connect().request("GET", WINDOWS + "?from=" + first, READ, "")) {
+        try (Wire console = clients.getLast().request("GET", WINDOWS + "?from=" + first, READ, "")) {
             console.replyHead();
             for (int i = 0; i < 500; i++) assertThat(console.event("window")).startsWith("id: " + (first + i));
         }

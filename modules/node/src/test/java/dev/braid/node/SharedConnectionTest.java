@@ -143,8 +143,8 @@ class SharedConnectionTest {
                 .join();
         second.abort();
         TestNode.await("ingest told of the rest", () -> node.member.brokenOffSources.contains("s"));
-        node.onLoop(() -> node.member.unanswered.forEach(reply -> reply.accept(SAVED)));
         node.member.saveOutcome = SAVED;
+        node.onLoop(() -> node.member.unanswered.forEach(reply -> reply.accept(SAVED)));
         TestNode.await("all bodies released", () -> node.metric("braid_http_body_bytes") == 0);
     }
 

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /** A real node on loopback, around a scripted member. Closing it fails the test if the node would have halted. */
@@ -110,6 +111,22 @@ public final class TestNode implements AutoCloseable {
         CompletableFuture.runAsync(task, loop::execute)
                 .orTimeout(60, TimeUnit.SECONDS)
                 .join();
+    }
+
+    /** Keeps the loop full until the result is cancelled, so that further clients go to the second thread. */
+    Future<?> fillLoop() throws Exception {
+        var over = new CompletableFuture<Void>();
+        loop.execute(() -> spinUntil(over));
+        await(
+                "a full loop",
+                () -> CompletableFuture.supplyAsync(
+                                () -> loop.cores() == 1 || !loop.clientsThread().inEventLoop(), loop::execute)
+                        .get());
+        return over;
+    }
+
+    private void spinUntil(Future<?> over) {
+        if (!over.isDone()) loop.defer(() -> spinUntil(over));
     }
 
     void addWindows(int count, String rows) {

@@ -111,10 +111,6 @@ public final class RunQueue<T> {
         return false;
     }
 
-    public boolean isEmpty() {
-        return running.isEmpty() && !hasWaiting();
-    }
-
     /** Whether the loop has to share a core with tasks. */
     public boolean fillsEveryCore() {
         return running.size() >= cores;

@@ -11,6 +11,7 @@ import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The real loop. It also serves the node's sockets, so a small batch goes from request to datagram on one thread. A pass
- * handles ready sockets, then timers and other threads' results, then deferred tasks, and last sends the datagrams.
+ * handles ready sockets, then other threads' results, then timers, then deferred tasks, and last sends the datagrams.
  */
 public final class NettyLoop implements Loop, AutoCloseable {
     /** Tasks that keep deferring others get this long before the sockets are served again. */
@@ -36,6 +37,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
     /** How often the scheduler hears from the loop while there are tasks. */
     private static final long TICK_NANOS = 10_000_000;
 
+    private static final double FULL_LOOP_SHARE = 0.6;
+
     /** A whole window, since work comes in a burst at each one's end. */
     private static final long LOAD_SAMPLE_NANOS = 1_000_000_000;
 
@@ -45,13 +48,15 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final ManualIoEventLoop io;
     private final Consumer<Throwable> fatal;
     private final Queue<Runnable> deferred = new ArrayDeque<>();
+    private final Timers timers = new Timers();
     private final Scheduler scheduler = new Scheduler(Runtime.getRuntime().availableProcessors());
     private final LoadMeter loadMeter = new LoadMeter(Path.of("/"));
     private final RandomGenerator random = new BufferedRandom(new SecureRandom());
     private final PassPacer pacer = new PassPacer(System.nanoTime());
     private Runnable endOfPass = () -> {};
     private volatile @Nullable EventLoop socketThread;
-    private boolean schedulerTicking;
+    private @Nullable Timer schedulerTick;
+    private int offloaded;
     private long restUntilNanos = System.nanoTime();
     private boolean hurried;
     private volatile double load;
@@ -60,12 +65,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     public NettyLoop(Sockets sockets, Consumer<Throwable> fatal) {
         this.sockets = sockets;
         this.fatal = fatal;
-        io = new ManualIoEventLoop(thread, sockets.ioHandler()) {
-            @Override
-            protected boolean canBlock() {
-                return deferred.isEmpty();
-            }
-        };
+        io = new ManualIoEventLoop(thread, sockets.ioHandler());
         thread.start();
         execute(this::sampleLoad);
     }
@@ -74,8 +74,13 @@ public final class NettyLoop implements Loop, AutoCloseable {
         return io;
     }
 
+    /** Where a new client's socket belongs. Hand-offs cost CPU, so only a loop that is nearly full shares its work. */
+    public EventLoop clientsThread() {
+        return loadMeter.loopShare() < FULL_LOOP_SHARE ? io : socketThread();
+    }
+
     /** A second thread for clients' sockets, which starts when first asked for. With one core it is the loop itself. */
-    public EventLoop socketThread() {
+    EventLoop socketThread() {
         if (cores() == 1) return io;
         EventLoop started = socketThread;
         if (started == null)
@@ -111,8 +116,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     @Override
     public Timer schedule(long delayNanos, Runnable task) {
-        var future = io.schedule(() -> guard(task), Math.max(0, delayNanos), TimeUnit.NANOSECONDS);
-        return () -> future.cancel(false);
+        return timers.add(System.nanoTime(), delayNanos, task);
     }
 
     @Override
@@ -137,11 +141,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     @Override
     public <T> void offload(Priority priority, Supplier<T> work, Consumer<T> done) {
-        if (!schedulerTicking) {
-            scheduler.tick(nanos() + TICK_NANOS);
-            tickSchedulerSoon();
-        }
-        scheduler.execute(priority, reporting(work, done));
+        if (offloaded++ == 0) tickScheduler();
+        scheduler.execute(priority, reporting(work, result -> {
+            if (--offloaded == 0) Objects.requireNonNull(schedulerTick).cancel();
+            done.accept(result);
+        }));
     }
 
     /** For work that waits, for a disk or a name server, and so needs no core. */
@@ -209,12 +213,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
             loop.schedule(() -> afterPasses(loop, passes - 1, task), 100, TimeUnit.MICROSECONDS);
     }
 
-    private void tickSchedulerSoon() {
-        schedulerTicking = true;
-        schedule(TICK_NANOS, () -> {
-            schedulerTicking = false;
-            if (scheduler.tick(nanos() + TICK_NANOS)) tickSchedulerSoon();
-        });
+    private void tickScheduler() {
+        scheduler.tick(nanos() + TICK_NANOS);
+        schedulerTick = schedule(TICK_NANOS, this::tickScheduler);
     }
 
     private void sampleLoad() {
@@ -237,15 +238,21 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     private void pass() {
-        io.run(0, TASK_SLICE_NANOS);
+        long sleepNanos = deferred.isEmpty() ? timers.sleepNanos(System.nanoTime()) : 0;
+        if (sleepNanos == 0) io.runNow(TASK_SLICE_NANOS);
+        else io.run(sleepNanos, TASK_SLICE_NANOS);
+        timers.runDue(System.nanoTime());
         if (!deferred.isEmpty()) runDeferred();
         endOfPass.run();
-        if (!deferred.isEmpty()) return;
+        if (deferred.isEmpty()) rest();
+    }
+
+    private void rest() {
         long now = System.nanoTime();
         if (hurried) restUntilNanos = now;
         hurried = false;
         long restNanos = pacer.restNanos(now, restUntilNanos - now);
-        if (restNanos > 0) LockSupport.parkNanos(restNanos);
+        if (restNanos > 0) LockSupport.parkNanos(Math.min(restNanos, timers.sleepNanos(now)));
     }
 
     private void runDeferred() {

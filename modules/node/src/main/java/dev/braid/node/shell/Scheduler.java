@@ -60,12 +60,11 @@ final class Scheduler {
 
     /**
      * The loop calls this while there are tasks, and promises its next call. Its own work is the most urgent of all, so
-     * when that call is late, tasks that share its core step aside. False if there are no tasks left.
+     * when that call is late, tasks that share its core step aside.
      */
-    synchronized boolean tick(long nextTickNanos) {
+    synchronized void tick(long nextTickNanos) {
         loopDueNanos = nextTickNanos;
         dispatch();
-        return !queue.isEmpty();
     }
 
     private void dispatch() {
