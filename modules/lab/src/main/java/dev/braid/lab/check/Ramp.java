@@ -8,16 +8,24 @@ import java.util.List;
 
 /** The steps of a rising load, each measured over its last two thirds. */
 public final class Ramp {
+    static final int NEVER = Integer.MAX_VALUE;
+
     private Ramp() {}
 
-    /** A level held if every window met the deadline, and the lab kept up. */
+    /**
+     * A level held if every window met the deadline, and the lab kept up.
+     *
+     * @param rowsPerSecond what was offered, which is what was done only if the level held
+     * @param cores NaN if the meter missed a second
+     * @param worstDelayMs {@link #NEVER} if a window didn't come
+     */
     public record Level(Span seconds, long rowsPerSecond, double cores, int worstDelayMs, int labLagMs) {
         public boolean held() {
             return worstDelayMs <= Clock.DEADLINE_MILLIS && labKeptUp();
         }
 
         public boolean labKeptUp() {
-            return labLagMs <= Check.MOST_LAG_MILLIS;
+            return labLagMs <= Check.MOST_LAG_MILLIS && cores > 0;
         }
 
         public long rowsPerCpuSecond() {
@@ -26,8 +34,12 @@ public final class Ramp {
 
         @Override
         public String toString() {
-            return "%,11d rows/s  %5.2f cores  %,10d rows per CPU-second  worst window %,6d ms  lab's lag %d ms"
-                    .formatted(rowsPerSecond, cores, rowsPerCpuSecond(), worstDelayMs, labLagMs);
+            String outcome = held()
+                    ? "%5.2f cores  %,10d rows per CPU-second".formatted(cores, rowsPerCpuSecond())
+                    : labKeptUp() ? "the nodes fell behind" : "the lab fell behind";
+            String worst = worstDelayMs == NEVER ? "never came" : "%,d ms".formatted(worstDelayMs);
+            return "%,11d rows/s  %-43s  worst window %s, lab's lag %,d ms"
+                    .formatted(rowsPerSecond, outcome, worst, labLagMs);
         }
     }
 
@@ -38,15 +50,12 @@ public final class Ramp {
             long from = until - 2L * every / 3;
             long length = until - from;
             var worst = delays.worstMsBySecond().subMap(from, until).values();
+            var cpuMillis = usage.cpuMillisBySecond().subMap(from, until).values();
             levels.add(new Level(
                     new Span(from, until),
                     ResourceUse.total(usage.rowsBySecond().subMap(from, until).values()) / length,
-                    ResourceUse.total(usage.cpuMillisBySecond()
-                                    .subMap(from, until)
-                                    .values())
-                            / 1000.0
-                            / length,
-                    worst.size() < length ? Integer.MAX_VALUE : Collections.max(worst),
+                    cpuMillis.size() < length ? Double.NaN : ResourceUse.total(cpuMillis) / 1000.0 / length,
+                    worst.size() < length ? NEVER : Collections.max(worst),
                     ScheduleLag.worst(
                             evidence.lag,
                             evidence.clock.millisAt((double) from),
