@@ -1,5 +1,5 @@
 about: Six nodes with next to nothing to do.
 extends: light.yaml
-probes: {count: 3, rows_per_second: 12, batch_ms: 1000, churn: {die_pct: 0, drop_out_pct: 0, join_pct: 0}}
+probes: {count: 3, rows_per_second: 12, batch_ms: 1000}
 routes: {feeds: 1, rows_per_second: 1, burst_every: 0}
 consoles: {count: 1}
