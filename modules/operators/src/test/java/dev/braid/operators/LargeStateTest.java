@@ -20,6 +20,7 @@ import dev.braid.operators.plan.Op;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.SortKey;
+import dev.braid.operators.vector.Limits;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireWriter;
 import java.lang.management.ManagementFactory;
@@ -27,11 +28,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -100,6 +103,50 @@ class LargeStateTest {
                             .toList());
             runner.advance();
         }
+    }
+
+    @Test
+    void textsAndIndexKeysThatATableNoLongerHasAreLetGo() {
+        Expr text = Expr.call(
+                Op.CAST,
+                Type.VARCHAR,
+                Expr.call(
+                        Op.ADD,
+                        Type.BIGINT,
+                        scan.ref(1),
+                        Expr.call(Op.MULTIPLY, Type.BIGINT, scan.ref(2), Expr.of(10_000))));
+        builder.endStage(builder.project(scan, List.of(scan.ref(1), scan.ref(2), text)), 0, List.of());
+        Rel input = builder.input(0, false, 0);
+        var newestFirst = List.of(new SortKey(1, true, false));
+        Rel table = builder.add(new Operator.Latest(input.index(), List.of(0), newestFirst, null), input.types(), null);
+        CompiledQuery query = end(builder.finish(builder.aggregate(
+                table,
+                List.of(table.ref(2)),
+                List.of(AggregateCall.of(AggregateCall.Kind.MAX, Type.BIGINT, table.ref(0))))));
+        StageRunner runner = query.stageRunner(1, 0);
+        for (int window = 0; window < 60; window++) {
+            runner.accept(0, siteFrame(query, window, 0, 3000));
+            long first = 10_000L * window;
+            assertThat(Set.copyOf(TestRows.boxed(query.resultRows(runner.finish()))))
+                    .isEqualTo(LongStream.range(0, 3000)
+                            .mapToObj(key -> List.of(Long.toString(first + key), key))
+                            .collect(Collectors.toSet()));
+            runner.advance();
+            assertThat(runner.stateBytes()).isLessThan(10 << 20);
+        }
+    }
+
+    @Test
+    void aGaugeNotesTheLimitThatWorkComesNearest() {
+        var gauge = new Limits.Gauge();
+        gauge.run(() -> {
+            Limits.checkJoin(30_000_000);
+            Limits.checkFrame(12 << 20);
+            Limits.checkHistory(1 << 20);
+            return gauge;
+        });
+        assertThat(gauge.take()).isEqualTo(new Limits.Strain("what one stage sends in a window", 75));
+        assertThat(gauge.take()).isEqualTo(Limits.Strain.NONE);
     }
 
     @Test

@@ -76,6 +76,27 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
     }
 
     @Test
+    void statusWarnsOfAGrowingStageBeforeItIsPaused() {
+        // A full join can't be split.
+        start(1, """
+                CREATE QUERY costly AS
+                WITH past AS (SELECT ts, target, COUNT(*) AS n FROM LAGGED(TABLE measurements, DESCRIPTOR(ts), INTERVAL '600' SECOND) GROUP BY ts, target)
+                SELECT COUNT(*) AS n FROM measurements m FULL JOIN past p ON m.rtt_us = p.n;
+                """, 2, HEAP_BYTES);
+        raiseLoad(100);
+        for (int seconds = 0; !status().contains("stage-near-limit"); seconds++) {
+            assertThat(seconds).isLessThan(200);
+            assertThat(consoles).noneMatch(Console::isLagging);
+            world.runFor(Duration.ofSeconds(1));
+        }
+        assertThat(status()).contains("of the memory for them");
+    }
+
+    private String status() {
+        return Requests.ok(cluster, new NodeId("s1-1"), "GET status", "").toString();
+    }
+
+    @Test
     void aStageThatIsTooBigWaitsForAPlacer() {
         start(1, BY_TARGET.formatted(20));
         List<Machine> voters =

@@ -27,6 +27,17 @@ public final class ExprAnalysis {
         for (Expr expr : exprs) markColumns(expr, columns);
     }
 
+    /** Whether the same row can give another value in another window. */
+    public static boolean readsWindow(@Nullable Expr expr) {
+        return switch (expr) {
+            case null -> false;
+            case Expr.Literal _, Expr.Ref _ -> false;
+            case Expr.Call call ->
+                call.op() == Op.WINDOW_START || call.args().stream().anyMatch(ExprAnalysis::readsWindow);
+            case Expr.UserCall call -> call.args().stream().anyMatch(ExprAnalysis::readsWindow);
+        };
+    }
+
     /** Throws unless each column that it reads has the type that it expects. */
     public static void check(@Nullable Expr expr, List<Type> columns) {
         switch (expr) {

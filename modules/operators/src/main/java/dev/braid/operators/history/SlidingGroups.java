@@ -137,7 +137,7 @@ final class SlidingGroups implements Sink {
             var numbers = new int[Chunk.ROWS];
             out.count(frozen.size());
             for (Consumer<Sink> window : frozen)
-                out.unsorted(sink -> window.accept(stored -> sink.push(
+                out.rows(sink -> window.accept(stored -> sink.push(
                         withStates(selector.select(keys.rows(), readIds(stored, numbers), stored.size()), stored))));
         };
     }

@@ -99,7 +99,7 @@ final class WindowBuffer implements Sink {
         List<Consumer<Sink>> frozen = frozenWindows();
         return out -> {
             out.count(frozen.size());
-            frozen.forEach(out::unsorted);
+            frozen.forEach(out::rows);
         };
     }
 

@@ -1,2 +1,2 @@
-/** The operators that keep earlier windows: sliding windows and tables of latest rows. */
+/** The operators that keep the last few windows. */
 package dev.braid.operators.history;

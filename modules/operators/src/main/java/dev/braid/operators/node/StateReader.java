@@ -1,23 +1,25 @@
 package dev.braid.operators.node;
 
 import dev.braid.operators.codec.FrameReader;
+import dev.braid.operators.plan.SliceKey;
 import dev.braid.operators.vector.Sink;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import java.util.List;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one node's part of several slices' snapshots as if they were one. */
 public final class StateReader {
     private final List<WireReader> snapshots;
-    private final boolean divided;
+    private final @Nullable SliceKey sliceKey;
     private final IntConsumer loaded;
 
-    /** Unless the node's rows are {@code divided} among the slices, each snapshot has them all. {@code loaded} hears of all rows. */
-    public StateReader(List<WireReader> snapshots, boolean divided, IntConsumer loaded) {
+    /** With no {@code sliceKey}, each snapshot has all the rows. {@code loaded} hears of all rows. */
+    public StateReader(List<WireReader> snapshots, @Nullable SliceKey sliceKey, IntConsumer loaded) {
         this.loaded = loaded;
         this.snapshots = snapshots;
-        this.divided = divided;
+        this.sliceKey = sliceKey;
     }
 
     public int count(int mostFrames) {
@@ -28,13 +30,14 @@ public final class StateReader {
     }
 
     public void rows(FrameReader reader, Sink sink) {
-        for (int i = 0; i < snapshots.size(); i++) {
-            byte[] frame = snapshots.get(i).bytes();
-            if (divided || i == 0)
-                reader.read(frame, chunk -> {
-                    sink.push(chunk);
-                    loaded.accept(chunk.size());
-                });
+        Sink counted = chunk -> {
+            sink.push(chunk);
+            loaded.accept(chunk.size());
+        };
+        reader.read(snapshots.getFirst().bytes(), counted);
+        for (WireReader other : snapshots.subList(1, snapshots.size())) {
+            byte[] frame = other.bytes();
+            if (sliceKey != null) reader.read(frame, Slicer.withoutCommonRows(sliceKey, counted));
         }
     }
 }

@@ -72,7 +72,7 @@ public sealed interface Operator {
 
     /**
      * For each key, the first row by {@code order} of all the windows up to this one, unless that
-     * row makes {@code deleted} true. Its history is unbounded. A join on all its keys looks into the state.
+     * row makes {@code deleted} true. Its history is unbounded. A join looks into the state, or into an index of it.
      */
     record Latest(
             int input,

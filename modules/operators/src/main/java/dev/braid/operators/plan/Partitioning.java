@@ -9,8 +9,8 @@ public sealed interface Partitioning {
     /** Every slice has them all. */
     record Whole() implements Partitioning {}
 
-    /** Each slice has one range of the hash of these columns. */
-    record ByKeys(List<Integer> columns) implements Partitioning {}
+    /** Each slice has one range of the hash of this key. */
+    record ByKeys(SliceKey key) implements Partitioning {}
 
     /** No column says which slice has a row. */
     record Unknown() implements Partitioning {}
@@ -23,20 +23,8 @@ public sealed interface Partitioning {
             all.add(
                     switch (operator) {
                         case Operator.Scan _, Operator.Values _, Operator.Bundle _ -> new Whole();
-                        case Operator.Input(int edge) ->
-                            edges.get(edge).sliced()
-                                    ? new ByKeys(programs.apply(edges.get(edge).from())
-                                            .sliceKeys())
-                                    : new Whole();
-                        case Operator.Section(int edge, int index) -> {
-                            var bundle = (Operator.Bundle)
-                                    programs.apply(edges.get(edge).from())
-                                            .operators()
-                                            .getLast();
-                            yield edges.get(edge).sliced()
-                                    ? new ByKeys(bundle.sections().get(index).sliceKeys())
-                                    : new Whole();
-                        }
+                        case Operator.Input(int edge) -> ofInput(edges.get(edge), 0, programs);
+                        case Operator.Section(int edge, int index) -> ofInput(edges.get(edge), index, programs);
                         case Operator.Filter filter -> all.get(filter.input());
                         case Operator.Slide slide -> all.get(slide.input());
                         case Operator.Finish finish -> all.get(finish.input());
@@ -58,6 +46,10 @@ public sealed interface Partitioning {
         return all;
     }
 
+    private static Partitioning ofInput(Stage.Edge edge, int section, IntFunction<Program> programs) {
+        return edge.sliced() ? new ByKeys(programs.apply(edge.from()).sliceKey(section)) : new Whole();
+    }
+
     /** For each column, the input's column that it copies, or -1. */
     private static List<Integer> copied(List<Expr> columns) {
         return columns.stream()
@@ -66,14 +58,14 @@ public sealed interface Partitioning {
     }
 
     private Partitioning movedTo(List<Integer> sources) {
-        if (!(this instanceof ByKeys(List<Integer> columns))) return this;
-        return sources.containsAll(columns)
-                ? new ByKeys(columns.stream().map(sources::indexOf).toList())
+        if (!(this instanceof ByKeys(SliceKey key))) return this;
+        return sources.containsAll(key.columns())
+                ? new ByKeys(key.at(key.columns().stream().map(sources::indexOf).toList()))
                 : new Unknown();
     }
 
     private Partitioning groupedBy(List<Integer> keys) {
-        return this instanceof ByKeys(List<Integer> columns) && !keys.containsAll(columns) ? new Unknown() : this;
+        return this instanceof ByKeys(SliceKey key) && !keys.containsAll(key.columns()) ? new Unknown() : this;
     }
 
     private Partitioning joinedWith(Partitioning right) {

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a stage computes in each window. An operator that several others read runs once. The last one's rows are the
@@ -26,12 +27,14 @@ import java.util.stream.Collectors;
  * @param order for the final stage, the order of the result, with ties broken as in {@link Operator.TopN}. Output
  *     columns past those of the query's schema are dropped after sorting.
  * @param shownColumns if above 0, only so many first columns count towards the result's size.
+ * @param sliceBy how the slice keys are hashed. Null stands for their values, and is left out of the encoding.
  */
 public record Program(
         List<Operator> operators,
         List<Integer> sliceKeys,
         List<SortKey> order,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int shownColumns) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int shownColumns,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SliceBy sliceBy) {
     /** The {@link QueryPlan#encodingVersion()} of these programs, and of the frames and snapshots that they make. */
     public static final int ENCODING_VERSION = 1;
 
@@ -47,7 +50,18 @@ public record Program(
     private static final ObjectMapper JSON = mapper();
 
     public Program(List<Operator> operators, List<Integer> sliceKeys, List<SortKey> order) {
-        this(operators, sliceKeys, order, 0);
+        this(operators, sliceKeys, order, 0, null);
+    }
+
+    public Program(List<Operator> operators, SliceKey key, List<SortKey> order) {
+        this(operators, key.columns(), order, 0, key.by() == SliceBy.VALUES ? null : key.by());
+    }
+
+    /** A frame that is no bundle counts as its one section. */
+    public SliceKey sliceKey(int section) {
+        if (operators.getLast() instanceof Operator.Bundle(List<Operator.Output> sections))
+            return SliceKey.values(sections.get(section).sliceKeys());
+        return new SliceKey(sliceKeys, sliceBy == null ? SliceBy.VALUES : sliceBy);
     }
 
     public byte[] encode() {

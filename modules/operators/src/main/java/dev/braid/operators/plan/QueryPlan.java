@@ -42,7 +42,7 @@ public record QueryPlan(int encodingVersion, Schema output, List<Stage> stages, 
                         last.inputs(),
                         last.historyWindows(),
                         last.splittable(),
-                        new Program(program.operators(), program.sliceKeys(), program.order(), output.size())
+                        new Program(program.operators(), program.sliceKeys(), program.order(), output.size(), null)
                                 .encode()));
         return new QueryPlan(encodingVersion, output, List.copyOf(changed), options);
     }

@@ -6,6 +6,7 @@ import dev.braid.operators.node.OperatorNode;
 import dev.braid.operators.node.ResultLimitNode;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.Slicer;
+import dev.braid.operators.plan.SliceKey;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Table;
 import java.util.List;
@@ -47,12 +48,12 @@ final class FrameOutput {
     }
 
     /** For each number of slices, the parts that {@link Slicer} would make of the last frame. */
-    List<List<byte[]>> divideKept(int[] keys, List<Integer> sliceCounts) {
+    List<List<byte[]>> divideKept(SliceKey key, List<Integer> sliceCounts) {
         Chunk rows = Objects.requireNonNull(kept).rows();
         kept = null;
         lastKept = rows.size();
         return sliceCounts.stream()
-                .map(slices -> Slicer.slice(rows, keys, slices, coding))
+                .map(slices -> Slicer.slice(rows, key, slices, coding))
                 .toList();
     }
 

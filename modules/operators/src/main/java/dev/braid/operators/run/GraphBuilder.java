@@ -6,7 +6,6 @@ import dev.braid.operators.aggregate.Finisher;
 import dev.braid.operators.aggregate.States;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.expr.Evaluator;
-import dev.braid.operators.history.LatestNode;
 import dev.braid.operators.history.RecentRowsNode;
 import dev.braid.operators.history.SlideNode;
 import dev.braid.operators.join.DeduplicatingLookup;
@@ -33,7 +32,11 @@ import dev.braid.operators.plan.Match;
 import dev.braid.operators.plan.Op;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.Partitioning;
+import dev.braid.operators.plan.SliceKey;
 import dev.braid.operators.plan.SortKey;
+import dev.braid.operators.table.DerivedTable;
+import dev.braid.operators.table.LatestNode;
+import dev.braid.operators.table.TableNode;
 import dev.braid.operators.vector.Chunk;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -60,7 +63,7 @@ final class GraphBuilder {
     final Map<Integer, Consumer<byte[]>> lateInputs = new HashMap<>();
 
     /** The columns by which the rows of an operator's node are divided among slices, if they are. */
-    final Map<OperatorNode, int[]> sliceKeys = new HashMap<>();
+    final Map<OperatorNode, SliceKey> sliceKeys = new HashMap<>();
 
     private final List<Operator> operators;
     private final List<Partitioning> partitionings;
@@ -68,6 +71,10 @@ final class GraphBuilder {
     private final NeededColumns neededColumns;
     private final WindowContext context;
     private final @Nullable OperatorNode[] built;
+    private final Map<Integer, DerivedTable> derived = new HashMap<>();
+
+    /** False while it makes the operators inside a derived table. */
+    private final boolean derivesTables;
 
     /** A lookup, and for each of its keys the column that holds it. */
     private record Keyed(Lookup lookup, int[] keyColumns) {}
@@ -80,6 +87,19 @@ final class GraphBuilder {
         this.context = context;
         neededColumns = new NeededColumns(operators, shapes);
         built = new OperatorNode[operators.size()];
+        derivesTables = true;
+    }
+
+    /** For the operators of a derived table, whose first node stands for its source. */
+    private GraphBuilder(GraphBuilder outer, int source) {
+        partitionings = outer.partitionings;
+        operators = outer.operators;
+        shapes = outer.shapes;
+        context = outer.context;
+        neededColumns = outer.neededColumns;
+        built = new OperatorNode[operators.size()];
+        built[source] = add(new OperatorNode() {});
+        derivesTables = false;
     }
 
     /** Writes an operator's rows: in the given order, and otherwise as they come if not canonical. */
@@ -111,12 +131,12 @@ final class GraphBuilder {
     private OperatorNode node(int index) {
         OperatorNode node = built[index];
         if (node == null) built[index] = node = build(index);
-        if (partitionings.get(index) instanceof Partitioning.ByKeys(List<Integer> columns))
-            sliceKeys.put(node, Shape.array(columns));
+        if (partitionings.get(index) instanceof Partitioning.ByKeys(SliceKey key)) sliceKeys.put(node, key);
         return node;
     }
 
     private OperatorNode build(int index) {
+        if (Derivation.endsGrouping(operators.get(index)) && derived(index) instanceof DerivedTable table) return table;
         Shape shape = shapes.get(index);
         return switch (operators.get(index)) {
             case Operator.Scan scan ->
@@ -150,7 +170,7 @@ final class GraphBuilder {
             case Operator.Latest latest -> {
                 var table = new LatestNode(shape, latest, context);
                 tables.put(index, table);
-                connectLateRows(table, operators.get(latest.input()));
+                connectLateRows(table, operators.get(latest.input()), false);
                 yield add(table, node(latest.input()));
             }
             case Operator.TopN top -> add(new TopNode(shapes.get(top.input()), top), node(top.input()));
@@ -161,6 +181,29 @@ final class GraphBuilder {
                 yield add(new OperatorNode() {}, sources);
             }
         };
+    }
+
+    private @Nullable TableNode table(int index) {
+        return operators.get(index) instanceof Operator.Latest ? (TableNode) node(index) : derived(index);
+    }
+
+    /** An operator's rows as a table that is kept up to date, or null if they don't follow from a table alone. */
+    private @Nullable DerivedTable derived(int index) {
+        if (!derivesTables || derived.containsKey(index)) return derived.get(index);
+        Derivation how = Derivation.of(index, neededColumns.of(index), operators, shapes);
+        if (how == null) return null;
+        var inner = new GraphBuilder(this, how.source());
+        inner.node(index);
+        var table = new DerivedTable(
+                types(index),
+                (TableNode) node(how.source()),
+                Shape.array(how.inputColumns()),
+                Shape.array(how.outputColumns()),
+                inner.nodes,
+                context);
+        nodes.add(table);
+        derived.put(index, table);
+        return table;
     }
 
     private InputNode input(int edge, int section, Shape shape) {
@@ -290,6 +333,7 @@ final class GraphBuilder {
 
     private Keyed lookup(int index, int[] keys) {
         Keyed state = keys.length == 0 ? null : inPlace(index, keys);
+        if (state == null && table(index) instanceof TableNode table) state = indexed(table, keys);
         if (state == null) return new Keyed(index(index, keys), keys);
         return new Keyed(new DeduplicatingLookup(state.lookup()), state.keyColumns());
     }
@@ -312,7 +356,11 @@ final class GraphBuilder {
                 ownKeys(index, Chunk.everyRow(types(index).size()), keys);
             case Operator.Latest latest -> ownKeys(index, Shape.array(latest.keys()), keys);
             case Operator.Filter filter -> stepped(index, inPlace(filter.input(), keys));
-            case Operator.Finish finish -> stepped(index, inPlace(finish.input(), keys));
+            case Operator.Finish finish ->
+                areSame(Chunk.everyRow(types(finish.input()).size()), keys)
+                                && derived(index) instanceof DerivedTable table
+                        ? indexed(table, keys)
+                        : stepped(index, inPlace(finish.input(), keys));
             case Operator.Project project -> projected(index, project, keys);
             case Operator.Narrow narrow -> {
                 Keyed source = inPlace(narrow.input(), keys);
@@ -325,10 +373,22 @@ final class GraphBuilder {
         };
     }
 
+    /** Distinct keys go in the order of their columns, so that joins and derived tables come to share indexes. */
+    private static Keyed indexed(TableNode table, int[] keys) {
+        int[] sorted = Arrays.stream(keys).distinct().sorted().toArray();
+        int[] columns = sorted.length == keys.length ? sorted : keys;
+        return new Keyed(table.lookUpBy(columns), columns);
+    }
+
     private @Nullable Keyed ownKeys(int index, int[] own, int[] keys) {
-        if (own.length != keys.length) return null;
-        for (int k = 0; k < keys.length; k++) if (indexOf(own, keys[k]) < 0 || indexOf(keys, own[k]) < 0) return null;
-        return new Keyed((Lookup) node(index), own);
+        return areSame(own, keys) ? new Keyed((Lookup) node(index), own) : null;
+    }
+
+    /** Whether they are the same columns, in any order. */
+    private static boolean areSame(int[] own, int[] keys) {
+        if (own.length != keys.length) return false;
+        for (int k = 0; k < keys.length; k++) if (indexOf(own, keys[k]) < 0 || indexOf(keys, own[k]) < 0) return false;
+        return true;
     }
 
     private @Nullable Keyed projected(int index, Operator.Project project, int[] keys) {
@@ -366,10 +426,16 @@ final class GraphBuilder {
     }
 
     /** A slide of one window stands between if the edge has no lag. */
-    private void connectLateRows(LatestNode table, Operator changes) {
-        Operator source = changes instanceof Operator.Slide slide ? operators.get(slide.input()) : changes;
-        if (source instanceof Operator.Input(int edge))
-            lateInputs.merge(
-                    edge, rows -> table.acceptLate(rows, changes instanceof Operator.Slide), Consumer::andThen);
+    private void connectLateRows(LatestNode table, Operator changes, boolean fromNextWindow) {
+        switch (changes) {
+            case Operator.Input(int edge) ->
+                lateInputs.merge(edge, rows -> table.acceptLate(rows, fromNextWindow), Consumer::andThen);
+            case Operator.Slide slide
+            when !fromNextWindow -> connectLateRows(table, operators.get(slide.input()), true);
+            case Operator.Union union -> {
+                for (int input : union.inputs()) connectLateRows(table, operators.get(input), fromNextWindow);
+            }
+            default -> {}
+        }
     }
 }

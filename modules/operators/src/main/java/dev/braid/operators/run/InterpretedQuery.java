@@ -17,7 +17,6 @@ import dev.braid.operators.codec.Bundles;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameReader;
 import dev.braid.operators.codec.FrameWriter;
-import dev.braid.operators.history.LatestCompactor;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.Slicer;
 import dev.braid.operators.node.WindowContext;
@@ -27,7 +26,9 @@ import dev.braid.operators.plan.Outputs;
 import dev.braid.operators.plan.Partitioning;
 import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.SliceKey;
 import dev.braid.operators.plan.Stage;
+import dev.braid.operators.table.LatestCompactor;
 import dev.braid.operators.vector.Boxes;
 import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Vector;
@@ -53,13 +54,6 @@ public final class InterpretedQuery implements CompiledQuery {
         /** A frame that is no bundle counts as its one section. */
         Shape section(int index) {
             return isBundled() ? output().sections().get(index) : output();
-        }
-
-        int[] sliceKeys(int section) {
-            return Shape.array(
-                    program.operators().getLast() instanceof Operator.Bundle(List<Operator.Output> outputs)
-                            ? outputs.get(section).sliceKeys()
-                            : program.sliceKeys());
         }
 
         /** Each slice's frame, from each section's parts. */
@@ -121,7 +115,7 @@ public final class InterpretedQuery implements CompiledQuery {
                 for (int i = 0; i < outputs.size(); i++) outputs.get(i).keepRows(it.section(i));
                 byte[] frame = run(window, batches);
                 List<List<List<byte[]>>> sections = IntStream.range(0, outputs.size())
-                        .mapToObj(i -> outputs.get(i).divideKept(it.sliceKeys(i), sliceCounts))
+                        .mapToObj(i -> outputs.get(i).divideKept(it.program().sliceKey(i), sliceCounts))
                         .toList();
                 var parts = new HashMap<Integer, List<byte[]>>();
                 for (int count : sliceCounts)
@@ -187,12 +181,9 @@ public final class InterpretedQuery implements CompiledQuery {
         Prepared it = prepare(stage);
         return switch (it.partitionings().get(operator)) {
             case Partitioning.Whole _ -> rows;
-            case Partitioning.ByKeys(List<Integer> columns) -> {
+            case Partitioning.ByKeys(SliceKey key) -> {
                 var writer = new FrameWriter(Coding.QUICK);
-                it.shapes()
-                        .get(operator)
-                        .newReader()
-                        .read(rows, Slicer.keeping(Shape.array(columns), slice, slices, writer));
+                it.shapes().get(operator).newReader().read(rows, Slicer.keeping(key, slice, slices, writer));
                 yield writer.take();
             }
             case Partitioning.Unknown _ -> throw new QueryLimitException("its table can't be divided among slices");
@@ -212,7 +203,7 @@ public final class InterpretedQuery implements CompiledQuery {
         var shares = new ArrayList<List<byte[]>>();
         for (int i = 0; i < sections.size(); i++) {
             Coding its = producer.isBundled() ? FrameReader.coding(sections.get(i)) : coding;
-            shares.add(Slicer.slice(producer.section(i), producer.sliceKeys(i), sections.get(i), slices, its));
+            shares.add(Slicer.slice(producer.section(i), producer.program().sliceKey(i), sections.get(i), slices, its));
         }
         return producer.joined(shares);
     }

@@ -1,12 +1,13 @@
 package dev.braid.operators.run;
 
 import dev.braid.operators.FrozenState;
-import dev.braid.operators.history.LatestNode;
 import dev.braid.operators.node.OperatorNode;
 import dev.braid.operators.node.StateReader;
 import dev.braid.operators.node.StateWriter;
 import dev.braid.operators.node.WindowContext;
 import dev.braid.operators.plan.Program;
+import dev.braid.operators.plan.SliceKey;
+import dev.braid.operators.table.LatestNode;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.Rope;
 import dev.braid.wire.WireReader;
@@ -29,9 +30,13 @@ final class Snapshots {
     private final WindowContext context;
     private final IntConsumer loaded;
     private final List<OperatorNode> nodes;
-    private final Map<OperatorNode, int[]> sliceKeys;
+    private final Map<OperatorNode, SliceKey> sliceKeys;
 
-    Snapshots(WindowContext context, List<OperatorNode> nodes, Map<OperatorNode, int[]> sliceKeys, IntConsumer loaded) {
+    Snapshots(
+            WindowContext context,
+            List<OperatorNode> nodes,
+            Map<OperatorNode, SliceKey> sliceKeys,
+            IntConsumer loaded) {
         this.loaded = loaded;
         this.context = context;
         this.nodes = nodes;
@@ -60,7 +65,7 @@ final class Snapshots {
         for (var in = new WireReader(first); in.remaining() > 0; ) {
             expect(CHECKPOINT, in);
             newest = in.bytes();
-            for (LatestNode table : tables()) table.loadChanges(new StateReader(List.of(in), false, loaded));
+            for (LatestNode table : tables()) table.loadChanges(new StateReader(List.of(in), null, loaded));
         }
         load(others(), List.of(newest));
     }
@@ -69,7 +74,7 @@ final class Snapshots {
         long window = context.window;
         List<Consumer<StateWriter>> states =
                 chosen.stream().map(OperatorNode::freeze).toList();
-        List<int @Nullable []> keys = chosen.stream().map(sliceKeys::get).toList();
+        List<@Nullable SliceKey> keys = chosen.stream().map(sliceKeys::get).toList();
         return (slice, slices, pause, out) -> {
             out.add(new WireWriter().u8(SNAPSHOT).signedVarint(window).toBytes());
             for (int i = 0; i < states.size(); i++)
@@ -86,7 +91,7 @@ final class Snapshots {
         }
         if (windows.size() != 1) throw new MalformedException("the snapshots are of the windows " + windows);
         context.window = windows.first();
-        for (OperatorNode node : chosen) node.load(new StateReader(readers, sliceKeys.containsKey(node), loaded));
+        for (OperatorNode node : chosen) node.load(new StateReader(readers, sliceKeys.get(node), loaded));
         for (WireReader in : readers)
             if (in.remaining() > 0) throw new MalformedException("the snapshot is of another stage");
     }

@@ -64,6 +64,7 @@ public final class Candidate {
         return plan.encodingVersion() == Program.ENCODING_VERSION
                 && plan.stages().stream()
                         .noneMatch(stage -> new String(stage.program(), StandardCharsets.UTF_8).contains(userCall))
+                && programs.stream().allMatch(program -> program.sliceBy() == null)
                 && programs.stream()
                         .flatMap(program -> program.operators().stream())
                         .noneMatch(Operator.Latest.class::isInstance);

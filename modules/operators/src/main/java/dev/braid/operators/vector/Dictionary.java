@@ -19,6 +19,13 @@ public final class Dictionary {
     private final List<String> texts = new ArrayList<>();
     private long characters;
 
+    /** A copy that can only give the texts for numbers. */
+    Dictionary reader() {
+        var reader = new Dictionary();
+        reader.texts.addAll(texts);
+        return reader;
+    }
+
     public int size() {
         return texts.size();
     }

@@ -11,12 +11,8 @@ final class KeyLayout {
     private final int[] rotations;
     private final int wordCount;
 
-    /** A layout for the one key that has these values. */
-    KeyLayout(long[] bases) {
-        this(bases, new long[bases.length]);
-    }
-
-    private KeyLayout(long[] bases, long[] masks) {
+    /** A layout for the keys that differ from these values only in the masks' bits. */
+    KeyLayout(long[] bases, long[] masks) {
         this.bases = bases;
         this.masks = masks;
         words = new int[masks.length];
@@ -83,6 +79,10 @@ final class KeyLayout {
     boolean holdsOneKey() {
         for (long mask : masks) if (mask != 0) return false;
         return true;
+    }
+
+    boolean varies(int lane) {
+        return masks[lane] != 0;
     }
 
     boolean isAlwaysZero(int lane) {

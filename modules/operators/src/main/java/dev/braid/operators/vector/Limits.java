@@ -13,6 +13,9 @@ public final class Limits {
     /** Past windows are packed, to about a fifth of their weight. */
     private static final long HISTORY_BYTES = 512L << 20;
 
+    /** A table's rows are packed too, and cost nothing while they don't change. This is about 14 million routes. */
+    private static final long KEPT_TABLE_BYTES = 1024L << 20;
+
     /** About a second of work. */
     private static final long JOIN_PAIRS = 100_000_000;
 
@@ -29,6 +32,29 @@ public final class Limits {
 
     private static final ScopedValue<Boolean> LIFTED = ScopedValue.newInstance();
 
+    private static final ScopedValue<Gauge> GAUGE = ScopedValue.newInstance();
+
+    /** The most that some work has used of any limit, in whole percent, and of which. It notes nothing below a quarter. */
+    public record Strain(String what, int percent) {
+        public static final Strain NONE = new Strain("", 0);
+    }
+
+    /** Notes the {@link Strain} of the work that it runs. One thread at a time. */
+    public static final class Gauge {
+        private Strain worst = Strain.NONE;
+
+        public <T> T run(Supplier<T> work) {
+            return ScopedValue.where(GAUGE, this).call(work::get);
+        }
+
+        /** That since the last call. */
+        public Strain take() {
+            Strain taken = worst;
+            worst = Strain.NONE;
+            return taken;
+        }
+    }
+
     private Limits() {}
 
     /** Runs work that only its meter may stop for its size. What a result holds is the same either way. */
@@ -37,25 +63,37 @@ public final class Limits {
     }
 
     public static void checkTable(long weight, String what) {
-        if (weight > TABLE_BYTES && !LIFTED.isBound())
+        if (exceeds(weight, TABLE_BYTES, what))
             throw tooBig(what, TABLE_BYTES, "Filter earlier, or use fewer keys or columns.");
     }
 
+    public static void checkKeptTable(long weight) {
+        if (exceeds(weight, KEPT_TABLE_BYTES, "a table"))
+            throw tooBig("a table", KEPT_TABLE_BYTES, "Filter earlier, or use fewer keys or columns.");
+    }
+
     public static void checkHistory(long weight) {
-        if (weight > HISTORY_BYTES && !LIFTED.isBound())
-            throw tooBig(
-                    "the past windows that the query keeps", HISTORY_BYTES, "Look less far back, or use fewer keys.");
+        String what = "the past windows that the query keeps";
+        if (exceeds(weight, HISTORY_BYTES, what))
+            throw tooBig(what, HISTORY_BYTES, "Look less far back, or use fewer keys.");
     }
 
     public static void checkJoin(long pairs) {
-        if (pairs > JOIN_PAIRS && !LIFTED.isBound())
+        if (exceeds(pairs, JOIN_PAIRS, "the pairs of a join"))
             throw new TooBigException("a join pairs over " + JOIN_PAIRS
                     + " rows in one window. Join on more columns, or aggregate first.");
     }
 
     public static void checkFrame(long bytes) {
-        if (bytes > FRAME_BYTES && !LIFTED.isBound())
-            throw tooBig("what one stage sends in a window", FRAME_BYTES, "Filter or aggregate earlier.");
+        String what = "what one stage sends in a window";
+        if (exceeds(bytes, FRAME_BYTES, what)) throw tooBig(what, FRAME_BYTES, "Filter or aggregate earlier.");
+    }
+
+    private static boolean exceeds(long used, long limit, String what) {
+        if (used < limit / 4 || LIFTED.isBound()) return false;
+        int percent = (int) Math.min(100, used * 100 / limit);
+        if (GAUGE.isBound() && percent > GAUGE.get().worst.percent()) GAUGE.get().worst = new Strain(what, percent);
+        return used > limit;
     }
 
     private static TooBigException tooBig(String what, long limit, String advice) {

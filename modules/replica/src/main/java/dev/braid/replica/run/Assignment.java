@@ -37,6 +37,7 @@ public final class Assignment {
     public final Worker worker;
     public final Outlets outlets;
     public final MovingAverage inputBytes = new MovingAverage();
+    public final Headroom headroom = new Headroom(this);
     long stateBytes;
     boolean dividesState;
     long runs;

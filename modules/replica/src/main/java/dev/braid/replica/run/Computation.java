@@ -4,6 +4,7 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.TableUse;
 import dev.braid.operators.FrozenState;
 import dev.braid.operators.StageRunner;
+import dev.braid.operators.vector.Limits;
 import dev.braid.replica.Coverage;
 import dev.braid.replica.flow.FrameEnvelope;
 import dev.braid.replica.flow.QueryCode;
@@ -58,6 +59,7 @@ final class Computation {
     private final int stage;
     private final LongConsumer meter;
     private final Map<Integer, Long> tableStarts = new HashMap<>();
+    private final Limits.Gauge gauge = new Limits.Gauge();
     private Snapshot origin;
     private boolean dividesState;
     private @Nullable StageRunner runner;
@@ -75,6 +77,15 @@ final class Computation {
     }
 
     Result perform(Step step) {
+        return gauge.run(() -> work(step));
+    }
+
+    /** How near its limits the work has come since the last call. Only between steps. */
+    Limits.Strain takeStrain() {
+        return gauge.take();
+    }
+
+    private Result work(Step step) {
         StageRunner running = runner();
         if (step.advance()) running.advance();
         List<FrozenState> frozen =

@@ -457,6 +457,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         finishedNanos = loop.nanos();
         assignment.inputBytes.add(Math.max(1, windowBytes));
         assignment.worker.endWindow();
+        assignment.headroom.endWindow(computation.takeStrain());
         windowBytes = 0;
         burstBytes = burstBytes * 7 / 8;
         if (frame != null) listener.produced(frame, Objects.requireNonNull(result.digest()));

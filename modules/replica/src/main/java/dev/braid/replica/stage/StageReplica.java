@@ -182,6 +182,7 @@ public final class StageReplica {
     }
 
     public void addWarnings(List<Warning> warnings) {
+        assignment.headroom.addWarning(warnings);
         if (!hasLostState()) return;
         warnings.add(new Warning(
                 "state-lost",

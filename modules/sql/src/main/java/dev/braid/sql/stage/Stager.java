@@ -3,6 +3,7 @@ package dev.braid.sql.stage;
 import dev.braid.frame.Schema;
 import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.SliceKey;
 import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.plan.Stage;
 import dev.braid.operators.plan.Stage.Scope;
@@ -20,7 +21,7 @@ public final class Stager {
     /** Each costs replicas, and a hop's share of the deadline. */
     private static final int MAX_STAGES = 16;
 
-    private record Output(PlanStep last, List<Integer> sliceKeys) {}
+    private record Output(PlanStep last, SliceKey sliceKey) {}
 
     private final List<Stage> stages = new ArrayList<>();
     private final Map<Output, Integer> indexes = new HashMap<>();
@@ -30,27 +31,27 @@ public final class Stager {
     /** The relation's columns are those of {@code output}, and then any that only {@code order} uses. */
     public static QueryPlan plan(Rel optimized, Schema output, List<SortKey> order, RankingMode rankingMode) {
         var stager = new Stager();
-        stager.add(Distributor.distribute(optimized, rankingMode), Scope.FINAL, List.of(), order);
+        stager.add(Distributor.distribute(optimized, rankingMode), Scope.FINAL, SliceKey.NONE, order);
         return new QueryPlan(Program.ENCODING_VERSION, output, List.copyOf(stager.stages));
     }
 
-    private int producer(PlanStep last, List<Integer> sliceKeys) {
-        var output = new Output(last, sliceKeys);
+    private int producer(PlanStep last, SliceKey sliceKey) {
+        var output = new Output(last, sliceKey);
         Integer index = indexes.get(output);
         if (index == null) {
-            index = add(last, last.scope(), sliceKeys, List.of());
+            index = add(last, last.scope(), sliceKey, List.of());
             indexes.put(output, index);
         }
         return index;
     }
 
-    private int add(PlanStep last, Scope scope, List<Integer> sliceKeys, List<SortKey> order) {
+    private int add(PlanStep last, Scope scope, SliceKey sliceKey, List<SortKey> order) {
         var program = new ProgramWriter(last);
-        Map<PlanStep, List<Integer>> sliced = scope == Scope.FINAL ? Map.of() : Slicing.of(last);
+        Map<PlanStep, SliceKey> sliced = scope == Scope.FINAL ? Map.of() : Slicing.of(last);
         var edges = new ArrayList<Stage.Edge>();
         for (PlanStep edge : program.edges())
             edges.add(new Stage.Edge(
-                    producer(edge.input(), sliced.getOrDefault(edge, List.of())),
+                    producer(edge.input(), sliced.getOrDefault(edge, SliceKey.NONE)),
                     edge.scope() == Scope.REGION,
                     sliced.containsKey(edge),
                     program.lagWindows(edge)));
@@ -64,7 +65,7 @@ public final class Stager {
                 List.copyOf(edges),
                 program.historyWindows(),
                 !sliced.isEmpty(),
-                new Program(program.operators(), sliceKeys, order).encode(Budget::spendPlanBytes)));
+                new Program(program.operators(), sliceKey, order).encode(Budget::spendPlanBytes)));
         return stages.size() - 1;
     }
 

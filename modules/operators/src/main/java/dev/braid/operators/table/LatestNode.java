@@ -1,4 +1,4 @@
-package dev.braid.operators.history;
+package dev.braid.operators.table;
 
 import dev.braid.frame.Type;
 import dev.braid.operators.codec.Coding;
@@ -6,7 +6,6 @@ import dev.braid.operators.codec.FrameWriter;
 import dev.braid.operators.expr.Evaluator;
 import dev.braid.operators.expr.Scope;
 import dev.braid.operators.join.Lookup;
-import dev.braid.operators.node.OperatorNode;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.StateReader;
 import dev.braid.operators.node.StateWriter;
@@ -14,14 +13,14 @@ import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.vector.Chunk;
+import dev.braid.operators.vector.IdBatch;
 import dev.braid.operators.vector.KeyTable;
 import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Order;
 import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Sink;
-import dev.braid.operators.vector.Table;
-import dev.braid.operators.vector.Vector;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -30,37 +29,43 @@ import java.util.function.Consumer;
  * Keeps each key's newest row, and gives those that don't delete their keys. The others stay too, since a late row may be older than
  * they are. So the state doesn't depend on the order of the changes, or on the filter.
  */
-public final class LatestNode extends OperatorNode implements Lookup {
+public final class LatestNode extends TableNode implements Lookup {
+    private static final int SLOT_BITS = 12;
 
     private final Shape shape;
-    private final List<Type> keyTypes;
     private final int[] keyColumns;
     private final List<SortKey> order;
     private final Evaluator deleted;
-    private final Selector selector = new Selector();
-    private final int[] ids = new int[Chunk.ROWS];
-    private final BitSet live = new BitSet();
+    private final Scope scope;
+
+    /** A key's number is that of its row. */
+    private final KeyTable keys;
+
     private final BitSet known = new BitSet();
     private final BitSet changedSinceCheckpoint = new BitSet();
     private final List<byte[]> lateForNextWindow = new ArrayList<>();
-    private final Scope scope;
-    private KeyTable keys;
-    private Chunk held;
-    private long liveWeight;
-    private long heldWeight;
+    private final Selector winnerSelector = new Selector();
+    private final Selector liveSelector = new Selector();
+    private final int[] ids = new int[Chunk.ROWS];
+    private final int[] chosen = new int[Chunk.ROWS];
+    private final int[] chosenIds = new int[Chunk.ROWS];
+
+    /** A key's place in {@link #chosen} plus one, or 0. */
+    private final short[] slots = new short[1 << SLOT_BITS];
+
     private long inputWeight;
     private boolean hasCheckpoint;
     private long firstWindow = Long.MIN_VALUE;
 
     public LatestNode(Shape shape, Operator.Latest latest, Scope scope) {
+        super(shape.types());
         this.shape = shape;
         this.scope = scope;
-        keyTypes = Shape.pick(shape.types(), latest.keys());
+        keys = new KeyTable(Shape.pick(shape.types(), latest.keys()));
         keyColumns = Shape.array(latest.keys());
         order = Order.total(latest.order(), shape.types().size());
         Expr never = new Expr.Literal("false", Type.BOOLEAN);
         deleted = new Evaluator(List.of(latest.deleted() == null ? never : latest.deleted()), scope);
-        empty();
     }
 
     @Override
@@ -89,13 +94,8 @@ public final class LatestNode extends OperatorNode implements Lookup {
     }
 
     @Override
-    public void finish() {
-        Limits.checkTable(liveWeight, "a table of latest rows");
-        if (hasConsumers()) send(live, this::emit);
-    }
-
-    @Override
     public void advance() {
+        super.advance();
         lateForNextWindow.forEach(this::seed);
         lateForNextWindow.clear();
         inputWeight = 0;
@@ -117,11 +117,6 @@ public final class LatestNode extends OperatorNode implements Lookup {
     }
 
     @Override
-    public Chunk fetch(int[] rows, int count) {
-        return selector.select(held, rows, count);
-    }
-
-    @Override
     public Consumer<StateWriter> freeze() {
         return frozen(known);
     }
@@ -139,7 +134,10 @@ public final class LatestNode extends OperatorNode implements Lookup {
 
     /** Reads what {@link #freezeChanges} wrote. */
     public void loadChanges(StateReader in) {
-        if (in.count(1) == 1) empty();
+        if (in.count(1) == 1) {
+            new IdBatch(this::hide).handAll(live);
+            known.clear();
+        }
         load(in);
         load(in);
     }
@@ -155,67 +153,76 @@ public final class LatestNode extends OperatorNode implements Lookup {
     public void load(StateReader in) {
         in.rows(shape.newReader(), chunk -> {
             store(chunk);
-            Limits.checkTable(liveWeight, "a table of latest rows");
+            checkSize();
         });
     }
 
     @Override
     public long stateBytes() {
-        return keys.bytes() + heldWeight + held.textOverhead(keys.size());
-    }
-
-    long characters() {
-        long lanes = 0;
-        for (Vector column : held.columns()) lanes += Math.max(1, column.laneCount());
-        return heldWeight - Long.BYTES * lanes * keys.size();
-    }
-
-    private void store(Chunk chunk) {
-        long[] deletions = deleted.test(chunk);
-        keys.insert(chunk.pick(keyColumns), ids);
-        for (Vector column : held.columns()) column.reserve(keys.size());
-        for (int row = 0; row < chunk.size(); row++) {
-            int id = ids[row];
-            if (known.get(id) && Order.compareRows(order, chunk, row, held, id) >= 0) continue;
-            if (known.get(id)) weigh(id, -1);
-            for (int c = 0; c < held.width(); c++) held.column(c).copy(id, chunk.column(c), row);
-            known.set(id);
-            live.set(id, deletions[row] == 0);
-            changedSinceCheckpoint.set(id);
-            weigh(id, 1);
-        }
-    }
-
-    private void weigh(int id, int sign) {
-        long weight = sign * held.weight(id, id + 1);
-        heldWeight += weight;
-        if (live.get(id)) liveWeight += weight;
+        return super.stateBytes() + keys.bytes();
     }
 
     void sendAll(Sink sink) {
-        send(known, sink);
+        rows.send(known, sink);
     }
 
-    private void send(BitSet chosen, Sink sink) {
-        int[] rows = chosen.stream().toArray();
-        selector.send(held, rows, rows.length, sink);
+    private void store(Chunk chunk) {
+        keys.insert(chunk.pick(keyColumns), ids);
+        int count = keepNewerThanHeld(chunk, chooseNewestOfEachKey(chunk));
+        if (count == 0) return;
+        int replaced = 0;
+        for (int i = 0; i < count; i++) if (live.get(ids[chosen[i]])) chosenIds[replaced++] = ids[chosen[i]];
+        hide(chosenIds, replaced);
+
+        Chunk winners = winnerSelector.select(chunk, chosen, count);
+        for (int i = 0; i < count; i++) {
+            chosenIds[i] = ids[chosen[i]];
+            known.set(chosenIds[i]);
+            changedSinceCheckpoint.set(chosenIds[i]);
+        }
+        rows.set(chosenIds, winners);
+
+        long[] deletions = deleted.test(winners);
+        int shown = 0;
+        for (int i = 0; i < count; i++) {
+            chosen[shown] = i;
+            chosenIds[shown] = chosenIds[i];
+            shown += 1 - (int) deletions[i];
+        }
+        show(chosenIds, shown == count ? winners : liveSelector.select(winners, chosen, shown));
     }
 
-    private Consumer<StateWriter> frozen(BitSet chosen) {
-        int[] rows = chosen.stream().toArray();
-        Table copy = new Table(shape.blankColumns()).reserve(rows.length);
-        selector.send(held, rows, rows.length, copy::append);
-        return out -> out.sorted(copy.rows());
+    /** Lists the rows in {@link #chosen}, and returns how many there are. */
+    private int chooseNewestOfEachKey(Chunk chunk) {
+        Arrays.fill(slots, (short) 0);
+        int count = 0;
+        for (int row = 0; row < chunk.size(); row++) {
+            int slot = (ids[row] * 0x9E3779B9) >>> (Integer.SIZE - SLOT_BITS);
+            while (slots[slot] != 0 && ids[chosen[slots[slot] - 1]] != ids[row]) slot = (slot + 1) & (slots.length - 1);
+            if (slots[slot] == 0) {
+                chosen[count++] = row;
+                slots[slot] = (short) count;
+            } else if (Order.compareRows(order, chunk, row, chunk, chosen[slots[slot] - 1]) < 0)
+                chosen[slots[slot] - 1] = row;
+        }
+        return count;
     }
 
-    private void empty() {
-        keys = new KeyTable(keyTypes);
-        held = new Chunk(shape.blankColumns(), 0);
-        live.clear();
-        changedSinceCheckpoint.clear();
-        hasCheckpoint = false;
-        known.clear();
-        liveWeight = 0;
-        heldWeight = 0;
+    /** Takes the others out of {@link #chosen}, and returns how many are left. */
+    private int keepNewerThanHeld(Chunk chunk, int count) {
+        int contested = 0;
+        for (int i = 0; i < count; i++) if (known.get(ids[chosen[i]])) chosenIds[contested++] = ids[chosen[i]];
+        if (contested == 0) return count;
+        Chunk held = rows.fetch(chosenIds, contested);
+        int kept = 0;
+        for (int i = 0, rival = 0; i < count; i++)
+            if (!known.get(ids[chosen[i]]) || Order.compareRows(order, chunk, chosen[i], held, rival++) < 0)
+                chosen[kept++] = chosen[i];
+        return kept;
+    }
+
+    private Consumer<StateWriter> frozen(BitSet numbers) {
+        Consumer<Sink> copy = rows.frozen(numbers);
+        return out -> out.rows(copy);
     }
 }

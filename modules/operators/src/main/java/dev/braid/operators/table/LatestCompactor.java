@@ -1,4 +1,4 @@
-package dev.braid.operators.history;
+package dev.braid.operators.table;
 
 import dev.braid.operators.Compactor;
 import dev.braid.operators.codec.Coding;
@@ -7,17 +7,18 @@ import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.Slicer;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Operator;
+import dev.braid.operators.plan.SliceKey;
 import java.util.List;
 
 /** A table with no filter. */
 public final class LatestCompactor implements Compactor {
     private final Shape shape;
-    private final int[] keys;
+    private final SliceKey key;
     private final LatestNode rows;
 
     public LatestCompactor(Shape shape, LatestTable table) {
         this.shape = shape;
-        keys = Shape.array(table.keys());
+        key = SliceKey.values(table.keys());
         rows = new LatestNode(shape, new Operator.Latest(0, table.keys(), table.order(), null), () -> 0);
     }
 
@@ -29,12 +30,12 @@ public final class LatestCompactor implements Compactor {
     @Override
     public List<byte[]> frames(int parts) {
         byte[] whole = CanonicalFrames.canonical(shape, rows::sendAll);
-        return parts == 1 ? List.of(whole) : Slicer.slice(shape, keys, whole, parts, Coding.DENSE);
+        return parts == 1 ? List.of(whole) : Slicer.slice(shape, key, whole, parts, Coding.DENSE);
     }
 
     @Override
     public long heapBytes() {
-        // Numbers shrink when they are encoded. Texts don't, and are copied as the frame grows and is sliced.
-        return rows.stateBytes() + 3 * rows.characters();
+        // Rows are unpacked to be sorted, and copied as the frame grows and is sliced.
+        return rows.stateBytes() + 3 * rows.weight();
     }
 }
