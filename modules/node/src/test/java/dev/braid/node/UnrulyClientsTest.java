@@ -58,6 +58,14 @@ class UnrulyClientsTest {
     }
 
     @Test
+    void alsoIfWritingItTakesLongerThanABodyMayBeSilent() throws Exception {
+        node = new TestNode(directory, "", Sockets.best(), new HttpLimits(20, 4 << 20, 30, 300, 3, 60));
+        Wire wire = connect().send(Wire.head("POST", BATCHES, READ, "Content-Length: 7000000"));
+        for (int i = 0; i < 70; i++, Thread.sleep(100)) wire.send(" ".repeat(100_000));
+        assertThat(wire.reply().status()).isEqualTo(403);
+    }
+
+    @Test
     void aClientThatAsksFirstIsToldWhetherToSend() throws IOException {
         node = new TestNode(directory);
         String expect = "Expect: 100-continue";

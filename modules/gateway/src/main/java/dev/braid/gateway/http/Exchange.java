@@ -12,6 +12,9 @@ public final class Exchange {
     /** After an early answer, a body up to this size is read and dropped to keep the connection. */
     private static final long MOST_SKIPPED_BYTES = 1 << 20;
 
+    /** A refused body earns time like any other, or closing would destroy the refusal. But not without end. */
+    private static final int MOST_TIMED_BYTES = 32 << 20;
+
     /** An answer of known length. */
     record Reply(int status, String contentType, byte[] content) {}
 
@@ -32,6 +35,7 @@ public final class Exchange {
     private @Nullable Excerpt skipped;
     private Consumer<Excerpt> refused = _ -> {};
     private Consumer<byte[]> brokenOff = _ -> {};
+    private int receivedBytes;
     private boolean received;
     private boolean answering;
     private boolean answered;
@@ -163,6 +167,7 @@ public final class Exchange {
 
     void receive(ByteBuf piece, boolean last) {
         received = last;
+        receivedBytes = (int) Math.min((long) receivedBytes + piece.readableBytes(), MOST_TIMED_BYTES);
         if (skipped != null) skipped.add(piece, last);
         Body incoming = body;
         if (incoming == null) return;
@@ -199,7 +204,7 @@ public final class Exchange {
     }
 
     int receivedBytes() {
-        return body == null ? 0 : body.size();
+        return receivedBytes;
     }
 
     boolean answered() {
