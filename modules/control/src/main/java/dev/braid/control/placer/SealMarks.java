@@ -6,6 +6,7 @@ import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Health;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.wire.Windows;
@@ -41,9 +42,13 @@ final class SealMarks {
 
     private static long missedWindows(NodeId member, Trio trio, long sealedBefore, ClusterView view) {
         NodeReport report = view.report(member);
+        // After a pause of the placer, what it last heard of a member says nothing of where that is now.
+        if (view.health(member) == Health.UNKNOWN) return 0;
         if (report == null) return Seconds.toMillis(view.silentNanos(member)) / Windows.LENGTH_MILLIS;
         long own = sealedBefore(report, trio);
-        return own == 0 ? report.upMillis() / Windows.LENGTH_MILLIS : sealedBefore - own;
+        return own == 0
+                ? report.upMillis() / Windows.LENGTH_MILLIS
+                : sealedBefore - own - Seconds.toMillis(view.reportAgeNanos(member)) / Windows.LENGTH_MILLIS;
     }
 
     /** 0 unless the member is up and has merged. */
