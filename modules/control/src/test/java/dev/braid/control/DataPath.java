@@ -2,6 +2,7 @@ package dev.braid.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.catalog.Baseline.Checkpoint;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
@@ -27,9 +28,11 @@ import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -107,9 +110,17 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
         return catalog == null
                 ? List.of()
                 : catalog.keptCheckpoints().stream()
-                        .filter(checkpoint -> checkpoint.holders().contains(self))
+                        .filter(checkpoint -> checkpoint.holders().contains(self) && hasOrFetches(checkpoint))
                         .map(checkpoint -> new Kept(checkpoint.partition(), checkpoint.window()))
                         .toList();
+    }
+
+    /** A spare holder gets its copy only from a node that has one, and runs. */
+    private boolean hasOrFetches(Checkpoint checkpoint) {
+        Set<NodeId> disks = rig.checkpointDisks.computeIfAbsent(
+                new Kept(checkpoint.partition(), checkpoint.window()), _ -> new HashSet<>(checkpoint.holders()));
+        if (disks.stream().anyMatch(node -> rig.machine(node).isUp())) disks.add(self);
+        return disks.contains(self);
     }
 
     @Override

@@ -16,6 +16,7 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.operators.plan.Stage;
 import dev.braid.platform.Warning;
+import dev.braid.replica.Replicas.Kept;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.Producer;
 import dev.braid.wire.Windows;
@@ -45,6 +46,7 @@ final class Rig {
     record Answer(int status, JsonNode json) {}
 
     final World world;
+    final Map<Kept, Set<NodeId>> checkpointDisks = new HashMap<>();
     final Map<String, Peer> peers = new TreeMap<>();
     final Map<Long, String> agreed = new HashMap<>();
     final Map<String, Long> bytesReceived = new HashMap<>();
