@@ -41,8 +41,8 @@ final class BurstRate implements RateController {
     /** The longest spread that feedback has called for since this burst began, or -1. */
     private long neededNanos = -1;
 
-    /** Its two parts: what the newest packets call for, and the least that a peak or a loss does. */
-    private long tailNanos = -1, leastNanos = -1;
+    /** Its three parts: what the newest packets call for, and the least that a peak does, and a loss. */
+    private long tailNanos = -1, peakNanos = -1, lossNanos = -1;
 
     private long newestQueueNanos;
     private long peakQueueNanos;
@@ -161,7 +161,7 @@ final class BurstRate implements RateController {
         lastDemandBytes = demanded;
         sawQueue = spreadNanos > 0 && (sawQueue || congestion.present(now));
 
-        neededNanos = tailNanos = leastNanos = -1;
+        neededNanos = tailNanos = peakNanos = lossNanos = -1;
         deliveredBytes = droppedBytes = peakQueueNanos = 0;
         burstAt = now;
     }
@@ -202,8 +202,11 @@ final class BurstRate implements RateController {
         // The end of a burst counts most. If its queue has drained by then, other nodes were quicker, and this one can
         // be too.
         tailNanos = tailNanos < 0 ? needed : tailNanos + (needed - tailNanos) / 3;
-        need(needed - (shortQueue ? 0 : Math.min(spread / 8, 50 * Nanos.MILLI)));
-        neededNanos = Math.max(tailNanos, leastNanos);
+        peakNanos = Math.max(peakNanos, needed - (shortQueue ? 0 : Math.min(spread / 8, 50 * Nanos.MILLI)));
+        // If all that timed out has arrived after all, the receiver was slow and the link lost nothing.
+        if (packet.presumedDropped && packet.sentAt - burstAt >= 0 && (droppedBytes -= packet.bytes) == 0)
+            lossNanos = -1;
+        neededNanos = Math.max(tailNanos, Math.max(peakNanos, lossNanos));
     }
 
     @Override
@@ -224,7 +227,7 @@ final class BurstRate implements RateController {
     }
 
     private void need(long nanos) {
-        leastNanos = Math.max(leastNanos, nanos);
+        lossNanos = Math.max(lossNanos, nanos);
         neededNanos = Math.max(neededNanos, nanos);
     }
 

@@ -95,7 +95,11 @@ public final class CongestionDetector {
             bottleneck.congestion.sawLoss();
         }
         if (!bottleneck.queuedLately(now) && nodeState(now) != Congestion.State.OVERFLOWING) return;
-        for (SentPacket packet : flight) if (packet.controller != null) packet.controller.dropped(packet, 0, now);
+        for (SentPacket packet : flight) {
+            if (packet.controller == null) continue;
+            packet.presumedDropped = true;
+            packet.controller.dropped(packet, 0, now);
+        }
     }
 
     /** A delay that never drains may just be a longer path, unless it comes with heavy loss. */

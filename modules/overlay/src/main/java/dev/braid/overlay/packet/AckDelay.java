@@ -6,8 +6,10 @@ import dev.braid.overlay.time.Nanos;
 public enum AckDelay {
     NOW(0),
     SOON(25 * Nanos.MILLI),
-    /** For a packet whose loss would hold nothing up. The members of a trio speak more often than this. */
-    LEISURELY(140 * Nanos.MILLI);
+    /** For a packet whose loss would hold nothing up. */
+    LEISURELY(140 * Nanos.MILLI),
+    /** For one that is also part of an exchange that recurs each second. The next round carries the answer. */
+    NEXT_ROUND(1200 * Nanos.MILLI);
 
     public final long holdNanos;
 

@@ -1,6 +1,7 @@
 package dev.braid.overlay.packet;
 
 import dev.braid.overlay.datagram.Route;
+import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -14,24 +15,27 @@ public record PathHeader(int path, long sequence, int sentStamp, AckDelay answer
     /** Stands in place of the header in a packet that holds only acknowledgements. */
     public static final int ABSENT = 0;
 
-    // The first byte has the answer's number plus one in its low two bits, then this flag, then the relays of that way.
-    private static final int OWN_WAY_BACK = 4;
+    // The first byte has the answer's number plus one in its low three bits, then this flag, then the relays of that
+    // way.
+    private static final int ANSWER_BITS = 7, OWN_WAY_BACK = 8;
     private static final AckDelay[] ANSWERS = AckDelay.values();
 
     public static @Nullable PathHeader read(WireReader in, Route forward) {
         int flags = in.u8();
-        if ((flags & 3) == ABSENT) return null;
+        int answer = flags & ANSWER_BITS;
+        if (answer == ABSENT) return null;
+        if (answer > ANSWERS.length) throw new MalformedException("a packet asks for an unknown kind of answer");
         return new PathHeader(
                 in.bounded(Integer.MAX_VALUE),
                 in.varint(),
                 in.i32(),
-                ANSWERS[(flags & 3) - 1],
-                (flags & OWN_WAY_BACK) != 0 ? Route.read(in, flags >> 3) : forward.reversed());
+                ANSWERS[answer - 1],
+                (flags & OWN_WAY_BACK) != 0 ? Route.read(in, flags >> 4) : forward.reversed());
     }
 
     public void write(WireWriter out, Route forward) {
         boolean ownWayBack = !back.equals(forward.reversed());
-        out.u8((answer.ordinal() + 1) | (ownWayBack ? OWN_WAY_BACK | back.relays() << 3 : 0));
+        out.u8((answer.ordinal() + 1) | (ownWayBack ? OWN_WAY_BACK | back.relays() << 4 : 0));
         out.varint(path).varint(sequence).i32(sentStamp);
         if (ownWayBack) back.write(out);
     }
