@@ -29,6 +29,7 @@ import dev.braid.ingest.Ingest;
 import dev.braid.operators.plan.Planner;
 import dev.braid.overlay.Messenger;
 import dev.braid.overlay.Routes;
+import dev.braid.platform.Beat;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
@@ -46,7 +47,7 @@ import org.slf4j.LoggerFactory;
 /** Control on one node. Every node keeps the catalog and reports its health; the members also vote, and one places. */
 public final class ControlPlane implements Control {
     private static final Logger LOG = LoggerFactory.getLogger(ControlPlane.class);
-    private static final long TICK_NANOS = Seconds.nanos(1);
+    private static final long MEMBER_TICK_NANOS = Seconds.nanos(1);
     private static final long FORMING_TICK_NANOS = Seconds.nanos(0.5);
     private static final long STRANGER_WARNING_MILLIS = 60_000;
 
@@ -217,11 +218,17 @@ public final class ControlPlane implements Control {
         catalogAcceptor.tick();
         election.tick();
         if (store.encoded() == null) bootstrap.tick();
-        pledger.pledge();
+        pledger.tick();
         // Nodes that were removed together must not take each other for the cluster.
         if (!dismissal.holds()) reporter.tick();
         placer.tick();
-        loop.schedule(store.encoded() == null ? FORMING_TICK_NANOS : TICK_NANOS, this::tick);
+        loop.schedule(nanosToNextTick(), this::tick);
+    }
+
+    /** A member judges the silence of distant nodes. On their beat, it would always look just before their word was due. */
+    private long nanosToNextTick() {
+        if (store.encoded() == null) return FORMING_TICK_NANOS;
+        return catalogAcceptor.isMember() ? MEMBER_TICK_NANOS : Beat.nanosToNext(loop);
     }
 
     private void announce() {

@@ -24,7 +24,9 @@ public interface Messenger {
         CONTROL,
         LIVE,
         /** Uses only the bandwidth that is left over. */
-        CATCH_UP
+        CATCH_UP,
+        /** As control, between nodes that both send some every second. A loss is mended about a second later. */
+        ROUTINE
     }
 
     /** Gets a channel's messages. If it throws {@code MalformedException}, the message is counted and dropped. */

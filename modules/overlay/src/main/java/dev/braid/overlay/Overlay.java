@@ -14,6 +14,7 @@ import dev.braid.overlay.routing.RouteWarnings;
 import dev.braid.overlay.routing.Survey;
 import dev.braid.overlay.stream.Publications;
 import dev.braid.overlay.stream.Subscriptions;
+import dev.braid.platform.Beat;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
@@ -52,8 +53,7 @@ public final class Overlay implements Messenger, FrameStreams, Routes {
         publications = new Publications(platform, links, geography);
         subscriptions = new Subscriptions(platform, links);
         links.listen(survey.relay());
-        // Out of step with other nodes, so that their probes don't come in waves.
-        loop.schedule(loop.random().nextLong(Links.TICK_NANOS), this::tick);
+        scheduleTick();
     }
 
     public void topology(Topology topology) {
@@ -87,13 +87,19 @@ public final class Overlay implements Messenger, FrameStreams, Routes {
         keyring.secrets(secrets);
     }
 
-    private void tick() {
-        loop.schedule(Links.TICK_NANOS, this::tick);
+    private void scheduleTick() {
+        long delayNanos = Beat.nanosToNextHalf(loop);
+        long dueAt = loop.nanos() + delayNanos;
+        loop.schedule(delayNanos, () -> tick(loop.nanos() - dueAt));
+    }
+
+    private void tick(long lateNanos) {
+        scheduleTick();
         messages.tick();
         publications.tick();
         subscriptions.tick();
         survey.tick();
-        links.tick();
+        links.tick(lateNanos);
     }
 
     @Override

@@ -16,6 +16,7 @@ import dev.braid.operators.plan.QueryPlan;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.overlay.Messenger;
 import dev.braid.overlay.StreamKey;
+import dev.braid.platform.Beat;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
 import dev.braid.replica.flow.Dataflow;
@@ -42,7 +43,6 @@ import dev.braid.replica.table.WholeFetch;
 import dev.braid.replica.transfer.SnapshotFetches;
 import dev.braid.replica.transfer.SnapshotShelf;
 import dev.braid.wire.Rope;
-import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -58,9 +58,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the replicas that the catalog puts on this node, and the site stages that consumers ask of it. */
 public final class ReplicaHost implements Replicas {
-    /** Upkeep is done at this time in each second: after the last window has passed, and between probes' batches. */
-    private static final long BEAT_AT_MILLIS = 400;
-
     private static final double FULL_LOAD = 0.85;
 
     /** A busy machine still takes a cheap script, since other programs may be what keeps it busy. */
@@ -335,8 +332,7 @@ public final class ReplicaHost implements Replicas {
 
     private void scheduleBeat() {
         beating = !runningCode.isEmpty();
-        long millis = 1 + Math.floorMod(BEAT_AT_MILLIS - platform.loop().wallMillis() - 1, Windows.LENGTH_MILLIS);
-        if (beating) platform.loop().schedule(millis * 1_000_000, this::beat);
+        if (beating) platform.loop().schedule(Beat.nanosToNext(platform.loop()), this::beat);
     }
 
     /** One wake-up a second serves all the replicas that are on time. */

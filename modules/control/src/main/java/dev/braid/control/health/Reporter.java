@@ -8,6 +8,7 @@ import dev.braid.control.messaging.ReportGroups;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
 import dev.braid.platform.StallClock;
+import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -17,7 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** Beats to this node's group, sends its report to the group's head and, as the head, sends the group's to the placer. */
 public final class Reporter {
     private static final long HEARD_NANOS = Seconds.nanos(2.5);
-    private static final long DEAD_NANOS = Seconds.nanos(4);
+    /** Mates beat together, so this is the fourth beat after the last one that was heard. */
+    private static final long DEAD_NANOS = Seconds.nanos(3.95);
+
     private static final long NEWS_NANOS = Seconds.nanos(8);
     private static final long GATHER_NANOS = Seconds.nanos(0.05);
 
@@ -86,7 +89,8 @@ public final class Reporter {
         boolean reports = reportBuilder.isAwaited() || now - reportedNanos >= periodNanos - SLACK_NANOS;
         NodeId head = head();
         for (NodeId mate : group.keySet())
-            if (!mate.equals(channel.self()) && !(reports && mate.equals(head))) channel.greet(mate);
+            if (!mate.equals(channel.self()) && !(reports && mate.equals(head)))
+                channel.sendRoutine(mate, channel.start(MessageKind.HELLO));
         if (reports) report(reportBuilder.isAwaited());
         boolean isHead = head.equals(channel.self());
         if (isHead && (!wasHead || hasFreshLoss() || now - forwardedNanos >= periodNanos - SLACK_NANOS))
@@ -100,10 +104,10 @@ public final class Reporter {
         reportedNanos = loop.nanos();
         byte[] report = ReportCodec.write(reportBuilder.report(detailed));
         NodeId head = head();
+        WireWriter message = channel.start(MessageKind.NODE_REPORT).bool(urgent).bytes(report);
         if (head.equals(channel.self())) keep(head, urgent, report);
-        else
-            channel.send(
-                    head, channel.start(MessageKind.NODE_REPORT).bool(urgent).bytes(report));
+        else if (urgent) channel.send(head, message);
+        else channel.sendRoutine(head, message);
     }
 
     private void keep(NodeId from, boolean urgent, byte[] report) {

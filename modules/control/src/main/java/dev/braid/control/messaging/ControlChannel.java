@@ -64,9 +64,18 @@ public final class ControlChannel {
 
     /** Sends what {@link #start} began. It may be lost, so every protocol here asks again. */
     public void send(NodeId to, WireWriter message) {
+        send(to, Messenger.Priority.CONTROL, message);
+    }
+
+    /** The same, for what the nodes of a group tell each other at every beat. The next one acknowledges it. */
+    public void sendRoutine(NodeId mate, WireWriter message) {
+        send(mate, Messenger.Priority.ROUTINE, message);
+    }
+
+    private void send(NodeId to, Messenger.Priority priority, WireWriter message) {
         EncodedCatalog encoded = store.encoded();
         if (encoded == null || encoded.state().topology().contains(to))
-            messenger.send(to, Messenger.Channel.CONTROL, Messenger.Priority.CONTROL, message.toBytes());
+            messenger.send(to, Messenger.Channel.CONTROL, priority, message.toBytes());
     }
 
     public void send(NodeId to, MessageKind kind) {

@@ -6,7 +6,9 @@ import dev.braid.control.messaging.ControlChannel;
 import dev.braid.control.messaging.MessageKind;
 import dev.braid.control.messaging.ReportGroups;
 import dev.braid.platform.Loop;
+import dev.braid.wire.WireWriter;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** Sends this node's pledges to its mates: every second, and whenever a window waits for one. */
 public final class Pledger {
@@ -36,10 +38,14 @@ public final class Pledger {
         pledgeSoon();
     }
 
-    public void pledge() {
+    public void tick() {
+        pledge(channel::sendRoutine);
+    }
+
+    private void pledge(BiConsumer<NodeId, WireWriter> send) {
         if (ceilings.isBound()) {
             Pledge pledge = ceilings.pledge();
-            for (NodeId mate : mates) channel.send(mate, pledge.write(channel.start(MessageKind.PLEDGE)));
+            for (NodeId mate : mates) send.accept(mate, pledge.write(channel.start(MessageKind.PLEDGE)));
         }
         ceilings.retryAll();
     }
@@ -49,7 +55,7 @@ public final class Pledger {
         pledgingSoon = true;
         loop.defer(() -> {
             pledgingSoon = false;
-            pledge();
+            pledge(channel::send);
         });
     }
 }

@@ -99,7 +99,9 @@ public final class Witness {
         } else if (pledge.number() < mate.newest.number()) return;
         mate.newest = pledge;
         mate.heardNanos = loop.nanos();
-        channel.send(
+        // A node that passes nothing on waits for no answer.
+        if (pledge.ceilings().isEmpty()) return;
+        channel.sendRoutine(
                 received.from(),
                 channel.start(MessageKind.PLEDGE_NOTED).i64(pledge.life()).varint(pledge.number()));
     }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * 1% of loss by itself, and meets a queue at only one moment of the second.
  */
 public final class NodeConditions {
+    private static final long PAUSE_NANOS = 500 * Nanos.MILLI;
     private static final int LOSS_SAMPLES = 1000;
     /** Two losses in a run of samples reach this, and one doesn't. */
     private static final double NOTICEABLE_LOSS = 1.5 / LOSS_SAMPLES;
@@ -49,7 +50,8 @@ public final class NodeConditions {
     }
 
     public void timerRan(long lateNanos, long now) {
-        stalls.add(lateNanos, now);
+        // A long pause is a single event, and says nothing about the packets that come after it.
+        stalls.add(lateNanos < PAUSE_NANOS ? lateNanos : 0, now);
     }
 
     /** How late this node's timers have run lately. Datagrams wait as long to be read. */

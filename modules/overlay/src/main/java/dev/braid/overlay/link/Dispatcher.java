@@ -75,23 +75,33 @@ final class Dispatcher {
             }
             List<PacketChunk> chunks = sendQueue.take(Lane.URGENT);
             Guard guard = Guard.NONE;
-            for (int i = 0; i < chunks.size(); i++)
-                if (chunks.get(i).guard().compareTo(guard) > 0)
-                    guard = chunks.get(i).guard();
+            boolean routine = true;
+            for (int i = 0; i < chunks.size(); i++) {
+                PacketChunk chunk = chunks.get(i);
+                if (chunk.guard().compareTo(guard) > 0) guard = chunk.guard();
+                routine &= chunk.routine();
+            }
             boolean raced = guard != Guard.NONE;
-            write(lead, Lane.URGENT, chunks, urgentAnswer(lead, raced), false, now);
+            write(
+                    lead,
+                    Lane.URGENT,
+                    chunks,
+                    urgentAnswer(lead, routine && !lead.feedback.nodeCongested(now), raced),
+                    false,
+                    now);
             if (!raced) continue;
 
             for (Path path : paths.selector.copies(lead, guard, now))
-                write(path, Lane.URGENT, chunks, urgentAnswer(path, true), true, now);
+                write(path, Lane.URGENT, chunks, urgentAnswer(path, false, true), true, now);
         }
         return now + Nanos.AGES;
     }
 
     /** A raced frame has other ways to arrive. So has what a trio says, and a site's network seldom loses anything. */
-    private AckDelay urgentAnswer(Path path, boolean raced) {
+    private AckDelay urgentAnswer(Path path, boolean routine, boolean raced) {
         if (path.crowded(Lane.URGENT)) return AckDelay.NOW;
-        return (reach == Reach.SITE ? path.packetsInFlight() < 2 : raced) ? AckDelay.LEISURELY : AckDelay.SOON;
+        if (routine) return AckDelay.NEXT_ROUND;
+        return (reach == Reach.SITE ? !path.awaitsSeveralAnswers() : raced) ? AckDelay.LEISURELY : AckDelay.SOON;
     }
 
     private SentPacket write(Path path, Lane lane, List<PacketChunk> chunks, AckDelay answer, boolean copy, long now) {
@@ -126,7 +136,7 @@ final class Dispatcher {
             List<PacketChunk> chunks = owner.sendQueue.take(lane);
             boolean last = owner.sendQueue.nextPaced() == null;
             boolean ackNow = path.crowded(lane) ? last || !path.sound() : last && owner.reach != Reach.SITE;
-            if (path.idle()) owner.afterPacedSend.run();
+            if (!path.awaitsPromptAnswer()) owner.afterPacedSend.run();
             return owner.write(path, lane, chunks, ackNow ? AckDelay.NOW : AckDelay.SOON, false, now);
         }
     }

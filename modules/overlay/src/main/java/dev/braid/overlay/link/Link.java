@@ -13,6 +13,11 @@ public interface Link {
     /** Queues a chunk. It leaves at the end of this pass of the loop at the earliest. */
     void send(PacketChunk chunk);
 
+    /** Queues a chunk that can wait as long as an acknowledgement does, and so leaves with one. */
+    default void sendWithAnswer(PacketChunk chunk) {
+        send(chunk);
+    }
+
     /** Says that some queued chunks have changed their lane. */
     void sortAgain();
 

@@ -53,6 +53,7 @@ public final class Links {
     final Detours detours;
     final NodeConditions conditions;
     public final Pacer pacer;
+    final HeldAnswers heldAnswers;
     final WireWriter body = new WireWriter(2 * Network.MAX_DATAGRAM_BYTES);
     final Membership membership = new Membership(this);
     private final Network network;
@@ -85,6 +86,7 @@ public final class Links {
         stalls = new StallClock(loop, PAUSE_NANOS);
         pacer = new Pacer(loop);
         conditions = pacer.conditions;
+        heldAnswers = new HeldAnswers(loop, conditions);
         loopback = new Loopback(this);
 
         Metrics metrics = platform.metrics();
@@ -170,11 +172,9 @@ public final class Links {
         return stalls.awakeNanos();
     }
 
-    public void tick() {
+    public void tick(long lateNanos) {
         long now = loop.nanos();
-        long late = ticks == 0 ? 0 : stalls.sinceTickNanos() - TICK_NANOS;
-        // A long pause is a single event, and says nothing about the packets that come after it.
-        conditions.timerRan(late < TICK_NANOS ? late : 0, now);
+        conditions.timerRan(lateNanos, now);
         stalls.tick();
         for (Peer peer : peers()) if (!peer.tick(now)) forget(peer);
         membership.tick();

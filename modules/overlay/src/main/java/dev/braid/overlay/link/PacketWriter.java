@@ -101,16 +101,20 @@ final class PacketWriter {
         if (bare || arrivals.full()) acknowledge(arrivals.back, now);
     }
 
-    /** Sends the acknowledgements that can wait no longer, and returns when the next is due. */
-    long acknowledgeDue(long now) {
-        long next = now + Nanos.AGES;
+    void acknowledgeDueBy(long horizon, long now) {
         for (int i = 0; i < inbound.size(); i++) {
             AckTracker arrivals = inbound.get(i);
-            if (!arrivals.owed()) continue;
-            if (arrivals.dueAt() - now <= 0) acknowledge(arrivals.back, now);
-            else next = Nanos.earlier(next, arrivals.dueAt());
+            if (arrivals.owed() && arrivals.dueAt() - horizon <= 0) acknowledge(arrivals.back, now);
         }
-        return next;
+    }
+
+    /** When the first acknowledgement that is owed must go, or ages from now. */
+    long answerDueAt(long now) {
+        long first = now + Nanos.AGES;
+        for (int i = 0; i < inbound.size(); i++)
+            if (inbound.get(i).owed())
+                first = Nanos.earlier(first, inbound.get(i).dueAt());
+        return first;
     }
 
     void tick() {

@@ -8,6 +8,7 @@ import dev.braid.overlay.datagram.Route;
 import dev.braid.overlay.datagram.Session;
 import dev.braid.overlay.geography.Reach;
 import dev.braid.overlay.packet.Ack;
+import dev.braid.overlay.packet.AckDelay;
 import dev.braid.overlay.packet.Note;
 import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.packet.PathHeader;
@@ -45,6 +46,13 @@ public final class Peer implements Link {
     private final Dispatcher dispatcher;
     private final Runnable flushTask = this::flush;
     private final Alarm alarm;
+    /** The chunks that wait for a packet to ride on. */
+    private final List<PacketChunk> riders = new ArrayList<>();
+
+    private long ridersDueAt;
+    /** Answers that are due before then go at the next flush. */
+    private long answerBy;
+
     private long cluster = Membership.NONE;
     private boolean flushDue;
     private boolean closed;
@@ -68,7 +76,7 @@ public final class Peer implements Link {
         // Through the deferred flush, so that after a pause the waiting acknowledgements are read before any timeout.
         alarm = new Alarm(links.loop, this::flushSoon);
         usedAt = now - Nanos.AGES;
-        heardAt = now;
+        heardAt = answerBy = now;
     }
 
     @Override
@@ -87,13 +95,23 @@ public final class Peer implements Link {
 
     @Override
     public void send(PacketChunk chunk) {
-        long now = links.loop.nanos();
+        enqueue(chunk, links.loop.nanos());
+        flushSoon();
+    }
+
+    private void enqueue(PacketChunk chunk, long now) {
         if (!inUse(now)) {
             if (now - heardAt > SESSION_SILENCE_NANOS) session.unpair();
             paths.resume(now);
         }
         usedAt = now;
         sendQueue.add(chunk);
+    }
+
+    @Override
+    public void sendWithAnswer(PacketChunk chunk) {
+        if (riders.isEmpty()) ridersDueAt = links.loop.nanos() + AckDelay.LEISURELY.holdNanos;
+        riders.add(chunk);
         flushSoon();
     }
 
@@ -188,6 +206,7 @@ public final class Peer implements Link {
         if (packet != null) {
             packets.arrived(packet, in.remaining() == 0, now);
             paths.hint(header.route(), packet.back(), now);
+            if (in.remaining() == 0 && paths.isPutInDoubtBy(header.route())) packets.probe(paths.direct, true, now);
         }
         while (in.remaining() > 0) {
             PacketChunk.Type type = in.oneOf(Links.TYPES);
@@ -245,9 +264,12 @@ public final class Peer implements Link {
             paths.tick(bytesPerSecond, now);
 
             if (paths.selector.lead(now) == null) sendQueue.sortAgain();
-            for (Path path : paths.all())
-                if (paths.dueForProbe(path, now)) packets.probe(path, path == paths.primary.path(), now);
-            flushSoon();
+            for (Path path : paths.all()) {
+                if (!paths.dueForProbe(path, now)) continue;
+                packets.probe(path, path == paths.primary.path(), now);
+                flushSoon();
+            }
+            if (!paths.allSound() || !sendQueue.isEmpty()) flushSoon();
         }
         return now - heardAt < FORGET_NANOS || inUse(now);
     }
@@ -256,6 +278,12 @@ public final class Peer implements Link {
         closed = true;
         dispatcher.hold();
         alarm.cancel();
+        links.heldAnswers.forget(this);
+    }
+
+    void answerAllDueBy(long horizon) {
+        answerBy = horizon;
+        flushSoon();
     }
 
     private boolean inUse(long now) {
@@ -275,6 +303,12 @@ public final class Peer implements Link {
         for (int i = 0; i < all.size(); i++)
             if (!all.get(i).idle() && all.get(i).timeoutAt(now) - now <= 0)
                 all.get(i).timeOut(now);
+        long horizon = Nanos.later(answerBy, now);
+        answerBy = now;
+        if (sendQueue.hasUrgent() || answerDueAt(now) - horizon <= 0) {
+            for (PacketChunk rider : riders) enqueue(rider, now);
+            riders.clear();
+        }
         boolean inUse = inUse(now);
         if (inUse) paths.review(now);
         dispatcher.hold();
@@ -285,8 +319,17 @@ public final class Peer implements Link {
                 packets.probe(path, path == paths.primary.path(), now);
             if (!path.idle()) wakeAt = Nanos.earlier(wakeAt, path.timeoutAt(now));
         }
-        wakeAt = Nanos.earlier(wakeAt, packets.acknowledgeDue(now));
-        if (wakeAt - now < Nanos.AGES) alarm.needed(wakeAt, now);
+        if (wakeAt - now < Nanos.AGES) alarm.moveTo(wakeAt);
         else alarm.cancel();
+
+        packets.acknowledgeDueBy(horizon, now);
+        long answerAt = answerDueAt(now);
+        if (answerAt - now < Nanos.AGES) links.heldAnswers.hold(this, answerAt);
+        else links.heldAnswers.forget(this);
+    }
+
+    private long answerDueAt(long now) {
+        long dueAt = packets.answerDueAt(now);
+        return riders.isEmpty() ? dueAt : Nanos.earlier(dueAt, ridersDueAt);
     }
 }

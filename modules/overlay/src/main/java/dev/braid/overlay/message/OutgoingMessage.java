@@ -101,6 +101,11 @@ final class OutgoingMessage {
         }
 
         @Override
+        public boolean routine() {
+            return priority == Priority.ROUTINE;
+        }
+
+        @Override
         protected boolean obsolete() {
             return finished();
         }

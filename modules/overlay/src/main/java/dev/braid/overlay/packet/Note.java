@@ -10,6 +10,7 @@ public final class Note extends PacketChunk {
     private final byte[] bytes;
     private final BooleanSupplier moot;
     private boolean withdrawn;
+    private boolean routine;
 
     public Note(WireWriter content) {
         this(content, () -> false);
@@ -29,6 +30,17 @@ public final class Note extends PacketChunk {
 
     public static WireWriter begin(Type type) {
         return new WireWriter().u8(type.ordinal());
+    }
+
+    /** Makes it {@linkplain #routine() routine}. */
+    public Note asRoutine() {
+        routine = true;
+        return this;
+    }
+
+    @Override
+    public boolean routine() {
+        return routine;
     }
 
     public void withdraw() {

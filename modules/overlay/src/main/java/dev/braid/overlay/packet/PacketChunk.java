@@ -65,6 +65,11 @@ public abstract class PacketChunk {
         return false;
     }
 
+    /** Whether its loss may go unnoticed until the peer's packet of the next second fails to acknowledge it. */
+    public boolean routine() {
+        return false;
+    }
+
     /** Whether it no longer needs to arrive. */
     protected boolean obsolete() {
         return false;

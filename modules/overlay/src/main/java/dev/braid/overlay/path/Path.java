@@ -57,7 +57,7 @@ public final class Path {
     /** Null unless it was chosen from route reports, to fail apart from the direct path. */
     Detours.@Nullable Purpose nominatedFor;
 
-    /** Whether it passes a third region. */
+    /** Whether it passes a third region in place of the link from this one to the peer's. */
     boolean avoidsDirectLink;
 
     private final TimeoutBackoff backoff;
@@ -81,6 +81,7 @@ public final class Path {
     private long lastMissAt;
     private long answeredSendAt;
     private long answeredAt;
+    private long answeredLateAt;
     private long queuedAt;
     private long lostInJamAt;
     private long sentAt;
@@ -107,6 +108,7 @@ public final class Path {
 
         feedback = new CongestionDetector(reach, delays, bottleneck, conditions);
         window = new SendWindow(reach);
+        answeredLateAt = now - Nanos.AGES;
         struckAt = answeredSendAt =
                 firstMissAt = lastMissAt = answeredAt = queuedAt = lostInJamAt = sentAt = now - Nanos.AGES;
     }
@@ -143,9 +145,11 @@ public final class Path {
                 continue;
             }
             feedback.arrived(packet, now);
+            answeredLateAt = now;
             // A jam, there and back, explains some lateness without a busy peer.
+            long askedAt = packet.routine ? packet.answerAt : packet.sentAt;
             if (wasMeasured && packet.sequence == ack.newest())
-                backoff.answeredLate(2 * (now - packet.sentAt - expected - 2 * feedback.allowanceNanos(now)), now);
+                backoff.answeredLate(2 * (now - askedAt - expected - 2 * feedback.allowanceNanos(now)), now);
             arrived(packet, now);
         }
         SentPacket unexplained = null;
@@ -226,8 +230,17 @@ public final class Path {
         if (!packet.copy) for (PacketChunk chunk : packet.chunks) sendQueue.resend(chunk);
     }
 
-    public int packetsInFlight() {
-        return flight.size();
+    public boolean awaitsPromptAnswer() {
+        return awaitsPromptAnswers(1);
+    }
+
+    public boolean awaitsSeveralAnswers() {
+        return awaitsPromptAnswers(2);
+    }
+
+    private boolean awaitsPromptAnswers(int count) {
+        for (SentPacket packet : flight) if (!packet.routine && --count == 0) return true;
+        return false;
     }
 
     public boolean idle() {
@@ -347,6 +360,11 @@ public final class Path {
 
     boolean suspect() {
         return strikes > 0;
+    }
+
+    /** Whether its last silence was only a late answer. */
+    boolean wasOnlyLate() {
+        return sound() && answeredLateAt - struckAt >= 0;
     }
 
     boolean missedOnce() {

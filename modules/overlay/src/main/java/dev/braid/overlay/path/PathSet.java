@@ -80,6 +80,11 @@ public final class PathSet {
         return all;
     }
 
+    public boolean allSound() {
+        for (int i = 0; i < all.size(); i++) if (!all.get(i).sound()) return false;
+        return true;
+    }
+
     public long unreachableNanos(long now) {
         return selector.lead(now) == null ? Math.max(1, now - workedAt) : 0;
     }
@@ -182,7 +187,10 @@ public final class PathSet {
         // The quickest way round is drawn again and again while it is cut, so each that fails is backed by one more.
         if (standbys > 0 && !direct.feedback.nodeCongested(now)) standbys += (int) failingStandbys.value();
         if (reach != Reach.WORLD) standbys = 0;
-        if (now - troubledAt > CALM_AFTER_NANOS) {
+        // Busy machines often answer late, and the copies and probes on needless detours would make them busier.
+        boolean falseAlarm = reach != Reach.WORLD && direct.wasOnlyLate();
+        if (falseAlarm) nominatedAt = now - Nanos.AGES;
+        if (falseAlarm || now - troubledAt > CALM_AFTER_NANOS) {
             for (int i = all.size() - 1; i > 0; i--) if (!suitsAsStandby(all.get(i), now)) drop(all.get(i));
             while (all.size() > standbys + 1) drop(Collections.max(all.subList(1, all.size()), BY_COST));
         }
@@ -226,6 +234,14 @@ public final class PathSet {
         if (!arrivedBy.isDirect() && selector.lead(now) == null) add(back, arrivedBy, now);
     }
 
+    /**
+     * A near peer probes a detour only when it misses answers. If what went to it asked for none before its next round,
+     * this end would take a second longer to find that it is being lost.
+     */
+    public boolean isPutInDoubtBy(Route probed) {
+        return reach != Reach.WORLD && !probed.isDirect() && !direct.idle() && !direct.awaitsPromptAnswer();
+    }
+
     /** A full relay stays in use, and the flow adds another. Returns whether this flow passes it. */
     public boolean refusedBy(int relay, boolean exhausted, long now) {
         boolean passes = false;
@@ -260,11 +276,20 @@ public final class PathSet {
                 sendQueue,
                 now);
         if (forward.isDirect() && !all.isEmpty()) path.shareDoubt(all.getFirst());
-        path.avoidsDirectLink = geography.relays(forward).stream()
-                .anyMatch(relay -> geography.reach(relay) == Reach.WORLD
-                        && !geography.region(relay).equals(geography.region(peer)));
+        path.avoidsDirectLink = avoidsDirectLink(forward);
         all.add(path);
         return path;
+    }
+
+    /** A route through two relays can pass a third region, and still cross from this one to the peer's in one hop. */
+    private boolean avoidsDirectLink(Route route) {
+        String home = geography.region(geography.self());
+        String goal = geography.region(peer);
+        var regions = new ArrayList<>(List.of(home));
+        for (Node relay : geography.relays(route)) regions.add(geography.region(relay));
+        regions.add(goal);
+        return !List.of(home, goal).containsAll(regions)
+                && Collections.indexOfSubList(regions, List.of(home, goal)) < 0;
     }
 
     /** Paths to the same region, by the same relays, are taken to share their narrowest link. */

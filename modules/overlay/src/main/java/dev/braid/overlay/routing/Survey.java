@@ -59,6 +59,8 @@ public final class Survey {
         this.picker = picker;
         relay = new Relay(platform, relayBytesPerSecond, this::refuse);
         startedAt = loop.nanos();
+        // All nodes tick together, and their visits should not come in waves.
+        ticks = loop.random().nextInt(TICKS_PER_VISIT);
         links.read(PacketChunk.Type.REPORT, this::readReport);
         links.read(PacketChunk.Type.REFUSAL, this::readRefusal);
         topologyChanged();

@@ -20,7 +20,7 @@ import java.util.function.Predicate;
 
 /** The sending side of all streams. */
 public final class Publications {
-    /** Subscribers repeat their demand every two seconds at most. */
+    /** Subscribers repeat their demand every three seconds at most. */
     private static final long LEASE_NANOS = 6 * Nanos.SECOND;
 
     private static final long REOPEN_NANOS = 200 * Nanos.MILLI;

@@ -7,6 +7,7 @@ import dev.braid.overlay.StreamKey;
 import dev.braid.overlay.coding.Assembly;
 import dev.braid.overlay.coding.Layout;
 import dev.braid.overlay.packet.PacketChunk;
+import dev.braid.overlay.stream.SenderFeed.Haste;
 import dev.braid.overlay.time.Alarm;
 import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
@@ -26,6 +27,8 @@ final class RacingSubscription implements FrameStreams.Subscription {
     private static final long ASK_ALL_NANOS = 2500 * Nanos.MILLI;
 
     private static final long REPEAT_NANOS = 650 * Nanos.MILLI;
+    /** Longer than two windows, so that a stream that flows needs no demand only to renew its lease. */
+    private static final long RENEW_NANOS = 2200 * Nanos.MILLI;
 
     /** A window that some sender has. */
     private static final class Entry {
@@ -62,7 +65,9 @@ final class RacingSubscription implements FrameStreams.Subscription {
     private long symbolAt;
     private boolean isProtected;
     private boolean small;
-    private boolean roundDue;
+    /** Whether the senders had nothing but routine to hear when the subscription last settled. */
+    private boolean calm;
+
     private boolean settleDue;
     private boolean closed;
 
@@ -159,10 +164,9 @@ final class RacingSubscription implements FrameStreams.Subscription {
         settleSoon();
     }
 
-    /** In a round, every sender hears from the subscription, which renews its lease. */
-    void tick(boolean round) {
-        roundDue |= round;
-        settleSoon();
+    /** While windows come on time, each one settles the subscription. */
+    void tick(long now) {
+        if (!calm || now - waitingSince > STUCK_NANOS || !senderSet.isSteady(cursor, RENEW_NANOS, now)) settleSoon();
     }
 
     void settleSoon() {
@@ -193,10 +197,11 @@ final class RacingSubscription implements FrameStreams.Subscription {
         }
     }
 
-    /** While small frames come on time, the news waits for the node's next round, in which all streams share packets. */
+    /** While small frames come on time, a sender hears of every second one, in the packet that acknowledges it. */
     private void tellSenders(boolean stuck, long now) {
         long end = Math.clamp(limit, cursor, cursor + Demand.MAX_WINDOWS_AHEAD);
         long needed = Math.clamp(needed(), cursor, end);
+        calm = true;
         for (SenderFeed feed : senderSet.feeds()) {
             Share share = senderSet.share(feed, cursor);
             // A near sender that is alive but behind may be waiting for the very link that the far one's copy would
@@ -205,13 +210,16 @@ final class RacingSubscription implements FrameStreams.Subscription {
             boolean hedged = standsIn || (share != Share.WHOLE && hedgeTimer.hedges(cursor));
             var terms = new Demand.Terms(cursor, end, needed, standsIn ? Share.NONE : share, hedged, isProtected);
             boolean doubt = stuck || !feed.keepsUp(cursor);
-            boolean routine = small && !doubt && needed == cursor && feed.canWait(cursor, end) && feed.wasTold(terms);
+            boolean routine = !doubt && needed == cursor && feed.canWait(cursor, end) && feed.wasTold(terms);
+            calm &= routine && !hedged;
             // Asking again is also what uncovers a sender's restart.
-            long repeatNanos = doubt && !subscriptions.jammed() ? REPEAT_NANOS : roundDue ? Nanos.SECOND : Nanos.AGES;
-            if (roundDue || !routine) feed.tell(key, terms, repeatNanos, now);
+            boolean lapsed = feed.toldNanos(now) >= (doubt && !subscriptions.jammed() ? REPEAT_NANOS : RENEW_NANOS);
+            boolean news = !feed.knows(terms);
+            if (news && !routine) feed.tell(key, terms, Haste.PROMPT, now);
+            else if (news && !small) feed.tell(key, terms, Haste.ROUTINE, now);
+            else if (news && feed.windowsSinceTold(cursor) >= 2) feed.tell(key, terms, Haste.WITH_ANSWER, now);
+            else if (lapsed) feed.tell(key, terms, Haste.PROMPT, now);
         }
-
-        roundDue = false;
     }
 
     /** After a pause the twin is probably ahead, and the subscription's owner needs a moment to find that out. */

@@ -10,11 +10,22 @@ import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A subscription's dealings with one of its senders. */
 final class SenderFeed {
+    /** How a demand travels. */
+    enum Haste {
+        /** At once, and again within a round trip if it is lost. */
+        PROMPT,
+        /** At once, but the next window's frame acknowledges it. */
+        ROUTINE,
+        /** The same, and it leaves with the acknowledgement of this window's frame. */
+        WITH_ANSWER
+    }
+
     final long id;
     final RacingSubscription race;
     final NodeId sender;
@@ -95,14 +106,31 @@ final class SenderFeed {
                 && Math.max(told.neededFrom(), terms.cursor()) == terms.neededFrom();
     }
 
-    /** Sends the demand if it is news, or if the last was sent longer ago than {@code repeatNanos}. */
-    void tell(StreamKey key, Demand.Terms terms, long repeatNanos, long now) {
+    boolean knows(Demand.Terms terms) {
+        return terms.equals(told);
+    }
+
+    long toldNanos(long now) {
+        return now - toldAt;
+    }
+
+    long windowsSinceTold(long cursor) {
+        return cursor - Objects.requireNonNull(told).cursor();
+    }
+
+    void tell(StreamKey key, Demand.Terms terms, Haste haste, long now) {
         Link link = links.to(sender);
-        if (link == null || (terms.equals(told) && now - toldAt < repeatNanos)) return;
+        if (link == null) return;
         gone.headSet(terms.cursor()).clear();
         told = terms;
         toldAt = now;
-        replaceNote(link, new Demand(id, ++version, key, strand, terms).toNote());
+        if (note != null) note.withdraw();
+        note = new Demand(id, ++version, key, strand, terms).toNote();
+        switch (haste) {
+            case PROMPT -> link.send(note);
+            case ROUTINE -> link.send(note.asRoutine());
+            case WITH_ANSWER -> link.sendWithAnswer(note.asRoutine());
+        }
     }
 
     void senderRestarted() {
@@ -116,11 +144,5 @@ final class SenderFeed {
         // If the sender is out of reach, its lease ends the subscription.
         if (link != null)
             link.send(Note.fleeting(Note.begin(PacketChunk.Type.UNSUBSCRIBE).varint(id), loop));
-    }
-
-    private void replaceNote(Link link, Note next) {
-        if (note != null) note.withdraw();
-        note = next;
-        link.send(next);
     }
 }

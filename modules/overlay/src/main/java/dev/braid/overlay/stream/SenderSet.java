@@ -75,6 +75,12 @@ final class SenderSet {
         return false;
     }
 
+    /** Whether just the racers are asked, and they keep up and have lately been told so. */
+    boolean isSteady(long cursor, long latelyNanos, long now) {
+        for (SenderFeed feed : feeds) if (!feed.keepsUp(cursor) || feed.toldNanos(now) >= latelyNanos) return false;
+        return feeds.size() <= RACERS;
+    }
+
     boolean hasSource(long window) {
         for (SenderFeed feed : feeds) if (feed.hasShown(window) && feed.mayHave(window)) return true;
         return false;

@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The receiving side of all streams. */
 public final class Subscriptions {
-    private static final int TICKS_PER_ROUND = 4;
-
     private final Loop loop;
     private final Links links;
     private final Set<RacingSubscription> races = new LinkedHashSet<>();
@@ -32,7 +30,6 @@ public final class Subscriptions {
     private final Metrics.Counter wholeFrames;
     private final Metrics.Counter repairedFrames;
     private long nextFeed;
-    private long ticks;
 
     public Subscriptions(Platform platform, Links links) {
         loop = platform.loop();
@@ -60,8 +57,8 @@ public final class Subscriptions {
     }
 
     public void tick() {
-        boolean round = ++ticks % TICKS_PER_ROUND == 0;
-        for (RacingSubscription race : races) race.tick(round);
+        long now = loop.nanos();
+        for (RacingSubscription race : races) race.tick(now);
     }
 
     boolean jammed() {

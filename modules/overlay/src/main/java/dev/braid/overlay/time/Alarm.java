@@ -3,9 +3,9 @@ package dev.braid.overlay.time;
 import dev.braid.platform.Loop;
 import org.jspecify.annotations.Nullable;
 
-/** A timer that is seldom moved, since rescheduling for every packet would cost more than ringing too soon. */
+/** A timer that can be moved. It may ring a little too soon, since it isn't moved for every packet of a run. */
 public final class Alarm {
-    private static final long IMMINENT_NANOS = 12 * Nanos.MILLI;
+    private static final long SLACK_NANOS = 5 * Nanos.MILLI;
 
     private final Loop loop;
     private final Runnable ring;
@@ -27,9 +27,9 @@ public final class Alarm {
         timer = loop.schedule(Math.max(0, nanos - loop.nanos()), ring);
     }
 
-    /** The same, for a caller that has no earlier need. It saves the wake-up that an imminent ring would waste. */
-    public void needed(long nanos, long now) {
-        if (dueAt - now < IMMINENT_NANOS && nanos - dueAt > Nanos.MILLI) cancel();
+    /** The same, for a caller that has no earlier need. A waking for nothing costs a hundred times what a move does. */
+    public void moveTo(long nanos) {
+        if (nanos - dueAt > SLACK_NANOS) cancel();
         noLaterThan(nanos);
     }
 
