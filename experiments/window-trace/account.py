@@ -85,14 +85,14 @@ for window in sorted(events):
     if not begin <= window - start < end:
         continue
     try:
-        accounts.append(walk(events[window]))
+        accounts.append((*walk(events[window]), window - start))
     except ValueError:
         continue
-    if verbose:
-        print(window - start, *(f'{name}={ms:.0f}' for name, ms in accounts[-1][0].items()), accounts[-1][1])
 accounts.sort(key=lambda account: account[0]['total'])
+for steps, route, second in accounts[-5:] if verbose else []:
+    print(f'{second}:', *(f'{name}={ms:.0f}' for name, ms in steps.items() if abs(ms) >= 3), route)
 print(f'{len(accounts)} windows, ms: median, mean, mean of the slowest tenth')
 for name in accounts[0][0]:
-    values = [steps.get(name, 0) for steps, _ in accounts]
+    values = [steps.get(name, 0) for steps, *_ in accounts]
     print(f'{name:12}{statistics.median(values):8.1f}{statistics.mean(values):8.1f}'
           f'{statistics.mean(values[-max(1, len(values) // 10):]):8.1f}')

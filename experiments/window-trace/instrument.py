@@ -42,17 +42,17 @@ def stamp(file, after, *words):
 
 
 open('modules/wire/src/main/java/dev/braid/wire/Trace.java', 'w').write(TRACE)
-SITE = 'StreamName.whole(partition).key().name()'
+SITE = 'dev.braid.replica.flow.StreamName.whole(partition).key().name()'
 RUN = 'dev.braid.replica.flow.StreamName.whole(assignment.partition).key().name()'
-stamp('replica/stage/SiteStage', 'last = window;', '"sealed"', SITE, 'window', '0')
-stamp('replica/stage/SiteStage', 'List<Integer> partCounts) {', '"work"', SITE, 'sealed.window()', '0')
-stamp('replica/stage/Run', 'advanceOwed = false;', 'finish ? "finish" : "feed"', RUN, 'next', '0')
-stamp('replica/stage/Run', 'Frame frame = result.frame();', '"finished"', RUN, 'next', '0')
+stamp('replica/site/SiteStage', 'last = window;', '"sealed"', SITE, 'window', '0')
+stamp('replica/site/SiteStage', 'List<Integer> partCounts) {', '"work"', SITE, 'sealed.window()', '0')
+stamp('replica/run/StageRun', 'advanceOwed = false;', 'step.ending() != Computation.Ending.STAY_OPEN ? "finish" : "feed"', RUN, 'next', '0')
+stamp('replica/run/StageRun', 'Frame frame = result.frame();', '"finished"', RUN, 'next', '0')
 stamp('overlay/stream/Publication', 'entry.frame = frame;', '"offer"', 'key.name()', 'window', 'bytes.length')
 stamp('overlay/stream/Subscriptions', 'int offset = in.skip(layout.symbolBytes());',
       '"symbol"', 'feed == null ? "" : feed.race.key.name()', 'window', 'from.id().name()')
-stamp('overlay/stream/Race', 'advanceTo(cursor + 1);', '"deliver"', 'key.name()', 'cursor - 1', '0')
+stamp('overlay/stream/RacingSubscription', 'advanceTo(cursor + 1);', '"deliver"', 'key.name()', 'cursor - 1', '0')
 stamp('gateway/live/Subscription', 'subscriber.window(window, overdue());', '"event"', '""', 'next', '0')
-race, = glob.glob('modules/overlay/src/main/java/dev/braid/overlay/stream/Race.java')
+race, = glob.glob('modules/overlay/src/main/java/dev/braid/overlay/stream/RacingSubscription.java')
 text = open(race).read()
 open(race, 'w').write(text.replace('private final StreamKey key;', 'final StreamKey key;'))
