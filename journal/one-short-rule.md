@@ -41,8 +41,8 @@ The simulator then found a node whose only frequent sender was the stuck probe. 
 Taking one missing request for a brief cut too made three tests' dead and slow probes cost up to 0.7 s more, since an unsteady probe then raises the alarm all the time. Instead, a node that has been quiet for 180 ms waits for TCP's second retry, 600 ms after the batch was due.
 A connection's first packet is retried only after a second, so a probe that connects for each batch can still be late through a cut under 400 ms in which no other request was due at its node.
 
-At first any such silence meant the long wait. On cores that were 90% busy, a load generator's own stall then made a probe that dropped out hold a window for 9 s, where it had been 0.6. A cut under 400 ms loses no request for
-good, so it now only puts the short wait off by 1.2 s.
+At first any such silence meant the long wait. We added the second tier after a window of 9 s on busy cores, which we put down to a stall of the load generator. That guess was wrong: an undeclared probe had died just as the
+input ended, so no node heard anyone. The tier stayed, since a cut under 400 ms loses no request for good. It only puts the short wait off by 1.2 s.
 
 **A source that keeps sending and never catches up.** We tried three simpler rules on paper, and each fails a test that we wanted to keep. A debt that holds reduce lets a slow clock pay its debt off at any busy site.
 A grace for each window, counted from when the source enters it, drops a narrow uplink that is catching up slowly. Comparing lags two seconds apart takes a sound probe at a noisy site for a slow clock. So `IdleTime` keeps the old test
@@ -62,4 +62,5 @@ they outlasted, and against a single one that fell silent in their last round.
 - **A hold that is assumed of a peer** was first taken off on top of the member's own hold of a hedged copy, and never expired. Slow clocks then stayed awaited for good.
 - **One member gives up first,** awaits the slow clock again at its next copy, and started its count again before the second member had polled it. The two took turns for ever.
 - **An old bug showed** once timings moved. A member with a full disk heard of seals whose batches it lacked, and dropped the sources as left behind. Two such members then sealed 70 windows without them.
+- **Another old one:** a first batch that was stored but got no receipt, and was then sent again after a restart, promised windows to a source that nobody awaited.
 - **Hedging probes herd.** In small tests they all end up at two nodes, so the third hears nobody, and every wait is a long one. That is the rule's price, and `status` says so.

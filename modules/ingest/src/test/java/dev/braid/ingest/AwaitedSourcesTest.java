@@ -2,6 +2,7 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.frame.Batch;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
@@ -86,6 +87,22 @@ class AwaitedSourcesTest {
     @ValueSource(longs = {342, 2337, 5996})
     void aMemberThatLearnsOfASourceLateStillFollowsTheSealThatGivesUpOnIt(long seed) {
         RandomFaultsTest.churn(seed);
+    }
+
+    @Test
+    void aFirstBatchThatWasStoredLongBeforeARestartStillAnnouncesItsSourceWhenItIsSentAgain() {
+        var site = new TestSite(1).start();
+        site.addProbes(6, false);
+        site.run(3000).isolate(2);
+        Batch first = TestSite.batch("a", site.world.millis() - 250, site.world.millis(), false, 0);
+        site.send(2, TestSite.STREAM, first, _ -> {});
+        site.run(7000).heal();
+        site.run(1000).world.machines().forEach(Machine::kill);
+        site.world.machines().forEach(Machine::start);
+        var receipt = (SaveOutcome.Saved) site.run(1000).save(0, first);
+        Batch backlog = TestSite.batch("a", first.until(), site.run(3000).world.millis(), true, 9);
+        assertThat(SavingTest.late(site.save(1, backlog)))
+                .allMatch(window -> Windows.startMillis(window) < receipt.openFromMillis());
     }
 
     private static TestSite resendAsAMemberReturnsEmpty(int secondsAfterDeath) {

@@ -46,7 +46,12 @@ public final class Availability {
     public Soundness soundness() {
         long failedAt = Math.min(nowAt(), Math.max(failures.lastUntilAt(), refusedAt));
         return new Soundness(
-                readThrough.at(), failedAt, hearing.deafUntilAt(), hearing.quietUntilAt(), hearing.resumedAt(), hearing.requestAt());
+                readThrough.at(),
+                failedAt,
+                hearing.deafUntilAt(),
+                hearing.quietUntilAt(),
+                hearing.resumedAt(),
+                hearing.requestAt());
     }
 
     /** Whether the member is still reading what came while its process stood still. */

@@ -86,6 +86,14 @@ public final class Roster {
         return awaited.size();
     }
 
+    /** Whether it knows nothing of the source of a stored batch, although that was to go on sending. */
+    public boolean hasForgotten(Label held) {
+        return !held.last()
+                && !held.source().isOneOff()
+                && newestUntil(held.source()) == 0
+                && hasRoomFor(held.source());
+    }
+
     /** The end of the source's newest batch, or 0 if it has sent none lately. */
     public long newestUntil(SourceId id) {
         Source source = sources.get(id);

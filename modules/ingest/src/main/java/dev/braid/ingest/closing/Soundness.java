@@ -13,7 +13,8 @@ import dev.braid.wire.WireWriter;
  * @param resumedAt when its last long silence ended
  * @param requestAt when it last heard from a source
  */
-public record Soundness(long throughAt, long failedAt, long deafUntilAt, long quietUntilAt, long resumedAt, long requestAt) {
+public record Soundness(
+        long throughAt, long failedAt, long deafUntilAt, long quietUntilAt, long resumedAt, long requestAt) {
     /** Two clocks, each of which counts whole milliseconds, lie between a batch's time and a request's. */
     private static final long ROUNDING_MILLIS = 2;
 
@@ -56,6 +57,7 @@ public record Soundness(long throughAt, long failedAt, long deafUntilAt, long qu
         if (requestAt < batch.dueAt() - ROUNDING_MILLIS) return false;
         // A node with few senders can be cut off unawares. A long cut may lose the batch, and a brief one holds it up.
         if (resumedAt >= Math.max(batch.madeFromAt(), batch.dueAt()) + Hearing.BRIEF_CUT_MILLIS) return false;
-        return quietUntilAt < batch.dueAt() + Hearing.LEAST_CUT_MILLIS || throughAt >= batch.dueAt() + SECOND_RETRY_MILLIS;
+        return quietUntilAt < batch.dueAt() + Hearing.LEAST_CUT_MILLIS
+                || throughAt >= batch.dueAt() + SECOND_RETRY_MILLIS;
     }
 }

@@ -165,6 +165,14 @@ public final class Admission {
         return label.lastWindow() >= firstUnsealed && label.marks().countsFrom() > firstUnsealed;
     }
 
+    /** A start forgets the sources of old batches. One that has got no further may still be waiting for its first receipt. */
+    private Label repeat(Label held, Label sent, int taker) {
+        if (roster.hasForgotten(held)
+                && store.overlapping(held.at(held.until())).isEmpty())
+            roster.copy(held, Roster.UNKNOWN, peers.siteMillis());
+        return roster.repeat(held, sent, taker);
+    }
+
     private @Nullable Label keep(Label batch, byte[] bytes, int taker, @Nullable Purpose fetchedFor) {
         boolean inherit = fetchedFor == Purpose.MERGE;
         Entry held = store.find(batch.firstWindow(), batch.key());
@@ -173,7 +181,7 @@ public final class Admission {
                 && (own == null
                         || (couldInherit(own)
                                 && batch.marks().countsFrom() < own.marks().countsFrom()));
-        if (own != null && taker != Roster.UNKNOWN) own = roster.repeat(own, batch, taker);
+        if (own != null && taker != Roster.UNKNOWN) own = repeat(own, batch, taker);
         if (held != null && held.label().equals(own) && !inherits && !store.isDamaged(batch.key())) return own;
         if (isStuck()) return null;
         int needed = bytes.length + OVERHEAD_BYTES;
