@@ -71,6 +71,22 @@ class ArrivalsTest {
     }
 
     @Test
+    void aNoticeThatNoSealHasIsNoArrival() {
+        site.wires.delayNanos = 5_000_000;
+        for (int cutAfterMillis = 0; cutAfterMillis < 60; cutAfterMillis += 2) {
+            Batch batch = late("s" + cutAfterMillis, site.run(2000).window() - 5, 1);
+            site.send(0, TestSite.STREAM, batch, _ -> {});
+            site.run(cutAfterMillis).isolate(0);
+            site.run(4000).heal();
+            site.run(2000);
+            resend(0, batch);
+            long own = Windows.of(batch.from());
+            assertThat(site.run(2000).export(0, own, own).getFirst().arrived())
+                    .hasValue(Promises.arrivals(site).getOrDefault(batch.digest(), -1L));
+        }
+    }
+
+    @Test
     void aResendLongAfterArrivesNoMoreThoughItsMemberWasAwayOrLostItsDisk() {
         site.machine(2).kill();
         Batch batch = late("a", site.window() - 10, 1);
