@@ -1,6 +1,10 @@
 package dev.braid.gateway.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +20,14 @@ final class WebSocketFrames {
     private static final int FINAL = 0x80, RESERVED = 0x70, OPCODE = 0x0f, MASKED = 0x80;
     private static final int LENGTH_IN_2_BYTES = 126, LENGTH_IN_8_BYTES = 127;
 
+    private static final int PIECE_BYTES = 4 << 10;
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
     /** What precedes a payload. */
     record Header(int opcode, boolean last, long length) {}
 
+    private final byte[] piece = new byte[PIECE_BYTES];
+    private final ByteBuf unmasked = Unpooled.wrappedBuffer(piece);
     private long remainingBytes;
     private int mask;
 
@@ -42,19 +51,15 @@ final class WebSocketFrames {
         return header;
     }
 
-    /** As much of the payload as has come, unmasked in place. */
+    /** The next piece of the payload, which lasts until the next call. A short payload is one piece. */
     ByteBuf payload(ByteBuf input) {
-        int length = (int) Math.min(remainingBytes, input.readableBytes());
-        int at = input.readerIndex();
-        int end = at + length;
+        int length = (int) Math.min(remainingBytes, Math.min(input.readableBytes(), piece.length));
+        input.readBytes(piece, 0, length);
         long twice = (long) mask << 32 | Integer.toUnsignedLong(mask);
-        for (; at + Long.BYTES <= end; at += Long.BYTES) input.setLong(at, input.getLong(at) ^ twice);
-        for (; at < end; at++) {
-            mask = Integer.rotateLeft(mask, Byte.SIZE);
-            input.setByte(at, input.getByte(at) ^ mask);
-        }
+        for (int at = 0; at < length; at += Long.BYTES) WORDS.set(piece, at, (long) WORDS.get(piece, at) ^ twice);
+        mask = Integer.rotateLeft(mask, Byte.SIZE * length);
         remainingBytes -= length;
-        return input.readSlice(length);
+        return unmasked.setIndex(0, length);
     }
 
     /** Whether the payload is short, not empty, and has all come. */
