@@ -215,7 +215,9 @@ class ChangeTest {
         rig.create("greedy", ToyQuery.plan(HISTORY, 1), Rig.FIRST + 3);
         rig.knobs.get("a1-1").heapBytesBySalt[1] = 160 << 20;
         rig.run(10);
-        assertThat(rig.on("a1-1").replicas().warnings()).isEmpty();
+        assertThat(rig.on("a1-1").replicas().warnings())
+                .extracting(Warning::code)
+                .containsExactly("stage-near-limit");
         rig.knobs.get("a1-1").heapBytesBySalt[0] = 40 << 20;
         rig.run(10);
         assertThat(rig.on("a1-1").replicas().reports())

@@ -56,7 +56,7 @@ public final class Headroom {
         if (strain.percent() >= NEAR_PERCENT) return "is at " + strain.percent() + "% of the limit on " + strain.what();
         MemoryBudget memory = assignment.context.memory();
         long held = memory.heldBy(assignment.partition);
-        long memoryPercent = 100 * memory.heldBytes() / memory.limitBytes();
+        long memoryPercent = 100 * memory.heldBytes() / Math.max(1, memory.limitBytes());
         if (memoryPercent >= NEAR_PERCENT && held >= memory.limitBytes() / LARGE_SHARE)
             return "holds " + (held >> 20) + " MiB, and the queries on this node have " + memoryPercent
                     + "% of the memory for them";
