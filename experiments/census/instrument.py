@@ -14,13 +14,12 @@ import java.util.Map;
 /** Counts the loop's events by kind, with their CPU time less that of the events inside them. */
 public final class Tally {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-    private static final Map<String, long[]> ROWS = new HashMap<>();
+    public static final Map<String, long[]> ROWS = new HashMap<>();
     private static final Map<Class<?>, String> NAMES = new HashMap<>();
     private static final long[] INNER = new long[64], BEGAN = new long[64];
     private static int depth;
     private static String waker;
     private static long passBegan, printedAt;
-    public static String kind = "";
 
     public static String name(Object task) {
         return NAMES.computeIfAbsent(task.getClass(), type -> type.getName().replaceAll("\\\\$\\\\$.*", "").replaceAll(".*\\\\.", ""));
@@ -32,17 +31,17 @@ public final class Tally {
 
     public static void run(String group, Object what, Runnable task) {
         if (!Thread.currentThread().getName().equals("loop")) {
+            count(group, what instanceof String text ? text : name(what));
             task.run();
             return;
         }
         INNER[++depth] = 0;
         BEGAN[depth] = THREADS.getCurrentThreadCpuTime();
-        kind = "";
         try {
             task.run();
         } finally {
             long nanos = THREADS.getCurrentThreadCpuTime() - BEGAN[depth];
-            String label = group + " " + (what == null ? kind : what instanceof String text ? text : name(what));
+            String label = group + " " + (what instanceof String text ? text : name(what));
             add(label, nanos - INNER[depth--]);
             INNER[depth] += nanos;
             if (waker == null && depth == 0) waker = label;
@@ -84,7 +83,7 @@ def change(name, old, new):
 
 
 open('modules/wire/src/main/java/dev/braid/wire/Tally.java', 'w').write(TALLY)
-change('NettyLoop', 'io.schedule(() -> guard(task)', 'io.schedule(() -> T.run("timer", task, () -> guard(task))')
+change('Timers', 'first.task.run();', 'T.run("timer", first.task, first.task);')
 change('NettyLoop', 'deferred.remove().run();', '{ Runnable next = deferred.remove(); T.run("deferred", next, next); }')
 change('NettyLoop', 'execute(() -> done.accept(result));', 'execute(() -> T.run("done", done, () -> done.accept(result)));')
 change('NettyLoop', 'endOfPass.run();', 'T.run("other", "sending datagrams", endOfPass); T.endPass();')
@@ -93,7 +92,6 @@ change('TcpConnections', '                deliverRecords();', 'T.run("record", "
 change('TcpConnections', 'ByteBuf out = outputFor(', 'T.count("sent", "record"); @')
 change('Messages', 'handler.receive(from, message);', 'T.run("message", channel + (channel == Channel.CONTROL ? " " + message[1] : ""), () -> handler.receive(from, message));')
 change('ControlChannel', 'Consumer<Message> handler = handlers.get(kind);', 'T.count("control", kind.name()); @')
-change('ingest/link/Peer', 'return items.u8(item.ordinal());', 'T.count("item", item.name()); @')
 change('Links', 'Objects.requireNonNull(readers.get(type)).read(from, in);', 'T.run("chunk", type.name(), () -> readers.get(type).read(from, in));')
 change('Links', 'if (relay.admits(header, length))', 'T.count("sent", "relayed"); @')
 change('PacketWriter', 'var packet = new SentPacket(header, now, body.size(), chunks, copy);',
