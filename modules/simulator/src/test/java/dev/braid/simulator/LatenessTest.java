@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Query;
 import dev.braid.results.ResultWindow;
+import dev.braid.simulator.check.ArrivalWatch;
 import dev.braid.simulator.check.ResultCheck;
 import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.simulator.cluster.DrawnGeography;
@@ -21,6 +22,8 @@ class LatenessTest extends TableScenario {
     void aBacklogCountsInItsOwnWindowsThoughTheRetentionIsShorterAndEveryNodeRestarts() {
         begin(100, COUNT);
         assertThat(send("PUT retention", "{\"retention_s\": 60}")).isEqualTo(200);
+        // The backlog's arrival may expire before the run ends.
+        new ArrivalWatch(cluster, sources).start();
         sources.getFirst().fallSilent(Duration.ofSeconds(30));
         world.runFor(Duration.ofSeconds(60));
         assertThat(sources.getFirst().lateWindows()).hasSizeGreaterThan(25);
