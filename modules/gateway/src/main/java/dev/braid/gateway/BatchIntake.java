@@ -26,7 +26,7 @@ final class BatchIntake {
     private static final int MOST_BODY_BYTES = 16 << 20;
     private static final int MOST_REMEMBERED_COLUMNS = 64;
 
-    /** Less JSON than this, or any binary body, is parsed about as cheaply as it could be looked up. */
+    /** Noting less JSON than this pays only while many requests are hedges, and noting a binary body never does. */
     private static final int LEAST_LOOKED_UP_BYTES = 4096;
 
     private static final int CATCH_UP_WINDOWS = 30;
@@ -182,7 +182,8 @@ final class BatchIntake {
                 done.run();
                 return;
             }
-            Digest fingerprint = binary || body.size() < LEAST_LOOKED_UP_BYTES ? null : body.digest();
+            boolean isWorthIt = body.size() >= LEAST_LOOKED_UP_BYTES || backend.ingest().isBeingHedged();
+            Digest fingerprint = !binary && isWorthIt ? body.digest() : null;
             String site = siteInAddress != null ? siteInAddress : ownSite;
             Batch known = fingerprint == null ? null : backend.ingest().findParsed(site, stream.name(), fingerprint);
             if (known != null) {

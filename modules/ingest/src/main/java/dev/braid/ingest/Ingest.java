@@ -33,6 +33,11 @@ public interface Ingest {
         save(site, stream, batch, 0, reply);
     }
 
+    /** Whether so many requests are hedges that even small bodies are worth {@linkplain #findParsed looking up}. */
+    default boolean isBeingHedged() {
+        return false;
+    }
+
     /** Says which batch a request body with this fingerprint is, so that no member of its trio need parse it again. */
     default void noteParsed(String site, String stream, Digest fingerprint, Batch batch) {}
 

@@ -124,12 +124,18 @@ public final class TrioIngest implements Ingest {
     }
 
     @Override
+    public boolean isBeingHedged() {
+        for (TrioMember member : members.values()) if (member.intake.isBeingHedged()) return true;
+        return false;
+    }
+
+    @Override
     public void noteParsed(String site, String stream, Digest fingerprint, Batch batch) {
         List<Trio> trios = trios(site);
         TrioMember member = trios.isEmpty()
                 ? null
                 : members.get(Ingest.trioOf(trios, batch.source()).name());
-        if (member != null) member.noteParsed(fingerprint, Label.of(stream, Digest.of(stream), batch));
+        if (member != null) member.noteParsed(fingerprint, member.intake.labelOf(stream, batch));
     }
 
     @Override

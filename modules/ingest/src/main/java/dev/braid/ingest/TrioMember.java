@@ -116,7 +116,7 @@ final class TrioMember implements Peer.Handler {
     private final ArrivalIndex arrivalIndex;
     private final Announcer announcer;
     private final Receipts receipts;
-    private final Intake intake;
+    final Intake intake;
     private final Stamper stamper;
     private final Exports exports;
     final PageServer pages;
@@ -403,6 +403,7 @@ final class TrioMember implements Peer.Handler {
             case GREETING -> recovery.receive(peer, Greeting.read(in));
             case COPY -> copiesFrom(peer).receive(in, recovery.mayStore());
             case REPEAT -> copiesFrom(peer).receiveRepeat(in, recovery.mayStore());
+            case SAVED -> copies[peer.slot()].receiveSaved(in);
             case HELD -> receipts.receiveHeld(peer, in);
             case LACKING -> receipts.receiveLacking(peer, in);
             case PARSED -> parsedBodies.receive(in);

@@ -1,5 +1,6 @@
 package dev.braid.ingest;
 
+import dev.braid.frame.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,15 @@ class TicksTest {
         site.addProbes(300, false);
         long before = site.run(3000).machine(0).disk().syncs;
         assertThat(site.run(10_000).machine(0).disk().syncs - before).isLessThan(10 * 75);
+    }
+
+    @Test
+    void aHedgeOfASavedBatchIsAnsweredWithNoWordToThePeers() {
+        Probe probe = site.addProbe(0, false);
+        Batch saved = site.run(3000).runToPhase(700).probes.getFirst().sent.reversed().get(1).batch;
+        probe.fallSilent(100);
+        site.isolate(1);
+        assertThat(SavingTest.late(site.save(1, saved))).isEmpty();
     }
 
     private long receiptMillis(int number) {

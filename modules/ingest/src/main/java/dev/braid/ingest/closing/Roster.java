@@ -82,6 +82,11 @@ public final class Roster {
         return (sources.size() < MAX_SOURCES && nameBytes < MAX_NAME_BYTES) || sources.containsKey(id);
     }
 
+    /** Whether a source has been awaited in every window from this one on. */
+    public boolean isAwaitedSince(SourceId id, long window) {
+        return sources.get(id) instanceof Source source && source.awaited && source.awaitedFromWindow <= window;
+    }
+
     public int awaitedCount() {
         return awaited.size();
     }

@@ -115,9 +115,9 @@ public final class Admission {
      * Stores a batch unless it is here already.
      *
      * @param taker who took it from its source, as the {@link Roster} numbers members
-     * @return its label here, or null if there is no room or the disk is stuck
+     * @return its entry here, or null if there is no room or the disk is stuck
      */
-    public @Nullable Label keep(Label batch, byte[] bytes, int taker) {
+    public @Nullable Entry keep(Label batch, byte[] bytes, int taker) {
         return keep(batch, bytes, taker, null);
     }
 
@@ -173,7 +173,7 @@ public final class Admission {
         return roster.repeat(held, sent, taker);
     }
 
-    private @Nullable Label keep(Label batch, byte[] bytes, int taker, @Nullable Purpose fetchedFor) {
+    private @Nullable Entry keep(Label batch, byte[] bytes, int taker, @Nullable Purpose fetchedFor) {
         boolean inherit = fetchedFor == Purpose.MERGE;
         Entry held = store.find(batch.firstWindow(), batch.key());
         Label own = held == null ? null : held.label();
@@ -182,7 +182,7 @@ public final class Admission {
                         || (couldInherit(own)
                                 && batch.marks().countsFrom() < own.marks().countsFrom()));
         if (own != null && taker != Roster.UNKNOWN) own = repeat(own, batch, taker);
-        if (held != null && held.label().equals(own) && !inherits && !store.isDamaged(batch.key())) return own;
+        if (held != null && held.label().equals(own) && !inherits && !store.isDamaged(batch.key())) return held;
         if (isStuck()) return null;
         int needed = bytes.length + OVERHEAD_BYTES;
         boolean fits = mayUseHeadroom(fetchedFor)
@@ -208,8 +208,8 @@ public final class Admission {
                                     held == null ? Marks.NEVER : marks.awaitedFrom(),
                                     batch.marks().awaitedFrom())));
         }
-        store.add(own, bytes);
+        Entry entry = store.add(own, bytes);
         if (held == null) disputes.stored(own);
-        return own;
+        return entry;
     }
 }

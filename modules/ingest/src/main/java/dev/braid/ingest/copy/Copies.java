@@ -1,5 +1,6 @@
 package dev.braid.ingest.copy;
 
+import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.copy.Answers.Holding;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
@@ -20,8 +21,8 @@ public final class Copies {
     /** Beyond this the peer gets no answer, and its source sends the batch again. */
     private static final int MAX_WITHHELD = 1024;
 
-    /** @param label null if the copy was not stored */
-    private record Owed(@Nullable Label label, long ticket) {}
+    /** @param entry null if the copy was not stored */
+    private record Owed(@Nullable Entry entry, long ticket) {}
 
     private final Peer peer;
     private final Admission admission;
@@ -34,6 +35,9 @@ public final class Copies {
     private final List<Label> withheld = new ArrayList<>();
 
     private final Answers answers;
+
+    /** Those whose receipts the peer has yet to tell of. It does within seconds. */
+    private final ArrayDeque<Owed> answered = new ArrayDeque<>();
 
     public Copies(Peer peer, Admission admission, Log log, Disputes disputes, ToLongFunction<Label> onTimeFrom) {
         this.onTimeFrom = onTimeFrom;
@@ -67,14 +71,24 @@ public final class Copies {
 
     private void keep(Label label, byte[] bytes, boolean mayStore) {
         if (label.kind() != Label.Kind.BATCH) throw new MalformedException("a copy is not a batch");
-        Label own = mayStore ? admission.keep(label, bytes, peer.slot()) : null;
+        Entry own = mayStore ? admission.keep(label, bytes, peer.slot()) : null;
         owed.add(new Owed(own, own == null ? 0 : log.barrier()));
+    }
+
+    public void receiveSaved(WireReader in) {
+        int count = in.bounded(answered.size());
+        boolean onTime = in.bool();
+        for (; count > 0; count--) if (answered.remove().entry instanceof Entry entry && onTime) entry.noteSavedOnTime();
     }
 
     public void step() {
         if (!withheld.isEmpty())
             withheld.removeIf(label -> confirm(label) || disputes.standing(label) == Disputes.Standing.LOST);
-        while (!owed.isEmpty() && log.reached(owed.peek().ticket)) answer(owed.remove().label);
+        while (!owed.isEmpty() && log.reached(owed.peek().ticket)) {
+            Owed copy = owed.remove();
+            answer(copy.entry == null ? null : copy.entry.label());
+            answered.add(copy);
+        }
         answers.endRun();
     }
 

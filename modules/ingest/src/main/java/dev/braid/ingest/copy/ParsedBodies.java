@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Which batch each recent request body turned out to be, at any member. A source's hedge then needs no second parse. */
 public final class ParsedBodies {
-    /** Some seconds' worth, since only large bodies are noted. */
+    /** Some seconds' worth. */
     private static final int MOST_REMEMBERED = 16_384;
 
     private record Place(long window, Digest key) {

@@ -9,6 +9,8 @@ public enum Item {
     COPY(true, Pace.WITH_THE_BLOCK),
     /** The answers to the next so many copies, which are on the sender's disk unless it says otherwise. */
     HELD(false, Pace.OVERTAKING),
+    /** Whether the next so many copies that were answered have had receipts with no late window. */
+    SAVED(false, Pace.WITH_ANYTHING),
     /** The answer to a copy that a dispute or a merge had held up. */
     STORED(false, Pace.OVERTAKING),
     ACCEPTOR_STATE(false),
@@ -56,7 +58,9 @@ public enum Item {
         /** After all that was sent before it. */
         AT_ONCE,
         /** At once, and it leaves the block to wait for its tick. Copies that came between ticks would each cause a sync. */
-        OVERTAKING
+        OVERTAKING,
+        /** With the next message, whenever that is. */
+        WITH_ANYTHING
     }
 
     private static final Item[] ALL = values();

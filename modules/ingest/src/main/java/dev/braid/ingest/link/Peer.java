@@ -98,9 +98,10 @@ public final class Peer {
 
     /** Begins an item, whose content the caller adds. Without a session it goes nowhere. */
     public WireWriter send(Item item) {
-        Outbox outbox = item.pace == Item.Pace.OVERTAKING ? overtaking : inOrder;
+        Outbox outbox = item.pace == Item.Pace.OVERTAKING || item.pace == Item.Pace.WITH_ANYTHING ? overtaking : inOrder;
         if (outbox.items.size() >= MESSAGE_BYTES) outbox.send();
         outbox.demandsAnswer |= item.demandsAnswer;
+        outbox.isDue |= item.pace != Item.Pace.WITH_ANYTHING;
         hurried |= item.pace == Item.Pace.AT_ONCE;
         return outbox.items.u8(item.ordinal());
     }
@@ -113,11 +114,12 @@ public final class Peer {
     /** Sends the items of this pass that don't wait for a tick. */
     public void flushUrgent() {
         if (hurried) flush();
-        else overtaking.send();
+        else if (overtaking.isDue) overtaking.send();
     }
 
     /** Sends all that is waiting as one message. */
     public void flush() {
+        if (!inOrder.isDue && !overtaking.isDue) return;
         inOrder.items.raw(overtaking.items.array(), 0, overtaking.items.size());
         inOrder.demandsAnswer |= overtaking.demandsAnswer;
         overtaking.clear();
@@ -158,6 +160,7 @@ public final class Peer {
     private final class Outbox {
         WireWriter items = new WireWriter(1024);
         boolean demandsAnswer;
+        boolean isDue;
 
         void send() {
             if (items.size() == 0) return;
@@ -167,7 +170,7 @@ public final class Peer {
 
         void clear() {
             items = items.array().length > 2 * MESSAGE_BYTES ? new WireWriter(MESSAGE_BYTES) : items.clear();
-            demandsAnswer = false;
+            demandsAnswer = isDue = false;
         }
     }
 

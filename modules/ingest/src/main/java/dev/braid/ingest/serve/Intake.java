@@ -1,5 +1,6 @@
 package dev.braid.ingest.serve;
 
+import java.util.List;
 import dev.braid.frame.Batch;
 import dev.braid.frame.OneOff;
 import dev.braid.frame.RowRules;
@@ -39,6 +40,9 @@ public final class Intake {
     /** Each of these asks a peer about old windows. */
     private static final int MAX_VOUCHING = 64;
 
+    /** The score rises while over a third of the requests are repeats. */
+    private static final int REPEAT_WEIGHT = 2, HEDGED_SCORE = 100;
+
     private final Loop loop;
     private final Pulse pulse;
     private final Disputes disputes;
@@ -52,6 +56,7 @@ public final class Intake {
     private final Map<String, Digest> streamDigests = new HashMap<>();
     private Function<String, @Nullable StreamDefinition> streams = _ -> null;
     private int vouching;
+    private int repeatScore;
 
     public Intake(
             Loop loop,
@@ -74,6 +79,10 @@ public final class Intake {
         this.admission = admission;
         this.history = history;
         this.receipts = receipts;
+    }
+
+    public Label labelOf(String stream, Batch batch) {
+        return Label.of(stream, streamDigests.computeIfAbsent(stream, Digest::of), batch);
     }
 
     public void configure(Function<String, @Nullable StreamDefinition> definitions) {
@@ -140,9 +149,14 @@ public final class Intake {
     /** Saves a notice of late batches. Those have passed the limits for it. */
     public void saveNotice(Label notice, byte[] bytes, Consumer<SaveOutcome> reply) {
         boolean repeat = store.find(notice.firstWindow(), notice.key()) != null;
-        Label stored = admission.keep(notice, bytes, Roster.SELF);
+        Entry stored = admission.keep(notice, bytes, Roster.SELF);
         if (stored == null) reply.accept(new SaveOutcome.Unavailable("the disk is full"));
-        else receipts.await(stored, bytes, repeat, reply);
+        else receipts.await(stored.label(), bytes, repeat, reply);
+    }
+
+    /** Whether many of the last requests were for batches that were here already. */
+    public boolean isBeingHedged() {
+        return repeatScore > HEDGED_SCORE;
     }
 
     /** Whether some member may be refusing batches that lie far ahead. The three indexes differ a little. */
@@ -200,10 +214,15 @@ public final class Intake {
                 return;
             }
         }
-        Label stored = admission.keep(batch, bytes, Roster.SELF);
+        repeatScore = Math.clamp(repeatScore + (repeat ? REPEAT_WEIGHT : -1), 0, 2 * HEDGED_SCORE);
+        Entry stored = admission.keep(batch, bytes, Roster.SELF);
         if (stored == null) reply.accept(new SaveOutcome.Unavailable("the disk is full"));
-        else
-            receipts.await(stored, bytes, repeat, outcome -> {
+        else if (stored.isSavedOnTime() && roster.isAwaitedSince(batch.source(), batch.firstWindow())) {
+            long openFrom = roster.promise(stored.label(), ledger.closedBefore());
+            reply.accept(new SaveOutcome.Saved(List.of(), Windows.startMillis(openFrom)));
+        } else
+            receipts.await(stored.label(), bytes, repeat, outcome -> {
+                if (outcome instanceof SaveOutcome.Saved saved && saved.lateWindows().isEmpty()) stored.noteSavedOnTime();
                 if (outcome instanceof SaveOutcome.Overlaps) save(batch, bytes, false, reply);
                 else reply.accept(outcome);
             });

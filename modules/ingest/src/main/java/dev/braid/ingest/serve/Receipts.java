@@ -67,6 +67,7 @@ public final class Receipts {
         boolean copied;
         boolean repeat;
         boolean answered;
+        boolean savedOnTime;
         long copiedNanos;
 
         /** The peers that have claimed it, and those that owe an answer, one bit each. */
@@ -111,6 +112,9 @@ public final class Receipts {
 
     /** For each peer, the copies of this session that it has yet to answer. */
     private final List<ArrayDeque<Waiting>> owed = List.of(new ArrayDeque<>(), new ArrayDeque<>());
+
+    /** For each peer, the copies that it has answered, until it is told of their receipts. */
+    private final List<ArrayDeque<Waiting>> untold = List.of(new ArrayDeque<>(), new ArrayDeque<>());
 
     /** Those that a peer has confirmed before this member's own sync, and those that only lack the third claim. */
     private final ArrayDeque<Waiting> unsynced = new ArrayDeque<>(), lackingAClaim = new ArrayDeque<>();
@@ -218,6 +222,7 @@ public final class Receipts {
         int bit = 1 << peer.slot();
         for (int left = run.count(); left > 0; left--) {
             Waiting batch = copies.remove();
+            untold.get(peer.slot()).add(batch);
             batch.owedBy &= ~bit;
             if (run.holding() != Answers.Holding.NONE) batch.peerMarks[peer.slot()] = run.onTimeFrom();
             if (run.holding() == Answers.Holding.CLAIMED) batch.claimedBy |= bit;
@@ -245,6 +250,7 @@ public final class Receipts {
     /** A session has begun or ended, and the peer may have lost its disk. */
     public void forget(Peer peer) {
         owed.get(peer.slot()).clear();
+        untold.get(peer.slot()).clear();
         for (Waiting batch : waiting.values()) {
             batch.peerMarks[peer.slot()] = UNHEARD;
             batch.endorsedBy &= ~(1 << peer.slot());
@@ -294,9 +300,22 @@ public final class Receipts {
             }
             // A batch that was first stored long ago promises nothing about the windows that closed since.
             long openFrom = roster.promise(batch.label, onTimeFrom);
+            batch.savedOnTime = late.isEmpty();
             answer(batch, new SaveOutcome.Saved(late, Windows.startMillis(openFrom)));
         }
         endorse();
+        for (Peer peer : peers) tellOfReceipts(peer);
+    }
+
+    /** A peer that knows of a receipt can answer a hedge at once. */
+    private void tellOfReceipts(Peer peer) {
+        ArrayDeque<Waiting> copies = untold.get(peer.slot());
+        while (!copies.isEmpty() && copies.peek().answered) {
+            boolean onTime = copies.peek().savedOnTime;
+            int count = 0;
+            for (; !copies.isEmpty() && copies.peek().answered && copies.peek().savedOnTime == onTime; count++) copies.remove();
+            peer.send(Item.SAVED).varint(count).bool(onTime);
+        }
     }
 
     /** Gives up on batches that have waited too long. */

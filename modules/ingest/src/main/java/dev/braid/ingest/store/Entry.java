@@ -11,10 +11,21 @@ public final class Entry {
     /** The content, while it is young enough for a site stage to ask for it. */
     byte @Nullable [] cached;
 
+    private boolean savedOnTime;
+
     Entry(Label label, Segment segment, int position) {
         this.label = label;
         this.segment = segment;
         this.position = position;
+    }
+
+    /** Whether some member is known to have given this batch a receipt with no late window. It is not stored. */
+    public boolean isSavedOnTime() {
+        return savedOnTime;
+    }
+
+    public void noteSavedOnTime() {
+        savedOnTime = true;
     }
 
     public Label label() {
