@@ -182,7 +182,8 @@ final class BatchIntake {
                 done.run();
                 return;
             }
-            boolean isWorthIt = body.size() >= LEAST_LOOKED_UP_BYTES || backend.ingest().isBeingHedged();
+            boolean isWorthIt =
+                    body.size() >= LEAST_LOOKED_UP_BYTES || backend.ingest().isBeingHedged();
             Digest fingerprint = !binary && isWorthIt ? body.digest() : null;
             String site = siteInAddress != null ? siteInAddress : ownSite;
             Batch known = fingerprint == null ? null : backend.ingest().findParsed(site, stream.name(), fingerprint);

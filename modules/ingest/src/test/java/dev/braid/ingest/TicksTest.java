@@ -1,8 +1,8 @@
 package dev.braid.ingest;
 
-import dev.braid.frame.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.frame.Batch;
 import org.junit.jupiter.api.Test;
 
 /** What a receipt and a window cost in syncs, in virtual time. */
@@ -35,7 +35,8 @@ class TicksTest {
     @Test
     void aHedgeOfASavedBatchIsAnsweredWithNoWordToThePeers() {
         Probe probe = site.addProbe(0, false);
-        Batch saved = site.run(3000).runToPhase(700).probes.getFirst().sent.reversed().get(1).batch;
+        Batch saved =
+                site.run(3000).runToPhase(700).probes.getFirst().sent.reversed().get(1).batch;
         probe.fallSilent(100);
         site.isolate(1);
         assertThat(SavingTest.late(site.save(1, saved))).isEmpty();

@@ -121,10 +121,14 @@ public final class Admission {
         return keep(batch, bytes, taker, null);
     }
 
-    /** A batch's content, or null if it isn't here. */
-    byte @Nullable [] read(Label batch) {
+    /** Like {@link #keep}, for a batch whose bytes the peer has left out. Null also if it isn't here. */
+    @Nullable
+    Entry keepAgain(Label batch, int taker) {
         Entry held = store.find(batch.firstWindow(), batch.key());
-        return held == null ? null : store.read(held);
+        if (held == null || store.isDamaged(batch.key())) return null;
+        Label own = roster.repeat(held.label(), batch, taker);
+        if (own.equals(held.label())) return held;
+        return store.read(held) instanceof byte[] bytes && hasRoom(bytes, null) ? store.add(own, bytes) : null;
     }
 
     /** Sends a peer the batches of a window that go beyond where some sources have reached there. */
@@ -183,15 +187,7 @@ public final class Admission {
                                 && batch.marks().countsFrom() < own.marks().countsFrom()));
         if (own != null && taker != Roster.UNKNOWN) own = repeat(own, batch, taker);
         if (held != null && held.label().equals(own) && !inherits && !store.isDamaged(batch.key())) return held;
-        if (isStuck()) return null;
-        int needed = bytes.length + OVERHEAD_BYTES;
-        boolean fits = mayUseHeadroom(fetchedFor)
-                ? store.log().hasRoomForAwaitedBatch(needed)
-                : leavesHeadroom(0) && store.log().hasRoomForBatch(needed);
-        if (!fits) {
-            full = wasRefusing = true;
-            return null;
-        }
+        if (!hasRoom(bytes, fetchedFor)) return null;
         if (own == null)
             own = taker == Roster.SELF
                     ? roster.take(batch, peers.siteMillis())
@@ -211,5 +207,15 @@ public final class Admission {
         Entry entry = store.add(own, bytes);
         if (held == null) disputes.stored(own);
         return entry;
+    }
+
+    private boolean hasRoom(byte[] batch, @Nullable Purpose fetchedFor) {
+        if (isStuck()) return false;
+        int needed = batch.length + OVERHEAD_BYTES;
+        boolean fits = mayUseHeadroom(fetchedFor)
+                ? store.log().hasRoomForAwaitedBatch(needed)
+                : leavesHeadroom(0) && store.log().hasRoomForBatch(needed);
+        if (!fits) full = wasRefusing = true;
+        return fits;
     }
 }

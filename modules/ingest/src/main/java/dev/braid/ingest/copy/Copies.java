@@ -1,10 +1,10 @@
 package dev.braid.ingest.copy;
 
-import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.copy.Answers.Holding;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.overlap.Disputes;
+import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Log;
 import dev.braid.wire.MalformedException;
@@ -56,29 +56,33 @@ public final class Copies {
 
     /** A member that may not store yet fetches the batch when it merges. */
     public void receive(WireReader in, boolean mayStore) {
-        keep(Label.read(in), in.bytes(), mayStore);
+        Label label = readBatch(in);
+        byte[] bytes = in.bytes();
+        owe(mayStore ? admission.keep(label, bytes, peer.slot()) : null);
     }
 
     public void receiveRepeat(WireReader in, boolean mayStore) {
-        Label label = Label.read(in);
-        byte[] bytes = admission.read(label);
-        if (bytes != null) keep(label, bytes, mayStore);
-        else {
-            owed.add(new Owed(null, 0));
-            peer.send(Item.LACKING).digest(label.key());
-        }
+        Label label = readBatch(in);
+        Entry held = mayStore ? admission.keepAgain(label, peer.slot()) : null;
+        if (mayStore && held == null) peer.send(Item.LACKING).digest(label.key());
+        owe(held);
     }
 
-    private void keep(Label label, byte[] bytes, boolean mayStore) {
+    private static Label readBatch(WireReader in) {
+        Label label = Label.read(in);
         if (label.kind() != Label.Kind.BATCH) throw new MalformedException("a copy is not a batch");
-        Entry own = mayStore ? admission.keep(label, bytes, peer.slot()) : null;
-        owed.add(new Owed(own, own == null ? 0 : log.barrier()));
+        return label;
+    }
+
+    private void owe(@Nullable Entry stored) {
+        owed.add(new Owed(stored, stored == null ? 0 : log.barrier()));
     }
 
     public void receiveSaved(WireReader in) {
         int count = in.bounded(answered.size());
         boolean onTime = in.bool();
-        for (; count > 0; count--) if (answered.remove().entry instanceof Entry entry && onTime) entry.noteSavedOnTime();
+        for (; count > 0; count--)
+            if (answered.remove().entry instanceof Entry entry && onTime) entry.noteSavedOnTime();
     }
 
     public void step() {

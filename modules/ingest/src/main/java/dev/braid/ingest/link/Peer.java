@@ -98,7 +98,8 @@ public final class Peer {
 
     /** Begins an item, whose content the caller adds. Without a session it goes nowhere. */
     public WireWriter send(Item item) {
-        Outbox outbox = item.pace == Item.Pace.OVERTAKING || item.pace == Item.Pace.WITH_ANYTHING ? overtaking : inOrder;
+        Outbox outbox =
+                item.pace == Item.Pace.OVERTAKING || item.pace == Item.Pace.WITH_ANYTHING ? overtaking : inOrder;
         if (outbox.items.size() >= MESSAGE_BYTES) outbox.send();
         outbox.demandsAnswer |= item.demandsAnswer;
         outbox.isDue |= item.pace != Item.Pace.WITH_ANYTHING;

@@ -1,6 +1,5 @@
 package dev.braid.ingest.serve;
 
-import java.util.List;
 import dev.braid.frame.Batch;
 import dev.braid.frame.OneOff;
 import dev.braid.frame.RowRules;
@@ -24,6 +23,7 @@ import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -222,7 +222,8 @@ public final class Intake {
             reply.accept(new SaveOutcome.Saved(List.of(), Windows.startMillis(openFrom)));
         } else
             receipts.await(stored.label(), bytes, repeat, outcome -> {
-                if (outcome instanceof SaveOutcome.Saved saved && saved.lateWindows().isEmpty()) stored.noteSavedOnTime();
+                if (outcome instanceof SaveOutcome.Saved saved
+                        && saved.lateWindows().isEmpty()) stored.noteSavedOnTime();
                 if (outcome instanceof SaveOutcome.Overlaps) save(batch, bytes, false, reply);
                 else reply.accept(outcome);
             });

@@ -313,7 +313,8 @@ public final class Receipts {
         while (!copies.isEmpty() && copies.peek().answered) {
             boolean onTime = copies.peek().savedOnTime;
             int count = 0;
-            for (; !copies.isEmpty() && copies.peek().answered && copies.peek().savedOnTime == onTime; count++) copies.remove();
+            for (; !copies.isEmpty() && copies.peek().answered && copies.peek().savedOnTime == onTime; count++)
+                copies.remove();
             peer.send(Item.SAVED).varint(count).bool(onTime);
         }
     }
