@@ -13,7 +13,6 @@ import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.link.Envelope;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.store.FormerLogs;
-import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Platform;

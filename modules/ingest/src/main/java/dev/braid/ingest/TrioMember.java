@@ -55,6 +55,7 @@ import dev.braid.ingest.store.Scrubber;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
 import dev.braid.overlay.Messenger;
+import dev.braid.platform.Beat;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
@@ -75,7 +76,6 @@ final class TrioMember implements Peer.Handler {
     /** A receipt or a seal that has waited for so long may be waiting for a message that is stuck. */
     private static final long OVERDUE_MILLIS = 60;
 
-    private static final long SECOND_NANOS = 1_000_000_000;
     private static final long HELD_UP_NANOS = 20_000_000;
 
     /** Site stages read a window soon after its seal. */
@@ -502,8 +502,9 @@ final class TrioMember implements Peer.Handler {
     private void upkeep() {
         if (retired) return;
         peerWatch.wake();
-        upkeepNanos = loop.nanos() + SECOND_NANOS;
-        loop.schedule(SECOND_NANOS, this::upkeep);
+        long delayNanos = Beat.nanosToNext(loop);
+        upkeepNanos = loop.nanos() + delayNanos;
+        loop.schedule(delayNanos, this::upkeep);
         announcer.tidy();
         if (peers.knowsSiteClock()) retention.apply(catalog, peers.siteMillis());
         admission.measureRoom();

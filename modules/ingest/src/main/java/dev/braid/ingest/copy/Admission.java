@@ -126,7 +126,7 @@ public final class Admission {
     Entry keepAgain(Label batch, int taker) {
         Entry held = store.find(batch.firstWindow(), batch.key());
         if (held == null || store.isDamaged(batch.key())) return null;
-        Label own = roster.repeat(held.label(), batch, taker);
+        Label own = repeat(held.label(), batch, taker);
         if (own.equals(held.label())) return held;
         return store.read(held) instanceof byte[] bytes && hasRoom(bytes, null) ? store.add(own, bytes) : null;
     }
