@@ -505,6 +505,7 @@ final class TrioMember implements Peer.Handler {
         long delayNanos = Beat.nanosToNext(loop);
         upkeepNanos = loop.nanos() + delayNanos;
         loop.schedule(delayNanos, this::upkeep);
+        for (Peer peer : peers) if (peer.isSettled()) peer.tick(false);
         announcer.tidy();
         if (peers.knowsSiteClock()) retention.apply(catalog, peers.siteMillis());
         admission.measureRoom();

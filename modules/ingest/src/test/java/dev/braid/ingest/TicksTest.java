@@ -42,6 +42,22 @@ class TicksTest {
         assertThat(SavingTest.late(site.save(1, saved))).isEmpty();
     }
 
+    /** It hears each seal before it has closed the window, and so has nothing to say. */
+    @Test
+    void anIdleMemberWithASlowDiskKeepsItsSessions() {
+        site.machine(2).disk().syncNanos = 100_000_000;
+        for (int step = 0; step < 2000; step++)
+            for (int node = 0; node < 3; node++)
+                assertThat(site.run(5).ingest(node).trios().getFirst().notStoring())
+                        .isEmpty();
+    }
+
+    @Test
+    void anIdleWindowTakesOneSync() {
+        long before = site.machine(0).disk().syncs;
+        assertThat(site.run(60_000).machine(0).disk().syncs - before).isLessThan(65);
+    }
+
     private long receiptMillis(int number) {
         long sent = site.runToPhase(500).world.millis();
         long[] answered = {0};

@@ -152,7 +152,7 @@ public final class Admission {
 
     /** Stores a record fetched from a peer, perhaps with the peer's on-time mark. False if there is no room. */
     boolean adopt(Label label, byte[] bytes, Purpose purpose) {
-        if (label.lastWindow() < ledger.oldestKept() - Ledger.MARGIN_WINDOWS) return true;
+        if (label.lastWindow() < ledger.storedFrom()) return true;
         if (label.kind() == Label.Kind.BATCH) return keep(label, bytes, Roster.UNKNOWN, purpose) != null;
         if (label.kind() == Label.Kind.DISPUTE) return disputes.adopt(label, bytes);
         if (label.kind() == Label.Kind.VOTE) throw new MalformedException("a peer sent its own vote");

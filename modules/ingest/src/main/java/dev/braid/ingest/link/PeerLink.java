@@ -33,6 +33,9 @@ final class PeerLink {
     private static final long HELLO_NANOS = 250_000_000;
     private static final long LAZY_ACK_NANOS = 1_200_000_000;
 
+    /** A calm peer ticks only once a second. */
+    private static final long LATEST_ACK_NANOS = LAZY_ACK_NANOS + 1_000_000_000;
+
     /** A large message gets time to cross a link of 8 Mbit/s. */
     private static final long NANOS_PER_BYTE = 1000;
 
@@ -136,14 +139,14 @@ final class PeerLink {
     /** Whether any message should have been acknowledged by now. */
     boolean isOverdue(long marginNanos) {
         if (silenceNanos() > marginNanos) return true;
-        return !unacknowledged.isEmpty() && overdueNanos(unacknowledged.peek().dueNanos) > LAZY_ACK_NANOS + marginNanos;
+        return !unacknowledged.isEmpty() && overdueNanos(unacknowledged.peek().dueNanos) > LATEST_ACK_NANOS;
     }
 
     /** Whether nothing is owed either way that a tick would have to see to within a second. */
     boolean isSettled() {
         if (!open || broken || !early.isEmpty() || (ackOwed && ackIsDemanded)) return false;
         if (unacknowledged.isEmpty()) return true;
-        return demanding == 0 && overdueNanos(unacknowledged.peek().dueNanos) < LAZY_ACK_NANOS;
+        return demanding == 0 && overdueNanos(unacknowledged.peek().dueNanos) < LATEST_ACK_NANOS;
     }
 
     /** This node was held up, so the peer is not to blame for that time. */
