@@ -88,6 +88,11 @@ public record Query(
                 List.of());
     }
 
+    /** In no catalog: it stands for work on a table that is no version's own. */
+    public static Query standingFor(String name, QueryPlan plan) {
+        return new Query(0, name, "", plan, 0, OPEN, null, OPEN, 0, List.of(), List.of());
+    }
+
     public Query holdingAt(long window) {
         return changed(copy -> copy.holdWindow = window);
     }

@@ -199,7 +199,7 @@ public final class ReplicaHost implements Replicas {
         Dataflow flow = Objects.requireNonNull(dataflow);
         List<NodeId> members = flow.nearestFirst(
                 flow.catalog().topology().trio(Topology.TABLES).members());
-        return new WholeFetch(streams, TableName.of(table, Topology.TABLES), window, members, reply)::close;
+        return new WholeFetch(streams, TableName.of(table, 0, Topology.TABLES), window, members, reply)::close;
     }
 
     @Override
@@ -455,7 +455,7 @@ public final class ReplicaHost implements Replicas {
 
     private void stopReadersOfLostTables() {
         for (Query query : Objects.requireNonNull(dataflow).catalog().queries())
-            if (running(query.id()) && tables.failure(query) instanceof String reason)
+            if (running(query.id()) && tables.failure(codeOf(query)) instanceof String reason)
                 giveUp(query.finalPartition(), Failure.broken(reason));
     }
 

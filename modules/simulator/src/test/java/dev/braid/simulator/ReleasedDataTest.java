@@ -152,7 +152,7 @@ class ReleasedDataTest {
         long next = feed(node, last + 1, 10);
         for (Query query : cluster.catalog().queries())
             if (List.of("filtered", "joined").contains(query.name())) {
-                String name = "tables/" + TableName.of(query.tables().getFirst().table(), "ams");
+                String name = "tables/" + TableName.of(query.tables().getFirst().table(), 0, "ams");
                 assertThat(files.keySet()).anyMatch(file -> file.startsWith(node + "/" + name));
                 assertThat(cluster.machine(node).disk().copy().keySet()).anyMatch(file -> file.startsWith(name));
             }

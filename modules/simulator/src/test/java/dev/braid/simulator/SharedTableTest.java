@@ -66,6 +66,48 @@ class SharedTableTest extends TableScenario {
         assertThat(keysOf("both", 10)).isEqualTo(keys);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "site = 's0'",
+                "site IN ('s0', 'x') AND rtt_us IS NOT DISTINCT FROM rtt_us",
+                "site <> 's2' AND site NOT IN ('s1', 'x')"
+            })
+    void aQueryThatReadsSomeSitesSharesTheTableWithOneThatReadsAll(String places) {
+        String table = "LATEST(TABLE placed, DESCRIPTOR(ts), DESCRIPTOR(site, target))";
+        startScript(
+                "CREATE VIEW placed AS SELECT ts, site, target, rtt_us FROM measurements WHERE FAMILY(target) > 0;"
+                        + query("n", table + " WHERE " + places),
+                PLANNER);
+        feed("s2");
+        long own = fillAndExpire();
+        assertThat(newest().trios()).containsExactly("s0");
+
+        create("everywhere", table);
+        assertThat(keysOf("everywhere", 10))
+                .isEqualTo(keysFromAllInput("everywhere"))
+                .isGreaterThan(own);
+        assertThat(send("DELETE queries/q", "")).isEqualTo(200);
+        create("far", table + " WHERE site = 's2'");
+        assertThat(keysOf("far", 10)).isEqualTo(keysOf("everywhere", 0) - own);
+    }
+
+    @Test
+    void aQueryThatStartsBeforeTheTableBringsItsEarlierRowsToEveryReader() {
+        start("measurements");
+        long before = Windows.of(world.millis());
+        fill();
+        keysAfter(3);
+        create("young", TABLE);
+        assertThat(keysOf("young", 5)).isZero();
+
+        assertThat(send("POST queries from=" + before, query("n", TABLE).replace(" q ", " old ")))
+                .isEqualTo(200);
+
+        assertThat(keysOf("young", 15)).isEqualTo(keysFromAllInput("old")).isPositive();
+        new ResultCheck(cluster, sources, deliveries).run();
+    }
+
     @Test
     void aStoppedQueryKeepsTheTableForANewOne() {
         start(DERIVED_TABLE);

@@ -40,7 +40,8 @@ class TableTest extends TableScenario {
         assertThat(send("POST queries", query("m", table))).isEqualTo(200);
         assertThat(keysAfter(8)).isEqualTo(keys);
         assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
-        if (table.equals(TABLE)) assertThat(send("POST sites/s2/suspend", "")).isEqualTo(200);
+        if (!newest().hasUnboundedHistory())
+            assertThat(send("POST sites/s2/suspend", "")).isEqualTo(200);
         else suspendByForceAlone();
         assertThat(keysAfter(8)).isEqualTo(keys);
         for (NodeId member : cluster.ingestNodes(site("s0"))) {

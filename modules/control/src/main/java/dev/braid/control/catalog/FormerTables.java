@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -71,11 +70,12 @@ record FormerTables(
     }
 
     private Table shared(Query version, StageTable latest) {
-        LatestTable fed = Objects.requireNonNull(LatestTable.at(version.plan(), latest));
+        LatestTable fed = LatestTable.at(version.plan(), latest.stage(), latest.operator())
+                .getFirst();
         String exact = fed.nameIn04(version.plan());
         String name = shares.containsKey(exact) ? exact : fed.nameIn03(version.plan());
         long first = shares.getOrDefault(name, version.inputFromWindow());
-        return new Table(latest.id(), first, first, name);
+        return new Table(latest.ownId(), first, first, name);
     }
 
     private TableUse checkpointed(Query version, StageTable latest) {

@@ -11,6 +11,7 @@ import dev.braid.control.catalog.Handover;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.control.table.CheckpointHolders;
+import dev.braid.control.table.TableChoice;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.wire.Windows;
@@ -69,7 +70,8 @@ public final class QuerySites {
             if (wanted.isEmpty()) continue;
             boolean outdated = !wanted.equals(query.trios())
                     || missesAStream(state, query, wanted)
-                    || omitsASuspendedSite(state, query);
+                    || omitsASuspendedSite(state, query)
+                    || new TableChoice(view, state, draft, query).findsOlderTable();
             if (outdated && handovers.mayPlan(state, query, List.of()) && keepUp(state, wanted, query))
                 renewAhead(state, draft, query.leavingOut(silent), List.of());
             else if (!wanted.containsAll(query.trios())) renewAtOnce(state, draft, query.leavingOut(silent));

@@ -4,16 +4,19 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
 import dev.braid.catalog.Table;
 import dev.braid.catalog.TableUse;
+import dev.braid.cluster.Site;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Handover;
 import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Lag;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.StageTable;
 import dev.braid.replica.flow.Horizons;
+import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -104,6 +107,15 @@ public final class TableChoice {
         return wait <= SHORT_WAIT_WINDOWS || to(planned, trios, wish, wish) instanceof Obstacle ? wish + wait : wish;
     }
 
+    /** Whether the version that it follows reads a table for which {@link #oldestLike} has an older one. */
+    public boolean findsOlderTable() {
+        long now = Windows.of(view.millis());
+        return follows != null
+                && !follows.isRegionalFeed()
+                && followed().stream()
+                        .anyMatch(use -> !oldestLike(use.table(), now).equals(use.table()));
+    }
+
     /** Of a text's two plans, the one that keeps more of the tables that it follows. */
     public QueryPlan planOf(Planner.DeclaredQuery declared) {
         return ending(declared.formerPlan()).size() < ending(declared.plan()).size()
@@ -115,7 +127,9 @@ public final class TableChoice {
         var uses = new ArrayList<TableUse>();
         for (StageTable latest : StageTable.all(plan)) {
             Table table = Optional.ofNullable(keyedTable(draft, latest, plan))
-                    .or(() -> Stream.concat(followed().stream().map(TableUse::table), keptByOthers(firstWindow))
+                    .or(() -> Stream.concat(
+                                    followed().stream().map(use -> oldestLike(use.table(), firstWindow)),
+                                    keptByOthers(firstWindow))
                             .filter(kept -> latest.canRead(kept.id()) && kept.firstWindow() <= firstWindow)
                             .findFirst())
                     .orElseGet(() -> emptyTable(latest, plan, firstWindow, inputFromWindow));
@@ -125,16 +139,17 @@ public final class TableChoice {
     }
 
     private static @Nullable Table keyedTable(Draft draft, StageTable latest, QueryPlan plan) {
-        String name = LatestTable.at(plan, latest) instanceof LatestTable fed
-                ? plan.stages().get(fed.siteStage()).keyedTable()
-                : null;
+        List<LatestTable> branches = LatestTable.at(plan, latest.stage(), latest.operator());
+        String name = branches.isEmpty()
+                ? null
+                : plan.stages().get(branches.getFirst().siteStage()).keyedTable();
         return name == null
                 ? null
                 : Objects.requireNonNull(draft.findTable(name)).table();
     }
 
     private static Table emptyTable(StageTable latest, QueryPlan plan, long firstWindow, long inputFromWindow) {
-        return LatestTable.at(plan, latest) != null
+        return !LatestTable.at(plan, latest.stage(), latest.operator()).isEmpty()
                 ? Table.ofShares(latest.id(), firstWindow)
                 : new Table(latest.id(), firstWindow, inputFromWindow, null);
     }
@@ -148,7 +163,33 @@ public final class TableChoice {
         return follows != null && StopReasons.isStateLost(follows.stoppedBecause());
     }
 
-    /** Oldest first. There are several for one definition only if some query was started in the past, or made by an earlier release. */
+    /**
+     * One definition has several tables only if a query was started from before the first began, or an earlier release made them. The oldest
+     * has all the others' rows, so their readers move to it, once a query that is on time shows that the trios have it.
+     */
+    private Table oldestLike(Table table, long window) {
+        if (!table.hasShares() || (follows != null && follows.isRegionalFeed())) return table;
+        return draft.queries.stream()
+                .filter(version -> version.isOpen() && version.leftOutSites().isEmpty())
+                .flatMap(version -> version.tables().stream()
+                        .map(TableUse::table)
+                        .filter(other -> other.id().equals(table.id())
+                                && other.hasShares()
+                                && other.firstWindow() < table.firstWindow())
+                        .filter(_ -> keepsTablesAt(version, window) && isOnTime(version)))
+                .min(Comparator.comparingLong(Table::firstWindow))
+                .orElse(table);
+    }
+
+    private boolean isOnTime(Query version) {
+        return state.topology().sites().stream()
+                        .filter(Site::consoles)
+                        .flatMapToLong(site -> Lag.resultsBehind(view, site, version).stream())
+                        .anyMatch(behind -> behind <= Lag.ON_TIME_WINDOWS)
+                && version.plan().windowAt(view.millis()) > version.firstWindow() + Lag.ON_TIME_WINDOWS;
+    }
+
+    /** Oldest first. */
     private Stream<Table> keptByOthers(long window) {
         return draft.queries.stream()
                 .filter(version -> !version.tables().isEmpty() && keepsTablesAt(version, window))

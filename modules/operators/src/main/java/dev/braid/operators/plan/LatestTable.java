@@ -4,17 +4,19 @@ import dev.braid.wire.Digest;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
- * A LATEST whose changes come straight from a site stage. Each trio can keep its own newest row for each key, and late rows can reach it.
+ * A LATEST whose changes come straight from a site stage, or one branch of a union of such. Each trio can keep its own newest row for each key, and late rows can reach it.
  *
  * @param stage the stage that reads it
  * @param operator the index of the {@link Operator.Latest} in that stage's program
+ * @param branch its place in the union, or 0
  * @param edge the input of that stage that brings its changes
  * @param siteStage the stage that makes those
  */
-public record LatestTable(int stage, int operator, int edge, int siteStage, List<Integer> keys, List<SortKey> order) {
+public record LatestTable(
+        int stage, int operator, int branch, int edge, int siteStage, List<Integer> keys, List<SortKey> order) {
     public static List<LatestTable> of(QueryPlan plan) {
         var tables = new ArrayList<LatestTable>();
         for (int index = 0; index < plan.stages().size(); index++) {
@@ -23,18 +25,15 @@ public record LatestTable(int stage, int operator, int edge, int siteStage, List
             if (Program.isTooDeep(plan)) return List.of();
             List<Operator> operators = Program.decode(stage.program()).operators();
             for (int operator = 0; operator < operators.size(); operator++)
-                if (find(plan, index, operators, operator) instanceof LatestTable table) tables.add(table);
+                tables.addAll(find(plan, index, operators, operator));
         }
         return List.copyOf(tables);
     }
 
-    /** Null if its changes don't come straight from a site stage. */
-    public static @Nullable LatestTable at(QueryPlan plan, StageTable table) {
+    /** The branches of one LATEST. None if its changes don't come straight from site stages. */
+    public static List<LatestTable> at(QueryPlan plan, int stage, int operator) {
         return find(
-                plan,
-                table.stage(),
-                Program.decode(plan.stages().get(table.stage()).program()).operators(),
-                table.operator());
+                plan, stage, Program.decode(plan.stages().get(stage).program()).operators(), operator);
     }
 
     /** Nodes ask on their loop, so most programs must not be decoded. */
@@ -58,14 +57,23 @@ public record LatestTable(int stage, int operator, int edge, int siteStage, List
                 .toString();
     }
 
-    private static @Nullable LatestTable find(QueryPlan plan, int stage, List<Operator> operators, int operator) {
-        if (!(operators.get(operator) instanceof Operator.Latest latest)) return null;
-        Operator below = operators.get(latest.input());
-        if (below instanceof Operator.Slide slide) below = operators.get(slide.input());
-        if (!(below instanceof Operator.Input(int edge))) return null;
-        int from = plan.stages().get(stage).inputs().get(edge).from();
-        return plan.stages().get(from).scope() == Stage.Scope.SITE
-                ? new LatestTable(stage, operator, edge, from, latest.keys(), latest.order())
-                : null;
+    private static List<LatestTable> find(QueryPlan plan, int stage, List<Operator> operators, int operator) {
+        if (!(operators.get(operator) instanceof Operator.Latest latest)) return List.of();
+        int changes = operators.get(latest.input()) instanceof Operator.Slide slide ? slide.input() : latest.input();
+
+        var branches = new ArrayList<LatestTable>();
+        for (Operator source : branchesOf(operators, changes).toList()) {
+            if (!(source instanceof Operator.Input(int edge))) return List.of();
+            int from = plan.stages().get(stage).inputs().get(edge).from();
+            if (plan.stages().get(from).scope() != Stage.Scope.SITE) return List.of();
+            branches.add(new LatestTable(stage, operator, branches.size(), edge, from, latest.keys(), latest.order()));
+        }
+        return branches;
+    }
+
+    private static Stream<Operator> branchesOf(List<Operator> operators, int index) {
+        return operators.get(index) instanceof Operator.Union(List<Integer> inputs)
+                ? inputs.stream().flatMap(input -> branchesOf(operators, input))
+                : Stream.of(operators.get(index));
     }
 }

@@ -12,11 +12,12 @@ import java.util.stream.Stream;
  * A LATEST as its stage holds it.
  *
  * @param id names the rows, the key and the order, whatever query reads them
+ * @param ownId the same, but with any {@linkplain PlaceFilters filters on places}, as 0.4 kept the table
  * @param deleted names the condition under which it drops a key, and is empty if it drops none
  * @param regional whether each region has just the keys of its own sites
  *
  */
-public record StageTable(String id, String deleted, int stage, int operator, boolean regional) {
+public record StageTable(String id, String ownId, String deleted, int stage, int operator, boolean regional) {
 
     public static List<StageTable> all(QueryPlan plan) {
         var tables = new ArrayList<StageTable>();
@@ -30,25 +31,34 @@ public record StageTable(String id, String deleted, int stage, int operator, boo
             for (int operator = 0; operator < operators.size(); operator++) {
                 if (!(operators.get(operator) instanceof Operator.Latest latest)) continue;
                 Lineage rows = lineages.get(latest.input()).settled();
-                String delay = plan.latenessWindows() == 0 ? "" : " late " + plan.latenessWindows();
-                String id = Digest.of(rows + " " + latest.keys() + " " + latest.order() + delay)
-                        .toString();
+                QueryPlan lifted = PlaceFilters.liftedFrom(plan, LatestTable.at(plan, index, operator));
+                String ownId = idOf(plan, index, latest);
+                String id = lifted.equals(plan) ? ownId : idOf(lifted, index, latest);
                 boolean regional = stage.scope() == Stage.Scope.REGION
                         && edgesBelow(stage, operators, operator).anyMatch(Stage.Edge::sameRegion);
-                tables.add(new StageTable(id, rows.text(latest.deleted()), index, operator, regional));
+                tables.add(new StageTable(id, ownId, rows.text(latest.deleted()), index, operator, regional));
             }
         }
         return tables;
     }
 
+    private static String idOf(QueryPlan plan, int stage, Operator.Latest latest) {
+        Lineage rows = Lineage.ofEach(plan, stage, Lineage.Detail.EXACT)
+                .get(latest.input())
+                .settled();
+        String delay = plan.latenessWindows() == 0 ? "" : " late " + plan.latenessWindows();
+        return Digest.of(rows + " " + latest.keys() + " " + latest.order() + delay)
+                .toString();
+    }
+
     /** Up to 0.4, checkpoints lacked the keys that their reader's filter dropped, so such a table serves that filter alone. */
     public String filteredId() {
-        return deleted.isEmpty() ? id : id + "/" + Digest.of(deleted);
+        return deleted.isEmpty() ? ownId : ownId + "/" + Digest.of(deleted);
     }
 
     /** Whether a table with this id has every row that it needs. */
     public boolean canRead(String tableId) {
-        return tableId.equals(id) || tableId.equals(filteredId());
+        return tableId.equals(id) || tableId.equals(ownId) || tableId.equals(filteredId());
     }
 
     /** A table's columns and key, each as the formulas that fill it in the branches of any union. */

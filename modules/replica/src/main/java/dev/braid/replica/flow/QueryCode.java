@@ -5,10 +5,14 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Table;
 import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.plan.LatestTable;
+import dev.braid.operators.plan.PlaceFilters;
 import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.StageTable;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +27,7 @@ public final class QueryCode {
 
     private final Function<QueryPlan, CompiledQuery> compiler;
     private final Set<String> functions;
+    private final Map<LatestTable, QueryCode> wholeTables = new HashMap<>();
     private volatile Query query;
     private @Nullable CompiledQuery compiled;
     private @Nullable List<LatestTable> tables;
@@ -69,6 +74,18 @@ public final class QueryCode {
     /** Those of its tables that the trios keep. Call on the loop. */
     public List<LatestTable> sharedTables() {
         return tables().stream().filter(latest -> tableOf(latest).hasShares()).toList();
+    }
+
+    /** What computes a table's changes at every site, though this version may read only some. Call on the loop. */
+    public QueryCode ofWholeTable(LatestTable latest) {
+        return wholeTables.computeIfAbsent(latest, _ -> {
+            QueryPlan plan = query.plan();
+            QueryPlan lifted = PlaceFilters.liftedFrom(plan, LatestTable.at(plan, latest.stage(), latest.operator()));
+            boolean isWhole = !lifted.equals(plan)
+                    && StageTable.all(lifted).stream()
+                            .anyMatch(table -> table.id().equals(tableOf(latest).id()));
+            return isWhole ? of(Query.standingFor(query.name(), lifted).with(query.priority())) : this;
+        });
     }
 
     public Table tableOf(LatestTable latest) {

@@ -35,7 +35,7 @@ final class TableSeeds {
         if (!origin.state().isEmpty()) return;
         for (LatestTable table : assignment.tables)
             for (String trio : assignment.zonesFeeding(edge(table))) {
-                var name = TableName.of(assignment.code.tableOf(table), trio);
+                var name = TableName.of(assignment.code.tableOf(table), table.branch(), trio);
                 String stream =
                         Objects.requireNonNull(assignment.query().plan().stages().get(table.siteStage()).stream());
                 if (window <= Math.max(name.firstWindow(), assignment.dataflow().firstRows(trio, stream))) continue;

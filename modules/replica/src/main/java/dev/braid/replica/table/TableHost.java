@@ -6,7 +6,6 @@ import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
 import dev.braid.catalog.Table;
-import dev.braid.catalog.TableUse;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
@@ -89,18 +88,18 @@ public final class TableHost {
             for (Query query : catalog.queries())
                 for (LatestTable table :
                         catalog.keepsTables(query) ? code.apply(query).sharedTables() : List.<LatestTable>of()) {
-                    Stage stage = query.plan().stages().get(table.siteStage());
+                    QueryCode whole = code.apply(query).ofWholeTable(table);
+                    Stage stage = whole.query().plan().stages().get(table.siteStage());
                     // A site that doesn't ingest the stream keeps an empty share, which it needs if it ever does.
                     if (!stage.reach().includes(site.region(), site.name())) continue;
                     // A table with a primary key stays after its drop for the last windows of a version that has ended.
                     if (trio.keepsTables() != (stage.keyedTable() != null)) continue;
                     Table read = code.apply(query).tableOf(table);
-                    var name = TableName.of(read, trio.name());
+                    var name = TableName.of(read, table.branch(), trio.name());
                     long first = Math.max(
                             name.firstWindow(),
                             flow.firstSeal(trio.name()) - query.plan().latenessWindows(table.siteStage()));
-                    var source = new TableSource(
-                            table, code.apply(query), query.logStreamOf(table.siteStage()), site, first);
+                    var source = new TableSource(table, whole, query.logStreamOf(table.siteStage()), site, first);
                     tableFor(name, source, log).follow(mates, catalog.keepWindows());
                     wanted.computeIfAbsent(name, _ -> new ArrayList<>()).add(new Reader(query, read));
                 }
@@ -117,15 +116,13 @@ public final class TableHost {
             SealedLog log,
             Function<QueryPlan, CompiledQuery> compiler,
             Map<TableName, List<Reader>> wanted) {
-        var name = TableName.of(keyed.table(), Topology.TABLES);
+        var name = TableName.of(keyed.table(), 0, Topology.TABLES);
         wanted.put(name, new ArrayList<>());
         if (tables.get(name) instanceof TrioTable kept && kept.trioLog.equals(log)) return kept;
 
         QueryPlan plan = keyed.definition().plan();
         long first = name.firstWindow();
-        Query owner = new Query(
-                        0, keyed.name(), "", plan, first, Query.OPEN, null, Query.OPEN, first, List.of(), List.of())
-                .with(Priority.PROTECTED);
+        Query owner = Query.standingFor(keyed.name(), plan).with(Priority.PROTECTED);
         return tableFor(
                 name,
                 new TableSource(
@@ -147,20 +144,16 @@ public final class TableHost {
     }
 
     /** Why a version can't go on, if a trio that it counts has lost a table that it reads. */
-    public @Nullable String failure(Query query) {
+    public @Nullable String failure(QueryCode code) {
+        Query query = code.query();
         if (misled.contains(query.id()))
             return StopReasons.stateLost(
                     "an earlier release stored its table and another under one name, so their rows may be mixed");
-        for (TableUse use : query.tables())
-            for (String trio : triosWithShares(query, use.table()))
-                if (tables.get(TableName.of(use.table(), trio)) instanceof TrioTable kept && kept.failure() != null)
-                    return kept.failure();
+        for (LatestTable table : code.sharedTables())
+            for (String trio : code.tableOf(table).isKeyed() ? List.of(Topology.TABLES) : query.trios())
+                if (tables.get(TableName.of(code.tableOf(table), table.branch(), trio)) instanceof TrioTable kept
+                        && kept.failure() != null) return kept.failure();
         return null;
-    }
-
-    private static List<String> triosWithShares(Query query, Table table) {
-        if (table.isKeyed()) return List.of(Topology.TABLES);
-        return table.hasShares() ? query.trios() : List.of();
     }
 
     public boolean isCopying() {

@@ -11,8 +11,12 @@ public record TableName(String id, long firstWindow, String trio) {
 
     private static final String KEY_PREFIX = "table/";
 
-    public static TableName of(Table table, String trio) {
-        return new TableName(Objects.requireNonNull(table.shareName()), table.firstWindow(), trio);
+    /** Each branch of a union has shares of its own. */
+    public static TableName of(Table table, int branch, String trio) {
+        return new TableName(
+                Objects.requireNonNull(table.shareName()) + (branch == 0 ? "" : "." + branch),
+                table.firstWindow(),
+                trio);
     }
 
     public static boolean isTable(StreamKey key) {

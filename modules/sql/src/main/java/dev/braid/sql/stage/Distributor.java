@@ -117,9 +117,23 @@ final class Distributor {
 
     private PlanStep latest(Rel.Latest latest) {
         PlanStep input = place(latest.input());
-        PlanStep gathered = input.movedTo(broadcast ? Scope.GLOBAL : input.meetingPlace(latest.keys()));
+        Scope scope = broadcast ? Scope.GLOBAL : input.meetingPlace(latest.keys());
+        PlanStep gathered = input.isUnionOfSites() ? gathered(input, scope) : input.movedTo(scope);
         List<SortKey> newestFirst = List.of(new SortKey(latest.timeColumn(), true, false));
         return span(gathered, 1, 1).then(new Operator.Latest(0, latest.keys(), newestFirst, latest.deleted()));
+    }
+
+    /** Its sites send straight to this scope, so that their trios can keep a table of it, and late rows reach that. */
+    private static PlanStep gathered(PlanStep union, Scope scope) {
+        List<PlanStep> branches = Lists.map(
+                union.inputs(), branch -> branch.isEdge() ? branch.input().movedTo(scope) : gathered(branch, scope));
+        return new PlanStep(
+                union.operator(),
+                branches,
+                scope,
+                union.width(),
+                scope == Scope.GLOBAL ? Map.of() : union.origins(),
+                null);
     }
 
     private PlanStep topN(Rel.TopN top) {

@@ -41,6 +41,16 @@ record PlanStep(
         return operator instanceof Operator.Input;
     }
 
+    /** Whether it only puts together rows that come straight from site stages. */
+    boolean isUnionOfSites() {
+        return operator instanceof Operator.Union
+                && inputs.stream().allMatch(branch -> branch.comesFromSites() || branch.isUnionOfSites());
+    }
+
+    boolean comesFromSites() {
+        return isEdge() && input().scope() == Scope.SITE;
+    }
+
     /** Whether it reads no stream. */
     boolean isConstant() {
         return source == null && inputs.stream().allMatch(PlanStep::isConstant);

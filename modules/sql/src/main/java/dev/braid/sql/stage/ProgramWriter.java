@@ -74,7 +74,7 @@ final class ProgramWriter {
     /** Whether a runner can be seeded with this table: see {@link dev.braid.operators.plan.LatestTable}. */
     private static boolean isKeptAtSites(PlanStep latest) {
         PlanStep changes = latest.input().input();
-        return changes.isEdge() && changes.input().scope() == Stage.Scope.SITE;
+        return changes.comesFromSites() || changes.isUnionOfSites();
     }
 
     private int write(PlanStep step) {
