@@ -69,6 +69,8 @@ CREATE QUERY slow_regions AS SELECT region, COUNT(*) AS n FROM pings WHERE rtt_u
 
     /** Also a table that every region looks into, a regional one that a later stage looks back on, two that are nearly the same, and two that wait for late rows. */
     private static final String TABLES = QueryOperations.newest("total", "") + """
+CREATE TABLE marks (k BIGINT PRIMARY KEY);
+CREATE QUERY marked AS SELECT COUNT(*) AS n FROM marks;
 CREATE QUERY peaks AS
 WITH counts AS (SELECT THIS_SECOND() AS ts, region, prefix, COUNT(*) AS n FROM pings GROUP BY region, prefix),
      totals AS (SELECT THIS_SECOND() AS ts, prefix, SUM(n) AS n FROM LATEST(TABLE counts, DESCRIPTOR(ts), DESCRIPTOR(region, prefix)) GROUP BY prefix)

@@ -15,6 +15,20 @@ public final class QueryOperations {
             "SELECT window_start, region, COUNT(*) AS n FROM TUMBLE(TABLE pings, DESCRIPTOR(ts), INTERVAL '20' SECOND) GROUP BY window_start, region",
             "SELECT * FROM degraded WHERE region = 'r0' ORDER BY severity DESC, prefix LIMIT 3");
 
+    /** Readers of tables that other queries may keep already, some over fewer sites or with a look back. */
+    private static final List<String> TABLE_READERS = List.of(
+            "WITH t AS (SELECT ts, target, rtt_us FROM measurements WHERE rtt_us < 100000 AND rtt_us > 0)"
+                    + " SELECT MAX(rtt_us) AS slowest, COUNT(*) AS n FROM LATEST(TABLE t, DESCRIPTOR(ts), DESCRIPTOR(target)) WHERE rtt_us > 30000",
+            "WITH t AS (SELECT MAX(ts) AS ts, target, COUNT(*) AS n FROM measurements WHERE rtt_us < 60000 GROUP BY target),"
+                    + " sizes AS (SELECT THIS_SECOND() AS ts, SUM(n) AS n FROM LATEST(TABLE t, DESCRIPTOR(ts), DESCRIPTOR(target)))"
+                    + " SELECT SUM(n) AS n FROM HOP(TABLE sizes, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '3' SECOND)",
+            "WITH t AS (SELECT THIS_SECOND() AS ts, region, prefix, COUNT(*) AS n FROM pings GROUP BY region, prefix)"
+                    + " SELECT SUM(n) AS n FROM LATEST(TABLE t, DESCRIPTOR(ts), DESCRIPTOR(region, prefix))",
+            "WITH t AS (SELECT ts, target, rtt_us FROM measurements WHERE rtt_us > 50000 UNION ALL SELECT THIS_SECOND(), target, 0 FROM measurements WHERE rtt_us IS NULL)"
+                    + " SELECT SUM(rtt_us) AS total, MAX(ts) AS newest FROM LATEST(TABLE t, DESCRIPTOR(ts), DESCRIPTOR(target)) WHERE rtt_us > 0",
+            "SELECT COUNT(*) AS n FROM LATEST(TABLE pings, DESCRIPTOR(ts), DESCRIPTOR(site, prefix)) WHERE site = 's0'",
+            "SELECT SUM(rtt_us) AS total FROM LATEST(TABLE pings, DESCRIPTOR(ts), DESCRIPTOR(site, prefix))");
+
     private final SimulatedAdmin client;
     private final List<String> droppable = new ArrayList<>(List.of("worst_prefixes"));
 
@@ -25,6 +39,8 @@ public final class QueryOperations {
     List<Runnable> all() {
         return List.of(
                 this::create,
+                this::readTable,
+                this::readTable,
                 this::replace,
                 this::drop,
                 this::backUpAndRestore,
@@ -50,6 +66,15 @@ public final class QueryOperations {
                 "create query",
                 "POST queries" + start,
                 "CREATE QUERY " + droppable.getLast() + " WITH (" + lateness() + ") AS " + client.dice.one(BODIES));
+    }
+
+    private void readTable() {
+        droppable.add("extra" + droppable.size());
+        String start = client.random.nextInt(4) > 0 ? "" : "?from=-" + client.random.nextInt(1, 4);
+        client.request(
+                "create a table's reader",
+                "POST queries" + start,
+                "CREATE QUERY " + droppable.getLast() + " AS " + client.dice.one(TABLE_READERS));
     }
 
     private void replace() {
