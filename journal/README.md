@@ -38,6 +38,8 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [shared-stages](shared-stages.md) | Running similar queries as one |
 | [rank-first](rank-first.md) | Three plans for a global ranking |
 | [latest-tables](latest-tables.md) | Tables that outlive their queries |
+| [one-table](one-table.md) | One table for one definition; baselines in place of succession and custody; why no query writes to a log |
+| [keyed-tables](keyed-tables.md) | Where tables with a primary key live, and how their changes are ordered |
 | [table-indexes](table-indexes.md) | Tables that cost only their changes, divided by address |
 | [priorities](priorities.md), [query-memory](query-memory.md) | What gives way when a node runs short |
 | [incidents](incidents.md) | The example query `incidents` |

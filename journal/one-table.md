@@ -1,0 +1,59 @@
+# One table for one definition
+
+## The problem
+
+Two queries with the same text over the same view disagreed for good: the first counted one route, and the second, created three seconds later, none. A table belonged to a query,
+and was handed from version to version ([latest-tables](latest-tables.md)). There were two kinds, and 32 bugs in [bugs](bugs/) came from who keeps a table and which it is.
+
+Nearly all of those were about the second kind, a `LATEST` over an aggregate, a join or a union. Its only copies were its replicas' checkpoints. So each event had a procedure of its own to get them out
+in time: a replacement chose checkpoints, a stop set some aside, a move waited for custody, a split borrowed one, and a stall had one copied. Each procedure raced with the others.
+
+## What a table is now
+
+A `Table` is a value in the catalog: the id of its definition, and its first window. A version lists the ones that it reads, and a new version takes an existing one if any query keeps it. Shares were already
+named by those two things and by no query, so for tables that trios keep this was all. There is no separate list to collect: a table lasts while some version has it.
+
+For the other kind, **the procedures became one standing invariant.** Each version always has a *baseline*: checkpoints on two nodes, no later than what its consoles still need, with the input since held. The placer moves it up once
+a minute, whether or not anything is about to happen. A replacement, a mend, a second query, a repaired replica and a new slice all start from it in the same way.
+
+| Gone | Lines |
+| --- | --- |
+| `TableSuccession`, `CheckpointChooser`, `TableCustody`, `CheckpointShare`, `TableOrigin` | 780 |
+| Three fields of `Query`; saving tables at a stop; the waits of moves and splits for a joiner's own checkpoint; spools kept for the retention time | |
+
+I expected the code to shrink, and it didn't: the commit added 2,412 lines and removed 1,975, tests included. Choosing among the baselines of several queries is new, and so is reading 0.4's fields. What shrank is the number of states
+in which a table is unsafe: the simulator's check is now one sentence, and holds at every catalog change. A repair of a table's replica while its feeding site is cut off, which had been a known issue, passed with no further change.
+
+## Feeding a query's output into a log
+
+This would leave one kind of table: a hidden query computes the rows, and a trio keeps them like any stream's. I worked three forms through on paper, against the existing tests of suspensions, and built none.
+
+| Form | Why not |
+| --- | --- |
+| Post the output to a site's ingest log | Window W + 1 needs the rows of W, so the site's seal would have to wait for the hidden query, and so for every other site. One seal covers all of a site's streams: any cut anywhere would stop all queries there. Without the wait, the rows' window would depend on timing. |
+| A trio of its own takes the output, as the [table trio](keyed-tables.md) takes statements | That solves the above. But the log then has sums over whichever sites the hidden query counted just then. A reader that leaves out another site needs another log, and after a resume the log lacks what the site saved meanwhile, where today the table is exact. To stay exact it must fork at a suspension and rewind at a resume, which is a baseline and its reserve again, with a further hop and three more disks. |
+| Each trio keeps the partial aggregates of each key's newest window | Exact under any suspension, and needs nothing new in the catalog. But with `HAVING`, a join or a sliding window, a trio can't tell which of its windows the table has. Those shapes would have to be refused, and "when did this last pass its limit" is just such a shape. Stored checkpoints couldn't be divided by trio either. |
+
+So the hard part is not where the rows are stored, but that a sum over sites can't be taken apart. Unions have no such sums, and they did move to the trios, with a share for each branch.
+The third form is still worth building for plain aggregates if forced suspensions turn out to be common.
+
+## Details that mattered
+
+- **Each version has its own copy of the baseline,** and moves it only by its own checkpoints. My first design shared one between all readers. Then a stopped reader holds everyone's back, readers with different sites need forks,
+  and a reader whose input starts a second earlier computes other first rows, so its twins would differ by which baseline they happened to start from.
+- **A replica starts from the present baseline,** so it must never give a frame that its baseline is too new for. A bound over the whole plan would have made a second query with an unrelated 15-minute window wait 15 minutes.
+  `ReplayStart` walks the operators instead, and the placer and the replicas share it.
+- **A filter is no longer part of the state.** Checkpoints used to lack the keys that their reader's filter dropped, so a looser filter was refused. Now a runner keeps each key's newest row and hides some.
+  Late rows need that anyway, since a late announcement must lose to a newer withdrawal. The cost is memory for deleted keys in every reader, where only the shares had it before. It has no bound but the number of keys.
+  Forgetting deletions older than the retention time would give one, but the retention can change, and replicas must not differ by when they heard of that.
+- **Late rows travel beside a frame's rows,** in a section that only tables read. A flag on the scan was simpler, but stored plans share one site stage between a table and a live use of the same view.
+  They are computed under their own windows, so `THIS_SECOND()` is theirs. A long batch is first divided by window, or one of five minutes would be decoded 300 times.
+- **A filter on a site in the key** goes down to the sites, so that the query doesn't wait for the others, and that had made it another table. The id now leaves such filters out, and every site keeps its share.
+  That costs sites that nobody reads yet the compaction. It isn't done for tables with baselines, whose other regions nobody would compute.
+- **A query that starts before its table did** gets an older table. Sharing the young one would make a backfill empty, and keeping both would disagree for good. So the young one's readers move to the older once it is on time. The same merges the duplicates that 0.4 left.
+- **A joiner asked the dead replica first** for its baseline, and waited 10 s. It now passes over a holder that is silent for 1.5 s, and prefers a twin's snapshot.
+
+## Stored tables
+
+Nothing is rewritten. Shares keep their file names, which the `Table` records. A version's old origin, or the checkpoints saved at its stop, becomes its baseline as the catalog is read. A running version with neither has only its replicas' checkpoints
+for the few seconds until the placer makes a baseline of them, and no replica leaves meanwhile. An old checkpointed table with a filter keeps that filter in its id, since the other rows are gone.
