@@ -97,6 +97,12 @@ public final class Topology {
         return trios.get(TABLES);
     }
 
+    /** Where a trio is, for estimates. The table trio's members are near each other, and any site will do until it has been formed. */
+    public Site placeOf(String trio) {
+        if (!trio.equals(TABLES)) return site(trio(trio).site());
+        return tableTrio() instanceof Trio formed ? siteOf(formed.members().getFirst()) : siteList.getFirst();
+    }
+
     public Topology withTableTrio(List<NodeId> members) {
         return with(
                 new Site(TABLES, "", null, List.of(), false, List.of(), List.of(new Trio(TABLES, TABLES, members))));

@@ -116,7 +116,8 @@ public final class ControlPlane implements Control {
                 routes,
                 ingest,
                 replicas,
-                this::warnings));
+                this::warnings,
+                heapBytes));
         channel.onStranger(this::metStranger);
         store.watch(this::announce);
         if (store.encoded() != null) announce();

@@ -8,6 +8,7 @@ import dev.braid.control.Control;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.simulator.fault.Nemesis;
+import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,6 +150,86 @@ class KeyedTableTest extends TableScenario {
         ok("s0-1", "PUT tables/kinds/rows", "[{\"p\": \"11.0.0.0/8\"}]");
         ok("s1-2", "POST catalog/restore", backup);
         assertThat(rowsOf("kinds")).contains("11.0.0.0/8").doesNotContain("10.0.0.0/8");
+    }
+
+    @Test
+    void aScriptIsExplainedBeforeAnyTableExists() {
+        start(TABLE);
+        for (String request : List.of("POST explain", "POST sql dry_run=true"))
+            assertThat(send(
+                            request,
+                            OWNERS + "INSERT INTO owners VALUES (1, 1); CREATE QUERY other AS SELECT k FROM owners"))
+                    .isEqualTo(200);
+        assertThat(cluster.catalog().keyedTables()).isEmpty();
+    }
+
+    @Test
+    void aQueryThatWaitsForLateRowsSeesEachChangeInItsOwnWindow() {
+        startScript(
+                OWNERS
+                        + "CREATE QUERY q WITH (allowed_lateness = '5 s') AS SELECT k, v + (SELECT COUNT(*) FROM measurements) AS v FROM owners",
+                PLANNER);
+        long from = change("s1-1", "INSERT INTO owners VALUES (1, 10)");
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(rowsIn(from - 1)).isEmpty();
+        assertThat(rowsIn(from)).isEqualTo("1=10");
+    }
+
+    @Test
+    void clocksDoNotOrderChanges() {
+        startScript(OWNERS + ALL_ROWS, PLANNER);
+        cluster.machine(new NodeId("s0-3")).stepClock(3_600_000);
+        cluster.machine(new NodeId("s2-3")).stepClock(-3_600_000);
+        int value = 0;
+        for (String node : List.of("s0-3", "s2-3", "s1-3", "s2-3", "s0-3", "s2-3")) {
+            long from = change(node, "INSERT INTO owners VALUES (1, " + ++value + ")");
+            assertThat(from - Windows.of(world.millis())).isBetween(0L, 2L);
+            assertThat(rowsOf("owners")).contains("\"v\":" + value);
+        }
+    }
+
+    @Test
+    void aNodeWithTooSmallAHeapRefusesToReadATable() {
+        startScript(OWNERS + ALL_ROWS, PLANNER);
+        ok(
+                "s0-1",
+                "POST tables/owners/rows",
+                IntStream.range(0, 50_000)
+                        .mapToObj(k -> "{\"k\":" + k + "}")
+                        .toList()
+                        .toString());
+        cluster.heapBytes = 16 << 20;
+        Machine small = cluster.machine(new NodeId("s1-3"));
+        small.kill();
+        small.start();
+        world.runFor(Duration.ofSeconds(10));
+
+        assertThat(Requests.send(cluster, new NodeId("s1-3"), "POST sql", "DELETE FROM owners")
+                        .status())
+                .isEqualTo(422);
+        assertThat(ok("s0-1", "POST sql", "DELETE FROM owners")
+                        .at("/changes/0/deleted")
+                        .asInt())
+                .isEqualTo(50_000);
+    }
+
+    @Test
+    void aDeadMembersSeatGoesToAnotherNodeOfItsSite() {
+        startScript(OWNERS + ALL_ROWS, PLANNER);
+        change("s0-1", "INSERT INTO owners VALUES (1, 10)");
+        NodeId dead = cluster.topology.tableTrio().members().getLast();
+        cluster.machine(dead).kill();
+
+        assertThat(world.runUntil(() -> !cluster.topology.tableTrio().members().contains(dead), Duration.ofMinutes(11)))
+                .isTrue();
+        List<NodeId> members = cluster.topology.tableTrio().members();
+        assertThat(members)
+                .extracting(member -> cluster.topology.siteOf(member).name())
+                .doesNotHaveDuplicates();
+        world.runFor(Duration.ofSeconds(30));
+        cluster.machine(members.get(1)).kill();
+        assertThat(ok(members.getFirst().name(), "GET tables/owners/rows", "").get("rows"))
+                .hasSize(1);
     }
 
     @Test

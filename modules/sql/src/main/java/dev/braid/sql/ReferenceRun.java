@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 
@@ -116,6 +117,13 @@ public final class ReferenceRun {
             shares.forEach(
                     (region, share) -> seed(table, region, share.frames(1).getFirst()));
         }
+    }
+
+    /** Tells the meter of the heap that each runner takes. The meter stops the run by throwing. */
+    void meter(LongConsumer meter) {
+        for (int stage = 0; stage < slices.length; stage++)
+            if (plan.stages().get(stage).scope() != Stage.Scope.SITE)
+                runner(stage, "", 0).meter(meter);
     }
 
     /** Before the first window, fills a table with a primary key from {@link TableEdit#frames()}. */

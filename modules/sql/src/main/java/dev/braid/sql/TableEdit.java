@@ -5,11 +5,13 @@ import dev.braid.frame.Column;
 import dev.braid.frame.OneOff;
 import dev.braid.frame.Rows;
 import dev.braid.operators.Engine;
+import dev.braid.operators.QueryLimitException;
 import dev.braid.operators.SiteRunner;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.TableChange;
 import dev.braid.operators.plan.TableDefinition;
+import dev.braid.operators.vector.Limits;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
@@ -30,13 +32,16 @@ public final class TableEdit {
     private final TableDefinition table;
     private final long window;
     private final long writer;
+    private final long roomBytes;
     private final SiteRunner runner;
     private final List<byte[]> frames = new ArrayList<>();
     private final Rows changes;
     private long number;
 
-    /** The changes will be of this window. {@code writer} tells them from others that are made at the same time. */
-    public TableEdit(TableDefinition table, long window, long writer) {
+    /** The changes will be of this window. {@code writer} tells them from others that are made at the same time.
+     * Reading the table may take {@code roomBytes} of the heap. */
+    public TableEdit(TableDefinition table, long window, long writer, long roomBytes) {
+        this.roomBytes = roomBytes;
         this.table = table;
         this.window = window;
         this.writer = writer;
@@ -104,8 +109,16 @@ public final class TableEdit {
 
     private Rows select(QueryPlan selection) {
         var run = new ReferenceRun(selection, List.of(), window);
-        run.fillTable(table.name(), frames());
-        return run.next(List.of());
+        run.meter(bytes -> {
+            if (bytes > roomBytes)
+                throw new QueryLimitException("reading it takes over " + (roomBytes >> 20)
+                        + " MiB, which is all that this node's heap can spare; ask a node with a larger one");
+        });
+        // Only the room bounds it, or a table that has outgrown its queries' limits could never shrink.
+        return Limits.lifted(() -> {
+            run.fillTable(table.name(), frames());
+            return run.next(List.of());
+        });
     }
 
     private void insert(Rows rows) {

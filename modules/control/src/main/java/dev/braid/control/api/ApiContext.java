@@ -47,7 +47,8 @@ public record ApiContext(
         Routes routes,
         Ingest ingest,
         Replicas replicas,
-        Supplier<List<Warning>> warnings) {
+        Supplier<List<Warning>> warnings,
+        long heapBytes) {
     private static final long LOOK_NANOS = Seconds.nanos(0.1);
 
     /** Well past the time for which a node sends a request again. */

@@ -222,11 +222,7 @@ final class Explanations {
                         topology, query, edge, consumer.partition().zone())) {
                     var near = new HashMap<Integer, Boolean>();
                     if (query.plan().stages().get(edge.from()).scope() == Stage.Scope.SITE)
-                        near.put(
-                                0,
-                                topology.site(topology.trio(zone).site())
-                                        .region()
-                                        .equals(region));
+                        near.put(0, topology.placeOf(zone).region().equals(region));
                     for (Replica producer : trial.replicas())
                         if (producer.serving()
                                 && producer.partition().stage() == edge.from()

@@ -50,8 +50,8 @@ final class TableRequests {
         this.context = context;
         this.placer = placer;
         work = PlanningQueue.ofAnyNode(context);
-        access = new TableAccess(
-                new TableAccess.Parts(context.loop(), context.ingest(), context.replicas(), staleness::hasJustWoken));
+        access = new TableAccess(new TableAccess.Parts(
+                context.loop(), context.ingest(), context.replicas(), staleness::hasJustWoken, context.heapBytes()));
     }
 
     static boolean mayChangeRows(Control.Request script) {

@@ -3,7 +3,6 @@ package dev.braid.control.placement;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Zones;
-import dev.braid.cluster.Trio;
 import dev.braid.operators.plan.Stage;
 import dev.braid.replica.flow.Dataflow;
 import java.util.ArrayList;
@@ -118,7 +117,10 @@ final class DelayModel {
         var found = new ArrayList<Source>();
         if (query.plan().stages().get(zone.stage()).scope() == Stage.Scope.SITE)
             found.add(new Source(
-                    new int[] {delays.indexOf(siteOf(layout.topology().trio(zone.name())))}, new double[1]));
+                    new int[] {
+                        delays.indexOf(layout.topology().placeOf(zone.name()).name())
+                    },
+                    new double[1]));
         for (int[] sites : layout.sitesOf(query, zone.stage(), zone.name()))
             found.add(new Source(
                     sites,
@@ -150,12 +152,5 @@ final class DelayModel {
             }
         known.put(site, millis);
         return millis;
-    }
-
-    /** The table trio's members are near each other. */
-    private String siteOf(Trio trio) {
-        return trio.keepsTables()
-                ? layout.topology().node(trio.members().getFirst()).site()
-                : trio.site();
     }
 }

@@ -23,7 +23,7 @@ public final class TableAccess {
     /** Larger requests, and reads, go alone. */
     private static final int SMALL_BYTES = 16 << 10;
 
-    public record Parts(Loop loop, Ingest ingest, Replicas replicas, BooleanSupplier hasJustWoken) {}
+    public record Parts(Loop loop, Ingest ingest, Replicas replicas, BooleanSupplier hasJustWoken, long heapBytes) {}
 
     public sealed interface Outcome {}
 

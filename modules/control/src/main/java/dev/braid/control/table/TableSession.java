@@ -35,6 +35,9 @@ final class TableSession {
     /** A trio takes no batch from over 10 s ahead. */
     private static final long MOST_LEAD_WINDOWS = 7;
 
+    /** The rows are copied a few times more on their way into a reply or a batch. */
+    private static final int HEAP_SHARE = 8;
+
     /** @param rows null unless they were asked for */
     private record Computed(List<Integer> counts, Batch batch, byte @Nullable [] rows) {}
 
@@ -131,7 +134,8 @@ final class TableSession {
                         Loop.Priority.PROTECTED_QUERY,
                         () -> {
                             try {
-                                var edit = new TableEdit(table.definition(), window, writer);
+                                var edit = new TableEdit(
+                                        table.definition(), window, writer, node.heapBytes() / HEAP_SHARE);
                                 parts.forEach(edit::addPart);
                                 saved.forEach(edit::addSaved);
                                 List<Integer> counts =
@@ -145,7 +149,11 @@ final class TableSession {
                                                     + " MiB; make fewer at once");
                                 return () -> begin(window, computed);
                             } catch (QueryLimitException | MalformedException e) {
-                                return refusal(422, table.name() + " was not changed: " + e.getMessage());
+                                return refusal(
+                                        422,
+                                        table.name()
+                                                + (wantsRows ? " can't be read: " : " was not changed: ")
+                                                + e.getMessage());
                             }
                         },
                         Runnable::run);
