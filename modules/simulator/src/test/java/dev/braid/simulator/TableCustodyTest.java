@@ -122,16 +122,22 @@ class TableCustodyTest extends TableScenario {
         List<Machine> hosts = tableReplicas().stream()
                 .map(replica -> cluster.machine(replica.node()))
                 .toList();
-        hosts.forEach(Machine::kill);
-        hosts.forEach(Machine::start);
-        world.runFor(Duration.ofSeconds(1));
-        cluster.heapBytes = usual;
+        // While any node has room, the table just moves there.
+        List<Machine> others = world.machines().stream()
+                .filter(machine -> !hosts.contains(machine))
+                .toList();
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(Machine::start);
         await(() -> newest().pausedBecause() != null, 60);
+
         // No slice would fit there either.
         for (Machine host : hosts)
             assertThat(send("POST nodes/" + host.name() + "/drain", "")).isEqualTo(200);
         assertThat(send("PUT slices/q", "{\"stage\": 1, \"slices\": 2, \"zone\": \"r0\"}"))
                 .isEqualTo(200);
+        cluster.heapBytes = usual;
+        others.forEach(Machine::kill);
+        others.forEach(Machine::start);
         await(this::isSplit, 60);
         assertThat(keysAfter(40)).isEqualTo(keys);
     }
