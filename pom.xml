@@ -20,6 +20,7 @@
     <module>modules/ingest</module>
     <module>modules/replica</module>
     <module>modules/results</module>
+    <module>modules/history</module>
     <module>modules/control</module>
     <module>modules/console</module>
     <module>modules/gateway</module>

@@ -180,6 +180,26 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/select:
+    post:
+      summary: Answers one SELECT over past results, at a node of a console site
+      x-role: read
+      requestBody:
+        required: true
+        content: {text/plain: {schema: {type: string, description: SQL}}}
+      responses:
+        "200":
+          description: The whole answer. Times are milliseconds since the epoch.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [columns, types, rows]
+                properties:
+                  columns: {type: array, items: {type: string}}
+                  types: {type: array, items: {type: string}}
+                  rows: {type: array, items: {type: object}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/sql:
     post:
       summary: Runs a script that may also declare streams

@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.braid</groupId>
+      <artifactId>braid-history</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.braid</groupId>
       <artifactId>braid-control</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -7,6 +7,7 @@ dev.braid.admin.WhyStaleCommand
 dev.braid.admin.RoutesCommand
 dev.braid.admin.OkToStopCommand
 dev.braid.admin.QueryCommand
+dev.braid.admin.SqlCommand
 dev.braid.admin.NodesCommand
 dev.braid.admin.SiteCommand
 dev.braid.admin.TableCommand

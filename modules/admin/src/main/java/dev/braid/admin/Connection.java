@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
 import dev.braid.cluster.TokenNames;
 import dev.braid.cluster.Topology;
 import dev.braid.gateway.access.Role;
@@ -79,6 +80,10 @@ final class Connection {
         return client().send(method, path, body);
     }
 
+    JsonNode select(String sql) throws IOException {
+        return client(Site::consoles).select(sql);
+    }
+
     /** Call before reading the catalog. Returns the exit status: 1, after a warning, if it may be an old one. */
     int seekCurrentCatalog() throws IOException {
         if (client().findCurrentNode()) return 0;
@@ -92,7 +97,11 @@ final class Connection {
     }
 
     private ControlClient client() throws IOException {
-        if (client == null) client = url == null ? fromClusterFile() : fromUrl(url);
+        return client(_ -> true);
+    }
+
+    private ControlClient client(Predicate<Site> preferred) throws IOException {
+        if (client == null) client = url == null ? fromClusterFile(preferred) : fromUrl(url);
         return client;
     }
 
@@ -129,9 +138,9 @@ final class Connection {
     }
 
     /** The cluster's secret stands in for a token. */
-    private ControlClient fromClusterFile() throws IOException {
+    private ControlClient fromClusterFile(Predicate<Site> preferred) throws IOException {
         ClusterFile.Tls tls = file().tls();
-        List<String> addresses = nodesToTry(file().topology()).stream()
+        List<String> addresses = nodesToTry(file().topology(), preferred).stream()
                 .map(node -> (tls == null ? "http://" : "https://") + node.http())
                 .toList();
         long expires = System.currentTimeMillis() + TOKEN_LIFE.toMillis();
@@ -142,15 +151,16 @@ final class Connection {
     }
 
     /** Spread over the sites, so that one that is cut off costs one try. */
-    private List<Node> nodesToTry(Topology topology) {
+    private List<Node> nodesToTry(Topology topology, Predicate<Site> preferred) {
         if (at != null) {
             if (!topology.contains(new NodeId(at)))
                 throw new MalformedException(clusterFile.path + " has no node named " + at);
             return List.of(topology.node(new NodeId(at)));
         }
         return topology.nodes().stream()
-                .sorted(Comparator.comparingInt(
-                        node -> topology.site(node.site()).nodes().indexOf(node)))
+                .sorted(Comparator.comparing((Node node) -> !preferred.test(topology.site(node.site())))
+                        .thenComparingInt(
+                                node -> topology.site(node.site()).nodes().indexOf(node)))
                 .limit(MOST_NODES_TRIED)
                 .toList();
     }

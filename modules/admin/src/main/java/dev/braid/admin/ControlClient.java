@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import dev.braid.client.Trust;
 import dev.braid.cluster.HttpAddress;
 import dev.braid.wire.MalformedException;
@@ -30,6 +31,7 @@ final class ControlClient {
     /** A decimal has 18 digits, which a double would round. */
     static final ObjectMapper JSON = new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
+    private static final String SELECT = "select";
     private static final Duration CONNECT_TIME = Duration.ofSeconds(2);
     private static final Duration READ_TIME = Duration.ofSeconds(8);
     private static final Duration DOWNLOAD_TIME = Duration.ofMinutes(5);
@@ -71,6 +73,22 @@ final class ControlClient {
         // A change is sent only once, so a question first finds a node that has a catalog and isn't frozen.
         if (!method.equals("GET") && addresses.size() > 1) send("GET", "streams", "");
         return exchange(method, path, body, ControlClient::parse);
+    }
+
+    /** Numbers keep all their digits. */
+    JsonNode select(String sql) throws IOException {
+        if (addresses.size() > 1) send("GET", "streams", "");
+        return exchange(
+                "POST",
+                SELECT,
+                sql,
+                (_, reply) -> JSON.reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+                        .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+                        .readTree(reply.body()));
+    }
+
+    private static boolean changesNothing(String method, String path) {
+        return method.equals("GET") || path.equals(SELECT);
     }
 
     /** Goes on to a node that hears the placer, and so has the present catalog. False if none does. */
@@ -119,7 +137,7 @@ final class ControlClient {
                 JsonNode answer = parse(address, response);
                 trouble = Screen.clean(answer.path("error").asText("status " + response.statusCode()));
                 boolean busy = response.statusCode() == 503 || response.statusCode() == 429;
-                if (!busy || !method.equals("GET")) throw new MalformedException(trouble);
+                if (!busy || !changesNothing(method, path)) throw new MalformedException(trouble);
             } catch (ConnectException | UnknownHostException | HttpConnectTimeoutException _) {
                 if (trouble.isEmpty())
                     trouble = "nothing answers at " + String.join(", ", addresses) + "; is the cluster running?";
@@ -129,7 +147,7 @@ final class ControlClient {
             } catch (IOException e) {
                 trouble =
                         address + " gave no answer (" + Objects.requireNonNullElse(e.getMessage(), e.toString()) + ")";
-                if (!method.equals("GET"))
+                if (!changesNothing(method, path))
                     throw new IOException(trouble + ", so the outcome is open; see `braid status`", e);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
@@ -143,7 +161,7 @@ final class ControlClient {
     private HttpRequest request(String address, String method, String path, Object body) throws UnknownHostException {
         return HttpRequest.newBuilder(HttpAddress.of(address + "/v1/" + path))
                 .header("Authorization", "Bearer " + token)
-                .timeout(method.equals("GET") ? READ_TIME : CHANGE_TIME)
+                .timeout(method.equals("GET") ? READ_TIME : path.equals(SELECT) ? DOWNLOAD_TIME : CHANGE_TIME)
                 .method(method, HttpRequest.BodyPublishers.ofString(body.toString()))
                 .build();
     }

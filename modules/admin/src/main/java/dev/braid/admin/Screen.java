@@ -39,6 +39,10 @@ final class Screen {
         var rows = new ArrayList<List<String>>();
         rows.add(List.of(headings.split(",")));
         for (JsonNode item : items) rows.add(cells.apply(item));
+        grid(rows);
+    }
+
+    static void grid(List<List<String>> rows) {
         int[] widths = new int[rows.getFirst().size()];
         for (List<String> row : rows)
             for (int i = 0; i < widths.length; i++)

@@ -34,7 +34,8 @@ public record Query(
         List<String> leftOutSites,
         Priority priority,
         @Nullable String pausedBecause,
-        List<TableUse> tables) {
+        List<TableUse> tables,
+        Lineage lineage) {
     /** Stands for a window that has not been set. */
     public static final long OPEN = Long.MAX_VALUE;
     /** Stands for the id of a version that is still to be made. */
@@ -69,7 +70,8 @@ public record Query(
                 leftOutSites,
                 Priority.NORMAL,
                 null,
-                List.of());
+                List.of(),
+                new Lineage(id, firstWindow));
     }
 
     /** A query with no past and no end, over every trio that it can need. */
@@ -127,6 +129,21 @@ public record Query(
                 .map(Table::shareName)
                 .findFirst()
                 .orElse(stream);
+    }
+
+    public Query with(Lineage given) {
+        return changed(copy -> copy.lineage = given);
+    }
+
+    /**
+     * This version with the priority and the history of the one before it.
+     *
+     * @param readableFrom consoles can still read the results from this window on
+     */
+    public Query succeeding(Query earlier, long readableFrom) {
+        long retention = earlier.plan.options().retentionWindows();
+        long keptFrom = retention == 0 ? Math.min(readableFrom, firstWindow) : firstWindow - retention;
+        return with(earlier.priority).with(earlier.lineage.keptFrom(keptFrom));
     }
 
     public TableUse tableAt(int stage, int operator) {
@@ -236,6 +253,7 @@ public record Query(
         String pausedBecause = pausedBecause();
 
         List<TableUse> tables = tables();
+        Lineage lineage = lineage();
 
         Query toQuery() {
             return new Query(
@@ -252,7 +270,8 @@ public record Query(
                     leftOutSites,
                     priority,
                     pausedBecause,
-                    tables);
+                    tables,
+                    lineage);
         }
     }
 }

@@ -11,6 +11,7 @@ import dev.braid.ingest.transport.SiteMessenger;
 import dev.braid.operators.Engine;
 import dev.braid.operators.plan.Planner;
 import dev.braid.overlay.Identity;
+import dev.braid.overlay.Messenger;
 import dev.braid.overlay.Overlay;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Platform;
@@ -30,6 +31,7 @@ public record Member(
         Results results,
         Control control,
         Routes routes,
+        Messenger messenger,
         Consumer<List<byte[]>> secretsListener) {
     /** Call on the platform's loop. */
     public static Member start(Platform platform, ClusterFile file, NodeId self, Planner planner, long heapBytes) {
@@ -67,7 +69,7 @@ public record Member(
             replicas.catalog(catalog);
             results.catalog(catalog);
         });
-        return new Member(ingest, replicas, results, control, overlay, secrets -> {
+        return new Member(ingest, replicas, results, control, overlay, overlay, secrets -> {
             overlay.secrets(secrets);
             siteMessenger.secrets(secrets);
         });

@@ -8,10 +8,12 @@ import dev.braid.gateway.http.Json;
 import dev.braid.gateway.http.Refusal;
 import dev.braid.gateway.http.Request;
 import dev.braid.gateway.metrics.NodeMetrics;
+import dev.braid.history.ask.Questions;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
 
 /** A node's HTTP interface: sends each request to the part that serves it, once its token allows that. */
 public final class Gateway implements HttpServer.Handler {
@@ -23,16 +25,18 @@ public final class Gateway implements HttpServer.Handler {
     private final BatchIntake intake;
     private final ExportEndpoint exports;
     private final EventStreams eventStreams;
+    private final SelectEndpoint selects;
     private final MetricsPage metricsPage;
     private final ConsoleFiles consoleFiles;
 
-    public Gateway(Backend backend, List<byte[]> secrets, NodeMetrics metrics) {
+    public Gateway(Backend backend, List<byte[]> secrets, NodeMetrics metrics, Questions questions, Executor loop) {
         this.backend = backend;
         doorkeeper = new Doorkeeper(backend, secrets);
         sessions = new Sessions(backend, doorkeeper);
         intake = new BatchIntake(backend, metrics);
         exports = new ExportEndpoint(backend, doorkeeper);
         eventStreams = new EventStreams(backend, doorkeeper, metrics);
+        selects = new SelectEndpoint(questions, doorkeeper, loop);
         metricsPage = new MetricsPage(backend, metrics);
         consoleFiles = new ConsoleFiles(backend.loop());
     }
@@ -94,6 +98,9 @@ public final class Gateway implements HttpServer.Handler {
             eventStreams.serveOne(exchange, admitListener(exchange), path.get(1));
         } else if (path.equals(List.of("windows"))) {
             eventStreams.serveSeveral(exchange, admitListener(exchange));
+        } else if (path.equals(List.of("select"))) {
+            selects.serve(
+                    exchange, doorkeeper.admit(exchange).require(Role.READ).requireAllSites());
         } else if (path.equals(List.of("session"))) {
             sessions.serve(exchange);
         } else {

@@ -4,6 +4,7 @@ import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.SecretFile;
 import dev.braid.cluster.SecretPermissions;
+import dev.braid.control.Control;
 import dev.braid.control.Member;
 import dev.braid.gateway.Backend;
 import dev.braid.gateway.Gateway;
@@ -12,6 +13,9 @@ import dev.braid.gateway.http.Certificate;
 import dev.braid.gateway.http.HttpLimits;
 import dev.braid.gateway.http.HttpServer;
 import dev.braid.gateway.metrics.NodeMetrics;
+import dev.braid.history.History;
+import dev.braid.history.job.Caps;
+import dev.braid.history.keep.LiveResults;
 import dev.braid.node.shell.DataDirectory;
 import dev.braid.node.shell.HostPort;
 import dev.braid.node.shell.NettyLoop;
@@ -51,6 +55,7 @@ public final class RunningNode implements AutoCloseable {
 
     private final ClusterFile cluster;
     private final NodeId self;
+    private final Path data;
     private final NodeMetrics metrics = new NodeMetrics();
     private final WarmUp warmUp;
     private final NettyLoop loop;
@@ -58,12 +63,14 @@ public final class RunningNode implements AutoCloseable {
     private final List<FileWatch<?>> watches = new ArrayList<>();
     private List<byte[]> secretsInUse;
     private @Nullable Alerts alerts;
+    private volatile @Nullable History history;
 
     /** Returns once it listens. {@code boot} runs on the loop. */
     public RunningNode(ClusterFile cluster, NodeId self, Path data, Shell shell, Function<Platform, Member> boot)
             throws IOException {
         this.cluster = cluster;
         this.self = self;
+        this.data = data;
         secretsInUse = cluster.secrets();
         warmUp = shell.warmUp();
         InetSocketAddress peerAddress = resolve(cluster.bind(self).peer());
@@ -110,6 +117,7 @@ public final class RunningNode implements AutoCloseable {
     @Override
     public void close() throws IOException {
         loop.close();
+        if (history instanceof History open) open.close();
         disk.close();
     }
 
@@ -122,7 +130,8 @@ public final class RunningNode implements AutoCloseable {
                 member.control(),
                 () -> warmUp.isOver() && member.ready(),
                 () -> warnings(member));
-        var gateway = new Gateway(backend, cluster.secrets(), metrics);
+        History past = startHistory(member);
+        var gateway = new Gateway(backend, cluster.secrets(), metrics, past.questions(), loop::execute);
         server.serveWith(gateway);
         warmUp.start(loop);
         if (cluster.alertmanager() != null)
@@ -159,6 +168,17 @@ public final class RunningNode implements AutoCloseable {
         }
     }
 
+    private History startHistory(Member member) {
+        Control control = member.control();
+        var live = new LiveResults(
+                loop::execute, self, member.results(), control::catalog, control::isCurrent, loop::wallMillis);
+        var started =
+                new History(data.resolve("history"), live, member.messenger(), Caps.forThisMachine(), History.PAUSE);
+        control.watch(started::catalog);
+        history = started;
+        return started;
+    }
+
     private void closeSecrets() throws IOException {
         for (Path file : cluster.secretFiles())
             if (SecretPermissions.closeIfExposed(file))
@@ -171,6 +191,7 @@ public final class RunningNode implements AutoCloseable {
     private List<Warning> warnings(Member member) {
         var warnings = new ArrayList<>(member.warnings());
         if (alerts != null) warnings.addAll(alerts.warnings());
+        if (history instanceof History open) warnings.addAll(open.warnings());
         watches.forEach(watch -> warnings.addAll(watch.warnings()));
         return warnings;
     }

@@ -76,7 +76,7 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
     }
 
     Member asMember() {
-        return new Member(this, this, this, this, this, given -> secrets = given);
+        return new Member(this, this, this, this, this, new NoPeers(), given -> secrets = given);
     }
 
     void addWindow(byte[] rows) {

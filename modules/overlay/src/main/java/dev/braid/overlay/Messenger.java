@@ -16,7 +16,8 @@ public interface Messenger {
         INGEST,
         REPLICA,
         RESULTS,
-        CONTROL
+        CONTROL,
+        HISTORY
     }
 
     /** What a message yields to. */

@@ -160,6 +160,12 @@ public final class Draft {
                 List.copyOf(leftOut));
     }
 
+    /** Gives a version the past of the one before it. Half of the retention time is slack for nodes to copy that. */
+    public Query succeeding(Query earlier, Query version) {
+        long present = version.firstWindow();
+        return version.succeeding(earlier, Math.max(present - keepWindows / 2, expiredBeforeWindow));
+    }
+
     public void changeVersion(long id, UnaryOperator<Query> change) {
         queries.replaceAll(query -> query.id() == id ? change.apply(query) : query);
     }

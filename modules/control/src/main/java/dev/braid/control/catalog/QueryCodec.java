@@ -1,5 +1,6 @@
 package dev.braid.control.catalog;
 
+import dev.braid.catalog.Lineage;
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.frame.Field;
@@ -55,6 +56,7 @@ public final class QueryCodec {
         // The empty fields around this one are those of FormerTables.
         Fields.writeOptional(out.varint(0), query.pausedBecause(), WireWriter::text);
         out.bool(false).bool(false).list(query.tables(), TableCodec::write);
+        out.varint(query.lineage().firstVersion()).varint(query.lineage().fromWindow());
     }
 
     /** The reader must end where the query does. Fields added since 0.2 follow the base, while bytes remain. */
@@ -69,7 +71,8 @@ public final class QueryCodec {
                 shares,
                 Fields.readOptional(in, FormerTables::readOrigin),
                 Fields.readOptional(in, FormerTables::readOrigin));
-        return query.withTables(in.remaining() == 0 ? former.of(query) : Fields.readList(in, TableCodec::read));
+        query = query.withTables(in.remaining() == 0 ? former.of(query) : Fields.readList(in, TableCodec::read));
+        return in.remaining() == 0 ? query : query.with(new Lineage(in.varint(), in.varint()));
     }
 
     /** The fields that 0.2 wrote. */
@@ -98,7 +101,9 @@ public final class QueryCodec {
             Fields.writeTexts(out, stage.reach().exceptSites());
         }
         // Stored definitions are found by the digest of these bytes, so a plan without the option keeps those it had.
-        if (plan.latenessWindows() > 0) out.varint(plan.latenessWindows());
+        long retention = plan.options().retentionWindows();
+        if (plan.latenessWindows() > 0 || retention > 0) out.varint(plan.latenessWindows());
+        if (retention > 0) out.varint(retention);
     }
 
     /** The reader must end where the plan does. Fields added since 0.2 follow the base, while bytes remain. */
@@ -111,7 +116,8 @@ public final class QueryCodec {
         for (Stage stage : base.stages())
             stages.add(stage.with(new Stage.Reach(
                     stage.reach().regions(), stage.reach().sites(), Fields.readTexts(in), Fields.readTexts(in))));
-        var options = new QueryOptions(feeds, leaveOutAfterMillis, in.remaining() == 0 ? 0 : in.varint());
+        long lateness = in.remaining() == 0 ? 0 : in.varint();
+        var options = new QueryOptions(feeds, leaveOutAfterMillis, lateness, in.remaining() == 0 ? 0 : in.varint());
         return new QueryPlan(base.encodingVersion(), base.output(), List.copyOf(stages), options);
     }
 

@@ -140,6 +140,11 @@ public final class ScriptEditor {
                     409,
                     "the windows of " + name
                             + " have been read, so it can't start in the past; drop it first, or use a new name");
+        if (old != null && exists && keepsHistory(old.plan()) && !keepsHistory(declared.plan()))
+            throw new Refusal(
+                    409,
+                    name + " has a retention and the new text has none, which would delete its history;"
+                            + " give it one, however short");
         QueryPlan plan = new TableChoice(view, state, draft, exists ? old : null).planOf(declared);
         if (old != null && old.isOpen()) {
             new Replacements(view).replace(state, draft, old, declared.sql(), plan);
@@ -149,6 +154,10 @@ public final class ScriptEditor {
                     name,
                     QueryLife.Event.DECLARE,
                     () -> start(draft, declared, plan, exists ? old : null, from));
+    }
+
+    private static boolean keepsHistory(QueryPlan plan) {
+        return plan.options().retentionWindows() > 0;
     }
 
     /** @param stopped the version that it mends, if any */
@@ -175,7 +184,7 @@ public final class ScriptEditor {
 
         Query created = draft.newVersion(name, declared.sql(), start.plan(), first, start.inputFromWindow());
         if (stopped == null && first < draft.safeBeforeWindow && !start.tables().isEmpty()) checkInputStays(created);
-        start.add(draft, stopped == null ? created : created.with(stopped.priority()));
+        start.add(draft, stopped == null ? created : draft.succeeding(stopped, created));
     }
 
     /** A version that was dropped before it began is in nobody's way. */

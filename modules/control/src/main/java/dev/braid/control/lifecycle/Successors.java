@@ -124,7 +124,7 @@ final class Successors {
         for (Next next : versions) {
             var start = (TableChoice.Start) next.tables();
             Query version =
-                    versionOf(next, start).with(next.follows().priority()).endingAt(next.endWindow(), null);
+                    draft.succeeding(next.follows(), versionOf(next, start)).endingAt(next.endWindow(), null);
             if (countedTrios.get(next.model().id()) instanceof List<String> trios)
                 version = version.counting(trios, draft.topology);
             start.add(draft, version);

@@ -36,6 +36,7 @@ public final class Exchange {
     private Consumer<Excerpt> refused = _ -> {};
     private Consumer<byte[]> brokenOff = _ -> {};
     private int receivedBytes;
+    private Runnable whenLeft = () -> {};
     private boolean received;
     private boolean answering;
     private boolean answered;
@@ -67,6 +68,12 @@ public final class Exchange {
     /** Whether the client has hung up, so that an answer would reach nobody. */
     public boolean abandoned() {
         return left;
+    }
+
+    /** For work that should stop when nobody waits for it. */
+    public void onClientLeft(Runnable listener) {
+        whenLeft = listener;
+        if (left) listener.run();
     }
 
     /** Calls the reader with the whole body, unless that is too big, too slow or cut short. The reply empties it. */
@@ -192,6 +199,7 @@ public final class Exchange {
 
     void clientLeft() {
         left = true;
+        whenLeft.run();
         if (!received && body != null) {
             brokenOff.accept(body.head());
             releaseBody();

@@ -13,11 +13,15 @@ final class QuerySyntax {
     /** It takes this long to tell a lost site from a late report. */
     private static final long LEAST_SILENCE_MILLIS = 5000;
 
+    private static final long LEAST_RETENTION_MILLIS = 60_000;
+    private static final long MOST_RETENTION_MILLIS = 3660 * 86_400_000L;
+
     private final SqlTokens in;
     private final Set<String> given = new HashSet<>();
     private RegionalFeeds regionalFeeds = QueryOptions.DEFAULT.regionalFeeds();
     private long leaveOutAfterMillis = QueryOptions.DEFAULT.leaveOutAfterMillis();
     private long latenessWindows = QueryOptions.DEFAULT.latenessWindows();
+    private long retentionWindows = QueryOptions.DEFAULT.retentionWindows();
     private RankingMode ranking = RankingMode.AUTO;
 
     private QuerySyntax(SqlTokens in) {
@@ -27,7 +31,8 @@ final class QuerySyntax {
     static Statement.Query query(SqlTokens in, Supplier<Statement.Select> select) {
         var syntax = new QuerySyntax(in);
         if (in.skip("WITH")) in.list(syntax::option);
-        var options = new QueryOptions(syntax.regionalFeeds, syntax.leaveOutAfterMillis, syntax.latenessWindows);
+        var options = new QueryOptions(
+                syntax.regionalFeeds, syntax.leaveOutAfterMillis, syntax.latenessWindows, syntax.retentionWindows);
         return new Statement.Query(options, syntax.ranking, select.get());
     }
 
@@ -48,10 +53,17 @@ final class QuerySyntax {
                 if (millis % Windows.LENGTH_MILLIS != 0) throw key.at().refuse(name + " must be whole seconds");
                 latenessWindows = millis / Windows.LENGTH_MILLIS;
             }
+            case "retention" -> {
+                long millis = StreamSyntax.durationMillis(in);
+                if (millis < LEAST_RETENTION_MILLIS || millis > MOST_RETENTION_MILLIS)
+                    throw key.at().refuse(name + " must be from a minute to ten years, such as '30 d'");
+                retentionWindows = Math.ceilDiv(millis, Windows.LENGTH_MILLIS);
+            }
             default ->
                 throw key.at()
-                        .refuse("unknown option " + key.describe()
-                                + "; there are allowed_lateness, regional_feeds, leave_out_after and rank_first");
+                        .refuse(
+                                "unknown option " + key.describe()
+                                        + "; there are allowed_lateness, regional_feeds, leave_out_after, rank_first and retention");
         }
         return name;
     }

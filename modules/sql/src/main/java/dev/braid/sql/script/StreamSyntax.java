@@ -21,8 +21,8 @@ public final class StreamSyntax {
     private static final long MAX_GRACE_MILLIS = 24 * 3_600_000L;
     private static final List<String> OPTIONS = List.of("grace", "failover", "failover_grace", "outage_grace");
     private static final Pattern DURATION =
-            Pattern.compile("([0-9]{1,9}) *(?:(ms|milliseconds?)|(s|seconds?)|(m|min|minutes?)|(h|hours?))");
-    private static final long[] UNIT_MILLIS = {1, 1000, 60_000, 3_600_000};
+            Pattern.compile("([0-9]{1,9}) *(?:(ms|milliseconds?)|(s|seconds?)|(m|min|minutes?)|(h|hours?)|(d|days?))");
+    private static final long[] UNIT_MILLIS = {1, 1000, 60_000, 3_600_000, 86_400_000};
 
     private StreamSyntax() {}
 
@@ -118,6 +118,9 @@ public final class StreamSyntax {
     private static String option(SqlTokens in, Map<String, Long> graces) {
         SqlToken key = in.take();
         String name = key.text().toLowerCase(Locale.ROOT);
+        if (name.equals("retention"))
+            throw key.at()
+                    .refuse("only a query can have a retention of its own; streams have that of the cluster file");
         if (!OPTIONS.contains(name))
             throw key.at().refuse("unknown option " + key.describe() + "; there are " + String.join(", ", OPTIONS));
         in.expect("=");
@@ -140,13 +143,18 @@ public final class StreamSyntax {
     }
 
     static long millis(SqlTokens in) {
+        Position at = in.peek().at();
+        long millis = durationMillis(in);
+        if (millis > MAX_GRACE_MILLIS) throw at.refuse("a grace or a wait may be at most 24 hours");
+        return millis;
+    }
+
+    static long durationMillis(SqlTokens in) {
         SqlToken value = in.take(SqlToken.Kind.STRING, "a time such as '500 ms'");
         Matcher parts = DURATION.matcher(value.text().strip().toLowerCase(Locale.ROOT));
         if (!parts.matches()) throw value.at().refuse("expected a time such as '500 ms', '10 s' or '5 min'");
         int unit = 0;
         while (parts.group(unit + 2) == null) unit++;
-        long millis = Long.parseLong(parts.group(1)) * UNIT_MILLIS[unit];
-        if (millis > MAX_GRACE_MILLIS) throw value.at().refuse("a grace or a wait may be at most 24 hours");
-        return millis;
+        return Long.parseLong(parts.group(1)) * UNIT_MILLIS[unit];
     }
 }

@@ -1,0 +1,52 @@
+package dev.braid.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.platform.Tool;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code braid sql}. */
+@Command(name = "sql", description = "Answers one SELECT over the past results of queries.")
+public final class SqlCommand implements Tool {
+    @Mixin
+    Connection cluster;
+
+    @Parameters(arity = "0..1", paramLabel = "SELECT", description = "By default it is read from the standard input.")
+    @Nullable
+    String statement;
+
+    @Override
+    public Integer call() throws IOException {
+        String sql = statement != null ? statement : new String(System.in.readAllBytes(), StandardCharsets.UTF_8);
+        cluster.show(cluster.select(sql), SqlCommand::print);
+        return 0;
+    }
+
+    private static void print(JsonNode answer) {
+        List<String> names =
+                answer.path("columns").valueStream().map(JsonNode::asText).toList();
+        var lines = new ArrayList<List<String>>(List.of(names));
+        for (JsonNode row : answer.path("rows")) {
+            var cells = new ArrayList<String>();
+            for (String name : names)
+                cells.add(textOf(
+                        row.path(name), answer.path("types").path(cells.size()).asText()));
+            lines.add(cells);
+        }
+        Screen.grid(lines);
+    }
+
+    private static String textOf(JsonNode value, String type) {
+        if (value.isNull()) return "";
+        return type.startsWith("timestamp")
+                ? Instant.ofEpochMilli(value.asLong()).toString()
+                : value.asText();
+    }
+}

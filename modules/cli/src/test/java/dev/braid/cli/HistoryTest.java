@@ -1,0 +1,58 @@
+package dev.braid.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class HistoryTest {
+    private static final String QUERY =
+            "CREATE OR REPLACE QUERY kept %s AS SELECT target, MAX(rtt_us) AS %s FROM measurements GROUP BY target";
+
+    @Test
+    @Timeout(300)
+    void aQueryWithARetentionAnswersAboutItsPastThroughAReplacement(@TempDir Path directory) throws Exception {
+        try (var cluster = new RealCluster(directory, "");
+                var http = HttpClient.newHttpClient()) {
+            cluster.startAll();
+            String token = cluster.token("admin");
+            interface Caller {
+                HttpResponse<String> post(String path, String body) throws Exception;
+            }
+            Caller node = (path, body) -> http.send(
+                    HttpRequest.newBuilder(URI.create(cluster.url(0) + "v1/" + path))
+                            .header("Authorization", "Bearer " + token)
+                            .POST(HttpRequest.BodyPublishers.ofString(body))
+                            .build(),
+                    HttpResponse.BodyHandlers.ofString());
+
+            String retention = "WITH (retention = '30 d')";
+            assertThat(node.post("sql", QUERY.formatted(retention, "first")).statusCode())
+                    .isIn(200, 201);
+            do {
+                node.post(
+                        "streams/measurements/batches",
+                        "{\"source\":\"p\",\"rows\":[{\"target\":\"192.0.2.7\",\"rtt_us\":7}]}");
+                Thread.sleep(200);
+            } while (!node.post("select", "SELECT first FROM kept").body().contains("{\"first\":7}"));
+
+            assertThat(node.post("sql", QUERY.formatted("", "later")).body()).contains("would delete its history");
+            assertThat(node.post("sql", QUERY.formatted(retention, "later")).statusCode())
+                    .isIn(200, 201, 202);
+            while (node.post("select", "SELECT later FROM kept").statusCode() != 200) Thread.sleep(200);
+            JsonNode answer = new ObjectMapper()
+                    .readTree(cluster.outputOf(
+                            "sql", "--json", "SELECT DISTINCT target, first FROM kept WHERE later IS NULL"));
+            assertThat(answer.path("rows")).hasToString("[{\"target\":\"192.0.2.7\",\"first\":7}]");
+            assertThat(node.post("select", "SELECT * FROM measurements").body()).contains("is a stream");
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package dev.braid.gateway;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.braid.gateway.http.Exchange;
+import dev.braid.gateway.http.Json;
+import dev.braid.gateway.http.Refusal;
+import dev.braid.history.ask.Question;
+import dev.braid.history.ask.Questions;
+import dev.braid.history.job.Answer;
+import dev.braid.history.job.Unanswered;
+import dev.braid.history.job.ValueType;
+import dev.braid.wire.WireReader;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneOffset;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** {@code POST /v1/select}. A client cancels its question by hanging up. */
+record SelectEndpoint(Questions questions, Doorkeeper doorkeeper, Executor loop) {
+    /** Every row repeats the columns' names. */
+    private static final long MOST_NAME_BYTES = 2L * Answer.MOST_BYTES;
+
+    void serve(Exchange exchange, Doorkeeper.Pass pass) {
+        if (!exchange.request().method().equals("POST")) throw Gateway.onlyMethods(exchange, "POST");
+        exchange.header(HttpHeaderNames.CACHE_CONTROL, "no-store").readBody(Questions.MOST_SQL_BYTES, body -> {
+            Question question = questions.ask(textOf(body.take()), Questions.Wanted.ROWS);
+            exchange.onClientLeft(question::cancel);
+            // Asynchronously, since an answer that has already come would be rendered on the loop.
+            question.answer
+                    .thenApplyAsync(SelectEndpoint::render)
+                    .whenCompleteAsync((json, failure) -> reply(exchange, pass, json, failure), loop);
+        });
+    }
+
+    private void reply(Exchange exchange, Doorkeeper.Pass pass, byte[] json, @Nullable Throwable failure) {
+        if (!doorkeeper.stillAdmits(pass)) exchange.refuse(new Refusal(401, "the token is no longer good"));
+        else if (failure == null) exchange.reply(200, Json.CONTENT_TYPE, json);
+        else if (failure.getCause() instanceof Unanswered cause)
+            exchange.refuse(new Refusal(cause.why().status, cause.reason()));
+        else exchange.refuse(new Refusal(422, "the answer can't be written as JSON: " + failure.getCause()));
+    }
+
+    private static String textOf(byte[] body) {
+        try {
+            String text = StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(ByteBuffer.wrap(body))
+                    .toString();
+            return text.startsWith("\uFEFF") ? text.substring(1) : text;
+        } catch (CharacterCodingException _) {
+            throw new Refusal(400, "the statement is not UTF-8");
+        }
+    }
+
+    private static byte[] render(Answer answer) {
+        List<String> names = distinctNames(answer);
+        if (names.stream().mapToLong(name -> name.length() + 8).sum() * answer.rowCount() > MOST_NAME_BYTES)
+            throw new Unanswered(
+                    Unanswered.Cause.TOO_COSTLY,
+                    answer.rowCount() + " such rows are too many for one answer; ask for a shorter time, or sum it up");
+        var values = new WireReader(answer.values());
+        return Json.object(out -> {
+            Json.texts(out, "columns", names);
+            Json.texts(
+                    out,
+                    "types",
+                    answer.columns().stream()
+                            .map(column -> column.type().sqlName)
+                            .toList());
+            out.writeArrayFieldStart("rows");
+            for (int row = 0; row < answer.rowCount(); row++) {
+                out.writeStartObject();
+                for (int column = 0; column < names.size(); column++) {
+                    out.writeFieldName(names.get(column));
+                    if (Answer.readValue(values) instanceof String text)
+                        write(out, answer.columns().get(column).type(), text);
+                    else out.writeNull();
+                }
+                out.writeEndObject();
+            }
+            out.writeEndArray();
+        });
+    }
+
+    /** An object can hold a name only once. */
+    private static List<String> distinctNames(Answer answer) {
+        var names = new LinkedHashSet<String>();
+        for (Answer.Column column : answer.columns()) {
+            String name = column.name();
+            for (int repeat = 2; !names.add(name); repeat++) name = column.name() + "_" + repeat;
+        }
+        return List.copyOf(names);
+    }
+
+    /** Each value as a window's event has it. */
+    private static void write(JsonGenerator out, ValueType type, String text) throws IOException {
+        switch (type) {
+            case BOOL -> out.writeBoolean(text.equals("t"));
+            case INT2, INT4, INT8, NUMERIC -> out.writeNumber(text);
+            case FLOAT8 -> out.writeNumber(Double.parseDouble(text));
+            case TIMESTAMP, TIMESTAMPTZ ->
+                out.writeNumber(ValueType.timeOf(text).toInstant(ZoneOffset.UTC).toEpochMilli());
+            case TEXT, DATE, INTERVAL -> out.writeString(text);
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Answers a question. */
+package dev.braid.history.ask;

@@ -1,0 +1,72 @@
+package dev.braid.history.engine;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+
+/** An empty DuckDB in memory, which reads SQL as PostgreSQL does wherever it has a setting for that. */
+final class Database implements AutoCloseable {
+    private final Connection connection;
+
+    Database(long memoryBytes, int threads) throws SQLException {
+        var settings = new Properties();
+        settings.setProperty("memory_limit", memoryBytes + "B");
+        settings.setProperty("threads", Integer.toString(threads));
+        settings.setProperty("temp_directory", "");
+        settings.setProperty("autoinstall_known_extensions", "false");
+        settings.setProperty("autoload_known_extensions", "false");
+        // Results are not streamed, since the driver then loses the cause of a failure.
+        connection = DriverManager.getConnection("jdbc:duckdb:", settings);
+        execute("""
+                SET TimeZone = 'UTC';
+                SET integer_division = true;
+                SET default_null_order = 'nulls_last_on_asc_first_on_desc';
+                SET parquet_metadata_cache = true;
+                SET enable_external_file_cache = false;
+                CREATE SCHEMA public;
+                USE public""");
+    }
+
+    static String text(String value) {
+        return "'" + value.replace("'", "''") + "'";
+    }
+
+    static String name(String identifier) {
+        return '"' + identifier.replace("\"", "\"\"") + '"';
+    }
+
+    /** From now on it reaches no other file, no extension and no network, and no setting can change. */
+    void confineTo(@Nullable String directory) throws SQLException {
+        if (directory != null) execute("SET allowed_directories = [" + text(directory) + "]");
+        execute("SET enable_external_access = false; SET lock_configuration = true");
+    }
+
+    void execute(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    PreparedStatement prepare(String sql) throws SQLException {
+        return connection.prepareStatement(sql);
+    }
+
+    /** The first value of a statement's first row. */
+    @Nullable
+    String value(String sql) throws SQLException {
+        try (PreparedStatement statement = prepare(sql);
+                ResultSet rows = statement.executeQuery()) {
+            return rows.next() ? rows.getString(1) : null;
+        }
+    }
+
+    @Override
+    public void close() throws SQLException {
+        connection.close();
+    }
+}

@@ -1,0 +1,138 @@
+package dev.braid.history.engine;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.braid.history.job.Answer;
+import dev.braid.history.job.Engine;
+import dev.braid.history.job.Job;
+import dev.braid.history.job.Unanswered;
+import dev.braid.history.job.Unanswered.Cause;
+import dev.braid.history.store.Scratch;
+import dev.braid.wire.WireWriter;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+
+/** Takes jobs from its standard input, and ends when that does. Each job gets a database of its own. */
+public final class EngineMain {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final Path OWN_STATUS = Path.of("/proc/self/status");
+
+    /** The JVM, DuckDB's code, and what DuckDB doesn't count. */
+    private static final long OVERHEAD_BYTES = 400 << 20;
+
+    private static final long WATCH_MILLIS = 20;
+
+    private final long memoryBytes;
+    private final int threads;
+    private final Database parser;
+    private final BlockingQueue<byte[]> jobs = new ArrayBlockingQueue<>(1);
+    private Database next;
+    private volatile boolean working;
+
+    private EngineMain(long memoryBytes, int threads, Path unpacked) throws IOException, SQLException {
+        this.memoryBytes = memoryBytes;
+        this.threads = threads;
+        // The driver unpacks 70 MB of code there, which a killed process would leave behind.
+        try (var _ = new Scratch(unpacked)) {
+            parser = new Database(memoryBytes, 1);
+        }
+        parser.confineTo(null);
+        next = new Database(memoryBytes, threads);
+    }
+
+    public static void main(String[] arguments) throws IOException, SQLException, InterruptedException {
+        new EngineMain(Long.parseLong(arguments[0]), Integer.parseInt(arguments[1]), Path.of(arguments[2])).serve();
+    }
+
+    private void serve() throws IOException, SQLException, InterruptedException {
+        var replies = new DataOutputStream(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out)));
+        Thread.ofPlatform().daemon().start(this::readJobs);
+        if (Files.exists(OWN_STATUS)) {
+            // If the machine runs out of memory, the kernel picks this process before the node.
+            Files.writeString(OWN_STATUS.resolveSibling("oom_score_adj"), "1000");
+            Thread.ofPlatform().daemon().start(this::watchMemory);
+        }
+        while (true) {
+            Job job = JSON.readValue(jobs.take(), Job.class);
+            working = true;
+            WireWriter reply = attempt(job);
+            working = false;
+            replies.writeInt(reply.size());
+            replies.write(reply.array(), 0, reply.size());
+            replies.flush();
+            if (job instanceof Job.Check) continue;
+            next.close();
+            next = new Database(memoryBytes, threads);
+        }
+    }
+
+    private WireWriter attempt(Job job) throws IOException {
+        Unanswered refusal;
+        try {
+            var reply = new WireWriter();
+            run(job).writeTo(reply.bool(true));
+            return reply;
+        } catch (SQLException e) {
+            refusal = refusalOf(e, job);
+        } catch (Unanswered e) {
+            refusal = e;
+        }
+        return new WireWriter().bool(false).u8(refusal.why().ordinal()).text(refusal.reason());
+    }
+
+    private Answer run(Job job) throws SQLException, IOException {
+        return switch (job) {
+            case Job.Check(String sql) -> Answer.ofTexts("name", new Syntax(parser, sql).names());
+            case Job.Select select -> new Selection(next, new Syntax(parser, select.sql()), select).answer();
+            case Job.Pack pack -> Packer.pack(next, pack);
+        };
+    }
+
+    private Unanswered refusalOf(SQLException failure, Job job) {
+        String message = String.valueOf(failure.getMessage());
+        if (job instanceof Job.Select select) message = message.replace(select.directory(), "");
+        // The driver gives no code.
+        if (message.contains("Out of Memory Error"))
+            return new Unanswered(
+                    Cause.TOO_COSTLY,
+                    "it needs over " + (memoryBytes >> 20) + " MiB of memory; ask about less at a time");
+        return new Unanswered(Cause.BAD_SQL, message.substring(0, Math.min(message.length(), 2000)));
+    }
+
+    /** On a thread of its own, so that a job doesn't outlive its node. */
+    private void readJobs() {
+        try {
+            var in = new DataInputStream(System.in);
+            while (true) jobs.put(in.readNBytes(in.readInt()));
+        } catch (IOException | InterruptedException _) {
+            Runtime.getRuntime().halt(0);
+        }
+    }
+
+    /** DuckDB's own limit leaves out strings and lists that are being built. */
+    private void watchMemory() {
+        try {
+            while (true) {
+                Thread.sleep(WATCH_MILLIS);
+                if (working && residentBytes() > memoryBytes + memoryBytes / 4 + OVERHEAD_BYTES)
+                    Runtime.getRuntime().halt(Engine.OUT_OF_MEMORY);
+            }
+        } catch (IOException | InterruptedException _) {
+            Runtime.getRuntime().halt(1);
+        }
+    }
+
+    private static long residentBytes() throws IOException {
+        for (String line : Files.readAllLines(OWN_STATUS))
+            if (line.startsWith("VmRSS:")) return Long.parseLong(line.replaceAll("\\D", "")) << 10;
+        return 0;
+    }
+}

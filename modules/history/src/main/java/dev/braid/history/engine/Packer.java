@@ -1,0 +1,37 @@
+package dev.braid.history.engine;
+
+import static dev.braid.history.engine.Database.text;
+
+import dev.braid.history.job.Answer;
+import dev.braid.history.job.Job;
+import java.io.IOException;
+import java.sql.PreparedStatement;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+
+/** Writes Parquet. */
+final class Packer {
+    /** A question about one key decodes a whole group of each file. */
+    private static final int GROUP_ROWS = 32_768;
+
+    private Packer() {}
+
+    static Answer pack(Database database, Job.Pack job) throws SQLException, IOException {
+        database.execute("SET temp_directory = " + text(job.target() + ".spill") + "; SET max_temp_directory_size = "
+                + text(job.spillBytes() + "B"));
+        String rows = Scans.union(Scans.of(job.files(), job.span()));
+        var present = new HashSet<String>();
+        try (PreparedStatement statement = database.prepare(rows)) {
+            ResultSetMetaData columns = statement.getMetaData();
+            for (int i = 1; i <= columns.getColumnCount(); i++) present.add(columns.getColumnName(i));
+        }
+        var order = new ArrayList<String>();
+        for (String key : job.keys()) if (present.contains(key)) order.add(Database.name(key));
+        order.add(Scans.TIME + ", window_row");
+        database.execute("COPY (SELECT * FROM (" + rows + ") ORDER BY " + String.join(", ", order) + ") TO "
+                + text(job.target()) + " (FORMAT parquet, COMPRESSION zstd, ROW_GROUP_SIZE " + GROUP_ROWS + ")");
+        return Answer.NONE;
+    }
+}

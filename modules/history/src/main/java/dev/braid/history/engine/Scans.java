@@ -1,0 +1,101 @@
+package dev.braid.history.engine;
+
+import static dev.braid.history.engine.Database.name;
+import static dev.braid.history.engine.Database.text;
+import static java.util.stream.Collectors.joining;
+
+import dev.braid.history.store.Piece;
+import dev.braid.history.store.Span;
+import dev.braid.history.store.StoredColumn;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+
+/** The SQL that reads pieces of either format as the same rows. */
+final class Scans {
+    static final String TIME = "window_time";
+
+    /** What files have besides a query's columns and the time. */
+    static final List<String> NOTES = List.of(
+            "window_row", "window_missing_sources", "window_partial", "window_more_rows", "window_left_out_sites");
+
+    /** A window's rows have 16 MiB at most, and quoting its decimals adds a fifth at most. */
+    private static final int MOST_LINE_BYTES = 24 << 20;
+
+    private record Kind(int shape, Piece.Format format) {}
+
+    private record Header(List<StoredColumn> columns) {}
+
+    private Scans() {}
+
+    /** The rows of some files in a span. Where versions differ, a column is null in the rows of those that lack it. */
+    static List<String> of(List<String> files, Span span) throws IOException {
+        var kinds = new LinkedHashMap<Kind, List<String>>();
+        for (String file : files.reversed()) {
+            Piece piece = Objects.requireNonNull(
+                    Piece.named(Path.of(file).getFileName().toString()));
+            kinds.computeIfAbsent(new Kind(piece.shape(), piece.format()), _ -> new ArrayList<>())
+                    .addFirst(file);
+        }
+        var scans = new ArrayList<String>();
+        for (var kind : kinds.entrySet()) {
+            String scan = switch (kind.getKey().format()) {
+                case PARQUET -> "read_parquet(" + list(kind.getValue()) + ", hive_partitioning = false)";
+                case JSONL -> spool(kind.getValue());
+            };
+            scans.add("SELECT * FROM " + scan + " WHERE " + TIME + " >= to_timestamp(" + span.from() + ") AND " + TIME
+                    + " < to_timestamp(" + span.to() + ")");
+        }
+        return scans;
+    }
+
+    static String union(List<String> selects) {
+        return String.join(" UNION ALL BY NAME ", selects);
+    }
+
+    /** The name of a query's column in history, which must not be one of history's own. */
+    static String storedName(String column) {
+        String folded = column.toLowerCase(Locale.ROOT);
+        return folded.equals(TIME) || NOTES.contains(folded) ? column + "_" : column;
+    }
+
+    private static String spool(List<String> files) throws IOException {
+        List<StoredColumn> columns;
+        try (BufferedReader lines = Files.newBufferedReader(Path.of(files.getFirst()))) {
+            columns = Syntax.JSON.readValue(lines.readLine(), Header.class).columns();
+        }
+        String row = columns.stream()
+                .map(column -> name(column.name()) + " " + (isTime(column) ? "BIGINT" : column.type()))
+                .collect(joining(", ", "STRUCT(", ")[]"));
+        return """
+                (SELECT to_timestamp("window") AS window_time, %s, window_row::INTEGER AS window_row,
+                    missing_sources AS window_missing_sources, partial AS window_partial, more_rows AS window_more_rows,
+                    left_out_sites AS window_left_out_sites
+                FROM (SELECT * EXCLUDE ("rows"), unnest("rows") AS r, unnest(range(1, len("rows") + 1)) AS window_row
+                    FROM read_json(%s, format = 'newline_delimited', hive_partitioning = false, maximum_object_size = %s,
+                        columns = {'window': 'BIGINT', 'missing_sources': 'INTEGER', 'partial': 'BOOLEAN',
+                            'more_rows': 'BIGINT', 'left_out_sites': 'VARCHAR', 'rows': %s})))""".formatted(
+                columns.stream().map(Scans::value).collect(joining(", ")), list(files), MOST_LINE_BYTES, text(row));
+    }
+
+    /** A time beyond the year 294,000 becomes null. */
+    private static String value(StoredColumn column) {
+        String field = "r[" + text(column.name()) + "]";
+        String value = isTime(column) ? "TRY(make_timestamptz(" + field + " * 1000))" : field;
+        return value + " AS " + name(storedName(column.name()));
+    }
+
+    private static boolean isTime(StoredColumn column) {
+        return column.type().equals(StoredColumn.TIMESTAMP);
+    }
+
+    private static String list(List<String> files) {
+        return files.stream().map(Database::text).collect(joining(", ", "[", "]"));
+    }
+}

@@ -1,0 +1,95 @@
+package dev.braid.history.engine;
+
+import static dev.braid.history.engine.Database.name;
+import static java.util.stream.Collectors.joining;
+
+import dev.braid.history.job.Answer;
+import dev.braid.history.job.Job;
+import dev.braid.history.job.Unanswered;
+import dev.braid.history.job.Unanswered.Cause;
+import dev.braid.history.job.ValueType;
+import dev.braid.wire.WireWriter;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one question, in a database that has a view of each relation and nothing else. */
+record Selection(Database database, Syntax syntax, Job.Select job) {
+    Answer answer() throws SQLException, IOException {
+        for (Job.Relation relation : job.relations()) createView(relation);
+        if (syntax.readsCatalog()) Catalogs.create(database, job.relations());
+        database.confineTo(job.directory());
+        // So that now() is the same in the check and in the question.
+        database.execute("BEGIN TRANSACTION READ ONLY");
+        try (PreparedStatement statement = database.prepare(job.sql())) {
+            if (job.describeOnly()) return new Answer(columnsOf(statement.getMetaData()), 0, new byte[0]);
+            if (job.relations().stream().anyMatch(relation -> !relation.gaps().isEmpty()))
+                new GapCheck(database, job.relations()).check(syntax.tree);
+            try (ResultSet rows = statement.executeQuery()) {
+                return read(rows);
+            }
+        }
+    }
+
+    private void createView(Job.Relation relation) throws SQLException, IOException {
+        var parts = new ArrayList<String>();
+        parts.add(relation.columns().stream()
+                .map(column -> ", NULL::" + column.type() + " AS " + name(Scans.storedName(column.name())))
+                .collect(joining("", "SELECT NULL::TIMESTAMPTZ AS " + Scans.TIME, " WHERE false")));
+        for (String scan : Scans.of(relation.files(), relation.span()))
+            parts.add("SELECT * EXCLUDE (" + String.join(", ", Scans.NOTES) + ") FROM (" + scan + ")");
+        database.execute("CREATE VIEW " + name(relation.name()) + " AS " + Scans.union(parts));
+    }
+
+    private static List<Answer.Column> columnsOf(ResultSetMetaData described) throws SQLException {
+        var columns = new ArrayList<Answer.Column>();
+        for (int i = 1; i <= described.getColumnCount(); i++) {
+            String name = described.getColumnLabel(i);
+            columns.add(new Answer.Column(
+                    name.equals("count_star()") ? "count" : name, ValueType.ofDuckDb(described.getColumnTypeName(i))));
+        }
+        return columns;
+    }
+
+    private static Answer read(ResultSet rows) throws SQLException {
+        List<Answer.Column> columns = columnsOf(rows.getMetaData());
+        var values = new WireWriter();
+        int count = 0;
+        for (; rows.next(); count++) {
+            for (int i = 0; i < columns.size(); i++)
+                Answer.writeValue(values, textOf(rows, i + 1, columns.get(i).type()));
+            if (values.size() > Answer.MOST_BYTES)
+                throw new Unanswered(
+                        Cause.TOO_COSTLY,
+                        "the answer has over " + (Answer.MOST_BYTES >> 20) + " MiB, at row " + (count + 1)
+                                + "; ask for a shorter time, or sum it up");
+        }
+        return new Answer(columns, count, values.toBytes());
+    }
+
+    private static @Nullable String textOf(ResultSet rows, int column, ValueType type) throws SQLException {
+        if (type == ValueType.TIMESTAMP)
+            return rows.getObject(column, LocalDateTime.class) instanceof LocalDateTime time
+                    ? ValueType.TIME.format(time)
+                    : null;
+        return switch (rows.getObject(column)) {
+            case null -> null;
+            case Boolean truth -> truth ? "t" : "f";
+            case BigDecimal number -> number.toPlainString();
+            case OffsetDateTime time ->
+                ValueType.TIME.format(time.withOffsetSameInstant(ZoneOffset.UTC)) + ValueType.UTC;
+            case Number number -> number.toString();
+            case String text -> text;
+            default -> rows.getString(column);
+        };
+    }
+}

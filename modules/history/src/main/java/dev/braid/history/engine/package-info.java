@@ -1,0 +1,2 @@
+/** The process that runs DuckDB. A node never loads these classes. */
+package dev.braid.history.engine;

@@ -1,0 +1,94 @@
+package dev.braid.history.job;
+
+import dev.braid.history.job.Unanswered.Cause;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** A few engines, which start at first need and end when they have been idle for a while. */
+public final class Engines implements AutoCloseable {
+
+    /** Compared by identity: the same engine may have been used and come back. */
+    private static final class Idle {
+        final Engine engine;
+
+        Idle(Engine engine) {
+            this.engine = engine;
+        }
+    }
+
+    private final Caps caps;
+    private final Duration idleTime;
+    private final Semaphore turns;
+    private final ArrayDeque<Idle> idle = new ArrayDeque<>();
+    private final Set<Engine> all = new HashSet<>();
+    private boolean closed;
+
+    /** The use of one engine. */
+    public final class Turn implements AutoCloseable {
+        public final Engine engine;
+
+        private Turn(Engine engine) {
+            this.engine = engine;
+        }
+
+        @Override
+        public void close() {
+            rest(engine);
+            turns.release();
+        }
+    }
+
+    public Engines(int most, Caps caps, Duration idleTime) {
+        this.caps = caps;
+        this.idleTime = idleTime;
+        turns = new Semaphore(most, true);
+    }
+
+    /** Waits in line for as long as a question may run. */
+    public Turn take() throws IOException, InterruptedException {
+        if (!turns.tryAcquire(caps.time().toMillis(), TimeUnit.MILLISECONDS))
+            throw new Unanswered(Cause.BUSY, "this node is busy with other questions; ask again, or at another node");
+        try {
+            return new Turn(wake());
+        } catch (IOException | RuntimeException e) {
+            turns.release();
+            throw e;
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        all.forEach(engine -> engine.kill(ended()));
+    }
+
+    private synchronized Engine wake() throws IOException {
+        if (closed) throw ended();
+        all.removeIf(engine -> !engine.isUsable());
+        while (idle.pollLast() instanceof Idle rested) if (rested.engine.isUsable()) return rested.engine;
+        var engine = new Engine(caps);
+        all.add(engine);
+        return engine;
+    }
+
+    private synchronized void rest(Engine engine) {
+        var rested = new Idle(engine);
+        idle.add(rested);
+        CompletableFuture.delayedExecutor(idleTime.toMillis(), TimeUnit.MILLISECONDS)
+                .execute(() -> endIfStillIdle(rested));
+    }
+
+    private synchronized void endIfStillIdle(Idle rested) {
+        if (idle.remove(rested)) rested.engine.kill(ended());
+    }
+
+    private static Unanswered ended() {
+        return new Unanswered(Cause.UNAVAILABLE, "the node is stopping");
+    }
+}

@@ -1,0 +1,47 @@
+package dev.braid.history.job;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.braid.history.store.Span;
+import dev.braid.history.store.StoredColumn;
+import java.util.List;
+
+/** Work for an engine. Files are named by their paths, which end in their pieces' names. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonSubTypes({
+    @JsonSubTypes.Type(Job.Check.class),
+    @JsonSubTypes.Type(Job.Select.class),
+    @JsonSubTypes.Type(Job.Pack.class)
+})
+public sealed interface Job {
+    /** Refuses what no question may do, and lists the names that this one reads, as it spells them. */
+    record Check(String sql) implements Job {
+        /** Among the names if it reads the list of all relations. */
+        public static final String EVERY_NAME = "";
+    }
+
+    /**
+     * A query's results.
+     *
+     * @param columns those of its newest version
+     * @param span the files' other rows don't count
+     * @param gaps the parts of the span that no file has
+     */
+    record Relation(String name, List<StoredColumn> columns, List<String> files, Span span, List<Span> gaps) {}
+
+    /**
+     * Answers a question.
+     *
+     * @param directory holds the files, and all else is out of reach
+     * @param describeOnly asks for the answer's columns alone
+     */
+    record Select(String sql, String directory, List<Relation> relations, boolean describeOnly) implements Job {}
+
+    /**
+     * Writes the rows that some files have in a span as one Parquet file.
+     *
+     * @param keys the columns to sort by before the time, if the files have them
+     * @param spillBytes the most that it may put beside the target meanwhile
+     */
+    record Pack(List<String> files, Span span, List<String> keys, String target, long spillBytes) implements Job {}
+}

@@ -1,0 +1,44 @@
+package dev.braid.history.job;
+
+/** Why a question gets no answer, in words for the one who asked. */
+public final class Unanswered extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    /** Each with its HTTP status and its SQLSTATE. */
+    public enum Cause {
+        BAD_SQL(400, "42601"),
+        UNKNOWN_NAME(400, "42P01"),
+        UNSUPPORTED(400, "0A000"),
+        NOT_ADMITTED(401, "28P01"),
+        FORBIDDEN(403, "42501"),
+        NO_CONSOLES(404, "55000"),
+        TOO_COSTLY(422, "54000"),
+        CANCELLED(422, "57014"),
+        BUSY(429, "53000"),
+        LACKS_A_SPAN(503, "58030"),
+        UNAVAILABLE(503, "57P03");
+
+        public final int status;
+        public final String sqlState;
+
+        Cause(int status, String sqlState) {
+            this.status = status;
+            this.sqlState = sqlState;
+        }
+    }
+
+    private final Cause why;
+
+    public Unanswered(Cause why, String message) {
+        super(message, null, false, false);
+        this.why = why;
+    }
+
+    public Cause why() {
+        return why;
+    }
+
+    public String reason() {
+        return String.valueOf(getMessage());
+    }
+}

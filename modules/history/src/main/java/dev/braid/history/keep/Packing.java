@@ -1,0 +1,83 @@
+package dev.braid.history.keep;
+
+import dev.braid.frame.Field;
+import dev.braid.frame.Type;
+import dev.braid.history.job.Engines;
+import dev.braid.history.job.Job;
+import dev.braid.history.job.Unanswered;
+import dev.braid.history.store.Archive;
+import dev.braid.history.store.Archives;
+import dev.braid.history.store.Piece;
+import dev.braid.history.store.Scratch;
+import dev.braid.history.store.Span;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Has an engine turn small pieces into large Parquet files. */
+record Packing(Archives archives, Engines engines) {
+    private static final Duration MOST_TIME = Duration.ofMinutes(30);
+
+    void packDue(Past past) throws IOException, InterruptedException {
+        Archive archive = archives.of(past.name());
+        for (Piece piece : archive.pieces()) {
+            Span valid = past.validPart(piece);
+            if (!valid.hasWindows()) archive.deleteIf(piece::equals);
+            else if (!past.isValid(piece)) replace(past, List.of(piece), valid);
+        }
+        var runs = Blocks.of(past)
+                .due(
+                        archive.pieces(),
+                        past.kept().to(),
+                        piece -> archive.pathOf(piece).toFile().length());
+        for (List<Piece> run : runs)
+            replace(
+                    past,
+                    run,
+                    new Span(run.getFirst().span().from(), run.getLast().span().to()));
+    }
+
+    /** Installs the part of some pieces that lies in a span. Their files are in the scratch directory. */
+    void pack(Past past, Scratch scratch, List<Piece> run, Span span, List<Piece> replaced)
+            throws IOException, InterruptedException {
+        List<String> files =
+                run.stream().map(piece -> scratch.file(piece.name()).toString()).toList();
+        Path target = scratch.file("packed");
+        try (Engines.Turn turn = engines.take()) {
+            long spill = Math.max(archives.spareBytes() / 2, 0);
+            turn.engine.run(new Job.Pack(files, span, keysOf(past), target.toString(), spill), MOST_TIME);
+        } catch (Unanswered failure) {
+            throw new IOException("packing failed: " + failure.reason(), failure);
+        }
+        Piece last = run.getLast();
+        var packed = new Piece(span, last.version(), last.shape(), Archive.checksumOf(target), Piece.Format.PARQUET);
+        archives.of(past.name()).install(target, packed, replaced);
+    }
+
+    private void replace(Past past, List<Piece> run, Span span) throws IOException, InterruptedException {
+        Archive archive = archives.of(past.name());
+        long bytes = 0;
+        for (Piece piece : run) {
+            // A new checksum must not hide old damage.
+            if (!archive.verify(piece)) return;
+            if (piece.format() == Piece.Format.PARQUET)
+                bytes += archive.pathOf(piece).toFile().length();
+        }
+        if (bytes > 0 && bytes > archives.spareBytes()) return;
+        try (Scratch scratch = archives.newScratch()) {
+            if (archive.linkInto(scratch.directory(), run::contains).equals(run)) pack(past, scratch, run, span, run);
+        }
+    }
+
+    /** Questions mostly pick rows by an address or a name. */
+    private static List<String> keysOf(Past past) {
+        List<Field> fields = past.newest().plan().output().fields();
+        return Stream.of(Type.CIDR, Type.INET, Type.VARCHAR)
+                .flatMap(type -> fields.stream().filter(field -> field.type().equals(type)))
+                .map(Field::name)
+                .limit(1)
+                .toList();
+    }
+}

@@ -1,0 +1,2 @@
+/** Saves, packs, refills and expires the files. */
+package dev.braid.history.keep;

@@ -1,0 +1,2 @@
+/** PostgreSQL's protocol. */
+package dev.braid.history.postgres;

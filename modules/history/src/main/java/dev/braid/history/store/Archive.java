@@ -1,0 +1,183 @@
+package dev.braid.history.store;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The pieces of one query on this node. No two overlap. Their files are the only record, and each appears by a rename,
+ * so a crash leaves nothing to repair but pieces that a larger one has replaced. Any thread may use it.
+ */
+public final class Archive {
+    private static final Logger LOG = LoggerFactory.getLogger(Archive.class);
+
+    private final Path packed;
+    private final Path spool;
+    private final TreeMap<Long, Piece> pieces = new TreeMap<>();
+    private boolean loaded;
+
+    Archive(Path packed, Path spool) {
+        this.packed = packed;
+        this.spool = spool;
+    }
+
+    public static int checksumOf(Path file) throws IOException {
+        var crc = new CRC32C();
+        try (InputStream in = new CheckedInputStream(Files.newInputStream(file), crc)) {
+            in.transferTo(OutputStream.nullOutputStream());
+        }
+        return (int) crc.getValue();
+    }
+
+    /** Oldest first. */
+    public synchronized List<Piece> pieces() throws IOException {
+        load();
+        return List.copyOf(pieces.values());
+    }
+
+    public List<Span> lacking(Span wanted) throws IOException {
+        return wanted.without(pieces().stream().map(Piece::span).toList());
+    }
+
+    public Path pathOf(Piece piece) {
+        LocalDate day = LocalDate.ofInstant(Instant.ofEpochSecond(piece.span().from()), ZoneOffset.UTC);
+        return switch (piece.format()) {
+            case JSONL -> spool.resolve(piece.name());
+            case PARQUET -> packed.resolve("window_date=" + day).resolve(piece.name());
+        };
+    }
+
+    /**
+     * Moves a finished file in, in the place of some pieces or of none. It does nothing if another thread has since changed
+     * what overlaps it.
+     */
+    public void install(Path file, Piece piece, List<Piece> replaced) throws IOException {
+        sync(file);
+        synchronized (this) {
+            List<Piece> inTheWay = pieces().stream()
+                    .filter(old -> old.span().overlaps(piece.span()))
+                    .toList();
+            if (!inTheWay.equals(replaced)) return;
+            Path target = pathOf(piece);
+            createDurably(parentOf(target));
+            Files.move(file, target, StandardCopyOption.ATOMIC_MOVE);
+            sync(parentOf(target));
+            for (Piece old : replaced) pieces.remove(old.span().from());
+            pieces.put(piece.span().from(), piece);
+            for (Piece old : replaced) if (!old.equals(piece)) deleteFile(old);
+        }
+    }
+
+    public synchronized void deleteIf(Predicate<Piece> unwanted) throws IOException {
+        for (Piece piece : pieces()) {
+            if (!unwanted.test(piece)) continue;
+            deleteFile(piece);
+            pieces.remove(piece.span().from());
+        }
+    }
+
+    /** Links some pieces into a directory, where they outlast their replacement or expiry. */
+    public synchronized List<Piece> linkInto(Path directory, Predicate<Piece> wanted) throws IOException {
+        var linked = new ArrayList<Piece>();
+        for (Piece piece : pieces()) {
+            if (!wanted.test(piece)) continue;
+            if (Files.exists(pathOf(piece))) {
+                Files.createLink(directory.resolve(piece.name()), pathOf(piece));
+                linked.add(piece);
+            } else pieces.remove(piece.span().from());
+        }
+        return linked;
+    }
+
+    /** Forgets a piece whose file is damaged or gone, so that its span is fetched again. A damaged file is set aside. */
+    public boolean verify(Piece piece) throws IOException {
+        Path file = pathOf(piece);
+        if (Files.exists(file) && checksumOf(file) == piece.checksum()) return true;
+        synchronized (this) {
+            if (pieces.remove(piece.span().from(), piece) && Files.exists(file)) setAside(file);
+        }
+        return false;
+    }
+
+    private void load() throws IOException {
+        if (loaded) return;
+        var found = new TreeMap<Piece, Path>(
+                Comparator.<Piece>comparingLong(piece -> piece.span().from())
+                        .thenComparingLong(piece -> -piece.span().to())
+                        .thenComparing(Piece::format, Comparator.reverseOrder())
+                        .thenComparing(Piece::name));
+        for (Path directory : List.of(packed, spool)) {
+            if (!Files.isDirectory(directory)) continue;
+            try (Stream<Path> files = Files.walk(directory)) {
+                for (Path file : files.toList())
+                    if (Piece.named(file.getFileName().toString()) instanceof Piece piece && file.equals(pathOf(piece)))
+                        found.put(piece, file);
+            }
+        }
+        pieces.clear();
+        long covered = 0;
+        for (Map.Entry<Piece, Path> each : found.entrySet()) {
+            Piece piece = each.getKey();
+            if (piece.span().from() < covered) deleteFile(piece);
+            else if (checksumOf(each.getValue()) != piece.checksum()) setAside(each.getValue());
+            else {
+                pieces.put(piece.span().from(), piece);
+                covered = piece.span().to();
+            }
+        }
+        loaded = true;
+    }
+
+    /** It may be the last copy, and partly readable. Only the newest such file is kept. */
+    private void setAside(Path file) throws IOException {
+        LOG.warn("{} is damaged, so its windows will be fetched from another node", file);
+        Files.move(file, Files.createDirectories(spool).resolve("damaged"), StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    private void deleteFile(Piece piece) throws IOException {
+        Path file = pathOf(piece);
+        Files.deleteIfExists(file);
+        try {
+            Files.deleteIfExists(parentOf(file));
+        } catch (DirectoryNotEmptyException _) {
+            // It goes with its last file.
+        }
+    }
+
+    private static void createDurably(Path directory) throws IOException {
+        if (Files.isDirectory(directory)) return;
+        createDurably(parentOf(directory));
+        Files.createDirectories(directory);
+        sync(parentOf(directory));
+    }
+
+    private static Path parentOf(Path path) {
+        return Objects.requireNonNull(path.getParent());
+    }
+
+    private static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package dev.braid.history.store;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The windows from {@code from} up to, but without, {@code to}. */
+public record Span(long from, long to) {
+    public boolean hasWindows() {
+        return from < to;
+    }
+
+    public boolean overlaps(Span other) {
+        return within(other).hasWindows();
+    }
+
+    public boolean contains(Span other) {
+        return from <= other.from && other.to <= to;
+    }
+
+    public Span within(Span other) {
+        return new Span(Math.max(from, other.from), Math.min(to, other.to));
+    }
+
+    /** What is left of it without some spans, which are in order. */
+    public List<Span> without(List<Span> others) {
+        var left = new ArrayList<Span>();
+        long next = from;
+        for (Span other : others) {
+            left.add(new Span(next, Math.min(other.from, to)));
+            next = Math.max(next, other.to);
+        }
+        left.add(new Span(next, to));
+        return left.stream().filter(Span::hasWindows).toList();
+    }
+}

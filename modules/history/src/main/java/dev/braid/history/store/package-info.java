@@ -1,0 +1,2 @@
+/** A query's history as files. */
+package dev.braid.history.store;

@@ -1,0 +1,132 @@
+package dev.braid.history;
+
+import static dev.braid.history.TestCluster.MONTH;
+import static dev.braid.history.TestCluster.START;
+import static dev.braid.history.TestCluster.await;
+import static dev.braid.history.TestCluster.version;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.history.ask.Question;
+import dev.braid.history.ask.Questions;
+import dev.braid.history.job.Caps;
+import dev.braid.history.job.Unanswered;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A question gets exact values, reaches nothing but results, and can't take more than its share. */
+class AskingTest {
+    private static final String ENDLESS =
+            "SELECT sum(hash(a.range + b.range)) FROM range(10000000000) a, range(100000) b";
+
+    @TempDir
+    Path directory;
+
+    private TestCluster cluster;
+
+    @BeforeEach
+    void start() {
+        String columns =
+                "b BOOLEAN, n BIGINT, d DOUBLE, price DECIMAL(18, 2), at TIMESTAMP, note VARCHAR, window_time INET";
+        cluster = new TestCluster(directory, version(1, columns, START, MONTH));
+        cluster.rows = window -> window % 2 == 0 ? "[]" : """
+                [{"b":true,"n":-9223372036854775808,"d":0.30000000000000004,"price":9999999999999999.99,"at":1798840800123,\
+                "note":"'\\"\\n\\u0000é\\uD83D\\uDE00","window_time":"::1"},\
+                {"b":null,"n":null,"d":"NaN","price":-0.01,"at":null,"note":"","window_time":null}]""";
+        cluster.next = START + 4;
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void valuesAreExactBeforeAndAfterPacking() throws Exception {
+        cluster.start("a");
+        String sql = "SELECT * FROM Pings WHERE window_time < to_timestamp(" + (START + 3) + ") ORDER BY b";
+        var expected = List.of(
+                "2027-01-01 22:00:01+00|t|-9223372036854775808|0.30000000000000004|9999999999999999.99|2027-01-01 22:00:00.123+00|'\"\n\0é😀|::1",
+                "2027-01-01 22:00:01+00|null|null|NaN|-0.01|null||null");
+        assertThat(cluster.ask("a", sql)).isEqualTo(expected);
+        cluster.next = START + 1000;
+        await(() -> Files.exists(directory.resolve("a/results/pings/window_date=2027-01-01")));
+        assertThat(cluster.ask("a", sql)).isEqualTo(expected);
+    }
+
+    @Test
+    void nothingButOneSelectOverResultsIsAllowed() throws Exception {
+        cluster.start("a");
+        Path secret = Files.writeString(directory.resolve("secret.csv"), "secret\n1\n");
+        Path written = directory.resolve("written.csv");
+        for (String sql : List.of(
+                "",
+                "SELECT 1; SELECT 2",
+                "COPY pings TO '" + written + "'",
+                "ATTACH '" + written + "'",
+                "SET threads = 99",
+                "LOAD json",
+                "EXPLAIN SELECT * FROM pings",
+                "SHOW ALL TABLES",
+                "WITH gone AS (DELETE FROM pings RETURNING *) SELECT * FROM gone",
+                "SELECT * FROM '" + secret + "'",
+                "SELECT (SELECT content FROM read_text('" + secret + "'))",
+                "SELECT * FROM range((SELECT count(*) FROM glob('" + directory + "/*')))",
+                "SELECT * FROM query('SELECT 1')",
+                "SELECT * FROM duckdb_settings()",
+                "SELECT * FROM pg_catalog.pg_settings",
+                "WITH duckdb_views AS (SELECT * FROM duckdb_views) SELECT * FROM duckdb_views",
+                "SELECT * FROM (WITH duckdb_views AS (SELECT 1) SELECT 1), duckdb_views",
+                "SELECT 'threads'.current_setting()"))
+            assertThatThrownBy(() -> cluster.ask("a", sql))
+                    .as(sql)
+                    .isInstanceOfSatisfying(
+                            Unanswered.class,
+                            refusal -> assertThat(refusal.why().status).isEqualTo(400));
+        assertThat(written).doesNotExist();
+        assertThat(
+                        cluster.ask(
+                                "a",
+                                "WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE i < 3), s AS (FROM r) SELECT sum(i) / 4 FROM s;"))
+                .containsExactly("1");
+    }
+
+    @Test
+    void aQuestionOverItsMemoryIsRefusedAndTheNextIsAnswered() {
+        cluster.start("a");
+        for (String sql : List.of(
+                "SELECT count(DISTINCT hash(range)) FROM range(1000000000)",
+                "SELECT length(repeat('x', 2000000000 + range)) FROM range(4)"))
+            assertThatThrownBy(() -> cluster.ask("a", sql)).as(sql).hasMessageContaining("memory");
+        assertThatThrownBy(() -> cluster.ask("a", "SELECT repeat('x', 1000) FROM range(10000)"))
+                .hasMessageContaining("8 MiB");
+        assertThat(cluster.ask("a", "SELECT count(*) FROM pings")).containsExactly("4");
+    }
+
+    @Test
+    void aLongQuestionEndsAtItsTimeLimit() {
+        cluster.caps = new Caps(256 << 20, 1, Duration.ofSeconds(1));
+        cluster.start("a");
+        assertThatThrownBy(() -> cluster.ask("a", ENDLESS)).hasMessageContaining("over 1 s");
+    }
+
+    @Test
+    void theLineIsBoundedAndCancellingEmptiesIt() throws Exception {
+        cluster.caps = new Caps(256 << 20, 1, Duration.ofHours(1));
+        History history = cluster.start("a");
+        List<Question> line = Stream.generate(() -> history.questions().ask(ENDLESS, Questions.Wanted.ROWS))
+                .limit(66)
+                .toList();
+        await(() -> ProcessHandle.current().children().count() >= 2);
+        assertThatThrownBy(() -> cluster.ask("a", "SELECT 1")).hasMessageContaining("busy");
+        line.reversed().forEach(Question::cancel);
+        assertThat(cluster.ask("a", "SELECT 1")).containsExactly("1");
+    }
+}

@@ -1,0 +1,207 @@
+package dev.braid.history;
+
+import static dev.braid.history.TestCluster.COLUMNS;
+import static dev.braid.history.TestCluster.MONTH;
+import static dev.braid.history.TestCluster.START;
+import static dev.braid.history.TestCluster.await;
+import static dev.braid.history.TestCluster.version;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.catalog.Query;
+import dev.braid.history.store.Piece;
+import dev.braid.history.store.Scratch;
+import dev.braid.history.store.Span;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** History has each window that consoles got exactly once, whatever happens to a node's files. */
+class KeepingTest {
+    private static final long HOUR = 3600;
+    private static final Query FIRST = version(1, COLUMNS, START, MONTH);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void aDayBecomesOneFileThatAnotherEngineReadsAndACrashInBetweenRepeatsNothing() throws Exception {
+        try (var cluster = new TestCluster(directory, FIRST)) {
+            cluster.next = START + 605;
+            cluster.start("a");
+            awaitFiles("a", span(0, 600));
+            Path replaced = files("a").getFirst();
+            byte[] bytes = Files.readAllBytes(replaced);
+
+            cluster.next = START + 3 * HOUR + 5;
+            awaitFiles("a", span(0, 2 * HOUR), span(2 * HOUR, 3 * HOUR));
+            await(() -> files("a").stream().allMatch(file -> file.toString().endsWith(".parquet")));
+            try (var other = DriverManager.getConnection("jdbc:duckdb:");
+                    var rows = other.createStatement()
+                            .executeQuery("SELECT count(*), max(window_row) FROM '" + directory
+                                    + "/a/results/pings/*/*.parquet' WHERE window_date = '2027-01-01'")) {
+                rows.next();
+                assertThat(List.of(rows.getLong(1), rows.getLong(2))).containsExactly(4 * HOUR, 2L);
+            }
+
+            cluster.stop("a");
+            Files.createDirectories(replaced.getParent());
+            Files.write(replaced, bytes);
+            cluster.readableFrom = cluster.next - 60;
+            cluster.start("a");
+            assertHasEachWindowOnce(cluster, "a", START);
+        }
+    }
+
+    @Test
+    void aNodeSaysWhatItLacksAndFetchesItOnceAPeerIsBack() throws Exception {
+        try (var cluster = new TestCluster(directory, FIRST)) {
+            cluster.next = START + 600;
+            cluster.start("b");
+            awaitFiles("b", span(0, 600));
+            cluster.stop("b");
+            cluster.next = START + 3 * HOUR;
+            cluster.start("a");
+            awaitFiles("a", span(0, 2 * HOUR), span(2 * HOUR, 3 * HOUR));
+            cluster.stop("a");
+
+            cluster.readableFrom = cluster.next;
+            cluster.start("b");
+            String gap = "window_time NOT BETWEEN '2027-01-01T22:10:00Z' AND '2027-01-02T00:59:59Z'";
+            for (String reaching : List.of(
+                    "SELECT count(*) FROM pings",
+                    "SELECT 1 FROM pings WHERE window_time <= '2027-01-01 22:10:00' AND n = 5",
+                    "SELECT 1 FROM pings WHERE window_time < '2027-01-01 22:10:00' OR n = 5",
+                    "SELECT (SELECT max(n) FROM pings) FROM pings WHERE " + gap,
+                    "SELECT 1 FROM pings p, pings q WHERE p." + gap,
+                    "SELECT 1 FROM range(3) LEFT JOIN pings p ON n = range WHERE p.window_time IS NULL"))
+                assertThatThrownBy(() -> cluster.ask("b", reaching))
+                        .as(reaching)
+                        .hasMessageContaining(gap);
+            assertThat(cluster.ask("b", "SELECT count(*) FROM pings WHERE n > 0 AND " + gap))
+                    .containsExactly("600");
+            assertThat(
+                            cluster.ask(
+                                    "b",
+                                    "SELECT count(*) FROM pings p WHERE date_trunc('hour', p.window_time) > now() + INTERVAL '99 years'"))
+                    .containsExactly("0");
+
+            cluster.start("a");
+            awaitFiles("b", span(0, 2 * HOUR), span(2 * HOUR, 3 * HOUR));
+            assertHasEachWindowOnce(cluster, "b", START);
+
+            cluster.stop("a");
+            Scratch.deleteTree(directory.resolve("a"));
+            cluster.start("a");
+            awaitFiles("a", span(0, 2 * HOUR), span(2 * HOUR, 3 * HOUR));
+            cluster.stop("a");
+            Path damaged = files("a").getFirst();
+            byte[] bytes = Files.readAllBytes(damaged);
+            bytes[100] ^= 1;
+            Files.write(damaged, bytes);
+            cluster.start("a");
+            await(() -> Files.exists(directory.resolve("a/spool/pings/damaged")));
+            awaitFiles("a", span(0, 2 * HOUR), span(2 * HOUR, 3 * HOUR));
+            assertHasEachWindowOnce(cluster, "a", START);
+        }
+    }
+
+    @Test
+    void rowsExpireToTheSecondAndFilesSoonAfterButNotByAWrongClock() throws Exception {
+        try (var cluster = new TestCluster(directory, version(1, COLUMNS, START, 120))) {
+            cluster.next = START + 120;
+            cluster.start("a");
+            awaitFiles("a", span(0, 60), span(60, 120));
+            cluster.readableFrom = START + 120;
+            cluster.clockAhead = MONTH;
+            cluster.ask("a", "SELECT count(*) FROM pings");
+            cluster.clockAhead = 0;
+            assertHasEachWindowOnce(cluster, "a", START);
+            cluster.next = START + 215;
+            assertHasEachWindowOnce(cluster, "a", START + 95);
+            awaitFiles("a", span(60, 120), span(120, 180));
+        }
+    }
+
+    @Test
+    void aReplacementKeepsThePastButNotWhatThisNodeGaveBeyondTheCutAndADropKeepsNothing() throws Exception {
+        try (var cluster = new TestCluster(directory, FIRST)) {
+            cluster.next = START + 120;
+            cluster.start("a");
+            awaitFiles("a", span(0, 120));
+            cluster.stop("a");
+
+            Query second =
+                    version(2, "n BIGINT, note VARCHAR", START + 100, MONTH).succeeding(FIRST, 0);
+            cluster.versions(FIRST.endingAt(START + 100, null), second);
+            cluster.readableFrom = START + 100;
+            cluster.rows = window -> "[{\"n\":" + window + ",\"note\":\"new\"}]";
+            cluster.start("a");
+            awaitFiles("a", span(0, 100), span(100, 120));
+            cluster.versions(second);
+            assertThat(cluster.ask("a", "SELECT count(prefix), count(note), count(*) FROM pings"))
+                    .containsExactly("100|20|220");
+
+            cluster.versions(version(3, "n BIGINT", START + 110, MONTH));
+            assertThat(cluster.ask("a", "SELECT count(*) FROM pings")).containsExactly("10");
+            awaitFiles("a", span(110, 120));
+            cluster.versions();
+            await(() -> files("a").isEmpty());
+        }
+    }
+
+    @Test
+    void aQueryWithoutARetentionCostsNothingUntilItIsAskedAbout() {
+        try (var cluster = new TestCluster(directory, version(1, COLUMNS, START, 0))) {
+            cluster.next = START + 500;
+            cluster.readableFrom = START + 17;
+            cluster.start("a");
+            assertThat(directory).isEmptyDirectory();
+            assertHasEachWindowOnce(cluster, "a", START + 17);
+        }
+    }
+
+    private static void assertHasEachWindowOnce(TestCluster cluster, String node, long from) {
+        long windows = cluster.next - from;
+        assertThat(cluster.ask(node, """
+                        SELECT count(*), count(DISTINCT window_time), min(nullif(n, 0)), max(n),
+                            count(*) FILTER (n = epoch(window_time) AND prefix = '10.0.' || n % 7 || '.0/24')
+                        FROM pings"""))
+                .containsExactly(2 * windows + "|" + windows + "|" + from + "|" + (cluster.next - 1) + "|" + windows);
+    }
+
+    private static Span span(long from, long to) {
+        return new Span(START + from, START + to);
+    }
+
+    private void awaitFiles(String node, Span... spans) throws Exception {
+        await(() ->
+                files(node).stream().map(file -> pieceOf(file).span()).toList().equals(List.of(spans)));
+    }
+
+    private List<Path> files(String node) {
+        return Stream.of("results", "spool")
+                .flatMap(part -> walk(directory.resolve(node).resolve(part).toFile()))
+                .filter(file -> pieceOf(file) != null)
+                .sorted(Comparator.comparing(Path::getFileName))
+                .toList();
+    }
+
+    /** Files come and go meanwhile, which {@link Files#walk} takes for an error. */
+    private static Stream<Path> walk(File file) {
+        return file.listFiles() instanceof File[] children
+                ? Arrays.stream(children).flatMap(KeepingTest::walk)
+                : Stream.of(file.toPath());
+    }
+
+    private static Piece pieceOf(Path file) {
+        return Piece.named(file.getFileName().toString());
+    }
+}

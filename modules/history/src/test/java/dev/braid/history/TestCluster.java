@@ -1,0 +1,214 @@
+package dev.braid.history;
+
+import dev.braid.catalog.Catalog;
+import dev.braid.catalog.Query;
+import dev.braid.cluster.Node;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
+import dev.braid.frame.Schema;
+import dev.braid.history.ask.Questions;
+import dev.braid.history.job.Answer;
+import dev.braid.history.job.Caps;
+import dev.braid.history.job.Unanswered;
+import dev.braid.history.keep.LiveResults;
+import dev.braid.operators.plan.QueryOptions;
+import dev.braid.operators.plan.QueryPlan;
+import dev.braid.overlay.Messenger;
+import dev.braid.platform.Warning;
+import dev.braid.results.ResultFeed;
+import dev.braid.results.ResultWindow;
+import dev.braid.results.Results;
+import dev.braid.wire.WireReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Two console sites of one node each, with real files and engines, and the query {@code pings} under a test's control. */
+final class TestCluster implements AutoCloseable {
+    /** 2027-01-01T22:00:00Z. */
+    static final long START = 1_798_840_800;
+
+    static final String COLUMNS = "prefix CIDR, n BIGINT";
+    static final long MONTH = 30 * 86_400;
+
+    private static final Topology TOPOLOGY = new Topology(Stream.of("a", "b")
+            .map(name -> new Site(
+                    name,
+                    "europe",
+                    null,
+                    List.of(),
+                    true,
+                    List.of(new Node(new NodeId(name), name, name + ":1", name + ":2")),
+                    List.of()))
+            .toList());
+
+    volatile long next = START;
+    volatile long readableFrom = START;
+    volatile long clockAhead;
+    volatile LongFunction<String> rows = window ->
+            "[{\"prefix\":\"10.0.%d.0/24\",\"n\":%d},{\"prefix\":null,\"n\":0}]".formatted(window % 7, window);
+    Caps caps = new Caps(256 << 20, 2, Duration.ofSeconds(60));
+
+    private final Path directory;
+    private final ExecutorService loop = Executors.newSingleThreadExecutor();
+    private final Map<String, History> nodes = new ConcurrentHashMap<>();
+    private final Map<NodeId, Messenger.Handler> handlers = new ConcurrentHashMap<>();
+    private volatile Catalog catalog;
+
+    TestCluster(Path directory, Query... versions) {
+        this.directory = directory;
+        versions(versions);
+    }
+
+    static Query version(long id, String columns, long firstWindow, long retention) {
+        var options = new QueryOptions(QueryOptions.RegionalFeeds.OFF, 0, 0, retention);
+        var plan = new QueryPlan(1, Schema.parse(columns), List.of(), options);
+        return new Query(
+                id, "pings", "", plan, firstWindow, Query.OPEN, null, Query.OPEN, firstWindow, List.of(), List.of());
+    }
+
+    void versions(Query... versions) {
+        catalog = Catalog.first(TOPOLOGY, List.of(), List.of(versions), List.of(), START);
+    }
+
+    History start(String name) {
+        var self = new NodeId(name);
+        var live = new LiveResults(loop, self, new Feed(), () -> catalog, () -> true, () -> (next + clockAhead) * 1000);
+        var history = new History(directory.resolve(name), live, new Link(self), caps, Duration.ofMillis(20));
+        history.catalog(catalog);
+        nodes.put(name, history);
+        return history;
+    }
+
+    void stop(String name) {
+        nodes.remove(name).close();
+        handlers.remove(new NodeId(name));
+    }
+
+    /** Each row's values, between bars. */
+    List<String> ask(String node, String sql) {
+        Answer answer;
+        try {
+            answer = nodes.get(node)
+                    .questions()
+                    .ask(sql, Questions.Wanted.ROWS)
+                    .answer
+                    .join();
+        } catch (CompletionException e) {
+            throw (Unanswered) e.getCause();
+        }
+        var in = new WireReader(answer.values());
+        var lines = new ArrayList<String>();
+        while (lines.size() < answer.rowCount())
+            lines.add(String.join(
+                    "|",
+                    answer.columns().stream().map(_ -> Answer.readValue(in)).toList()));
+        return lines;
+    }
+
+    static void await(Callable<Boolean> condition) throws Exception {
+        long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+        while (!condition.call()) {
+            if (System.nanoTime() - deadline > 0) throw new AssertionError("it never happened");
+            Thread.sleep(20);
+        }
+    }
+
+    @Override
+    public void close() {
+        nodes.values().forEach(History::close);
+        loop.close();
+    }
+
+    private final class Feed implements Results, ResultFeed {
+        @Override
+        public ResultFeed feed(String query) {
+            return this;
+        }
+
+        @Override
+        public boolean ready() {
+            return true;
+        }
+
+        @Override
+        public long safeBeforeWindow() {
+            return 0;
+        }
+
+        @Override
+        public List<Warning> warnings() {
+            return List.of();
+        }
+
+        @Override
+        public long oldestKept() {
+            return readableFrom;
+        }
+
+        @Override
+        public long nextWindow() {
+            return next;
+        }
+
+        @Override
+        public String endedBecause() {
+            return null;
+        }
+
+        @Override
+        public void read(long from, Consumer<List<ResultWindow>> reply, Runnable gone) {
+            if (from < readableFrom) gone.run();
+            else
+                reply.accept(LongStream.range(from, Math.min(from + 64, next))
+                        .mapToObj(window -> new ResultWindow(
+                                window, 0, List.of(), rows.apply(window).getBytes(StandardCharsets.UTF_8)))
+                        .toList());
+        }
+
+        @Override
+        public List<String> waitingFor() {
+            return List.of();
+        }
+
+        @Override
+        public void watch(Runnable listener) {}
+    }
+
+    private final class Link implements Messenger {
+        private final NodeId self;
+
+        Link(NodeId self) {
+            this.self = self;
+        }
+
+        @Override
+        public void listen(Channel channel, Handler handler) {
+            handlers.put(self, handler);
+        }
+
+        @Override
+        public boolean send(NodeId to, Channel channel, Priority priority, byte[] message) {
+            handlers.getOrDefault(to, (_, _) -> {}).receive(self, message);
+            return true;
+        }
+
+        @Override
+        public long roundTripNanos(NodeId peer) {
+            return 0;
+        }
+    }
+}
