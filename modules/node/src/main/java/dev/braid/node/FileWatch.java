@@ -1,5 +1,6 @@
 package dev.braid.node;
 
+import dev.braid.platform.Beat;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Warning;
 import java.io.IOException;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /** Reloads some files when one of them changes. Polling also sees a swapped symbolic link, and needs no thread. */
 final class FileWatch<T> {
     private static final Logger LOG = LoggerFactory.getLogger(FileWatch.class);
-    private static final long POLL_NANOS = 2_000_000_000L;
+    private static final long SECOND_NANOS = 1_000_000_000L;
 
     private final Loop loop;
     private final List<Path> files;
@@ -36,24 +37,29 @@ final class FileWatch<T> {
         this.files = files;
         this.load = load;
         this.apply = apply;
-        loop.schedule(POLL_NANOS, this::poll);
+        pollLater();
     }
 
     List<Warning> warnings() {
         return warning == null ? List.of() : List.of(warning);
     }
 
+    /** At every other beat. */
+    private void pollLater() {
+        loop.schedule(Beat.nanosToNext(loop) + SECOND_NANOS, this::poll);
+    }
+
     private void poll() {
         List<Object> now = stamps(files);
         // Mending a file's owner or mode changes no stamp.
         if (now.equals(seen) && warning == null) {
-            loop.schedule(POLL_NANOS, this::poll);
+            pollLater();
             return;
         }
         seen = now;
         loop.offload(Loop.Priority.INGEST, this::tryLoad, outcome -> {
             outcome.run();
-            loop.schedule(POLL_NANOS, this::poll);
+            pollLater();
         });
     }
 

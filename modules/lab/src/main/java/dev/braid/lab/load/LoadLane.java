@@ -1,5 +1,6 @@
 package dev.braid.lab.load;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.braid.lab.data.BatchEncoder;
 import dev.braid.lab.data.RowMaker;
 import dev.braid.lab.plan.Clock;
@@ -10,6 +11,7 @@ import dev.braid.lab.record.ReceiptTimes;
 import dev.braid.lab.record.ScheduleLag;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -17,11 +19,18 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One thread of the load generator, and what its sources share. */
 final class LoadLane {
+    /** Half of the process's. If the probes took them all, the meter and the consoles would fail just as the nodes saturate. */
+    private static final Semaphore DESCRIPTORS = new Semaphore(
+            ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                    ? Math.clamp(unix.getMaxFileDescriptorCount() / 2, 0, 1 << 20)
+                    : 1 << 20);
+
     final EventLoop loop;
     final Scenario.Probes settings;
     final Clock clock;
@@ -68,7 +77,7 @@ final class LoadLane {
                 url,
                 _ -> settings.shared()
                         ? new SharedClient(loop, URI.create(url), token)
-                        : new RequestClient(loop, URI.create(url)));
+                        : new RequestClient(loop, URI.create(url), DESCRIPTORS));
     }
 
     NodeClient.Head requestHead(PlannedSource source, int failoverMillis) {

@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -36,13 +37,16 @@ final class RequestClient implements NodeClient {
     private record Request(byte[] head, byte[] body, Reply reply, long madeMillis) {}
 
     private final EventLoop loop;
+    private final Semaphore descriptors;
     private final InetSocketAddress address;
     private final Set<Connection> all = new HashSet<>();
     private final ArrayDeque<Connection> idle = new ArrayDeque<>();
     private final ArrayDeque<Request> waiting = new ArrayDeque<>();
     private long refusedMillis;
 
-    RequestClient(EventLoop loop, URI node) {
+    /** Each connection but the first takes one of the descriptors, which all clients share. */
+    RequestClient(EventLoop loop, URI node, Semaphore descriptors) {
+        this.descriptors = descriptors;
         this.loop = loop;
         address = new InetSocketAddress(node.getHost(), node.getPort());
         loop.scheduleWithFixedDelay(this::giveUpOnSlow, 250, 250, TimeUnit.MILLISECONDS);
@@ -54,7 +58,8 @@ final class RequestClient implements NodeClient {
         Connection connection = idle.pollLast();
         if (connection != null) connection.send(request);
         else if (request.madeMillis() - refusedMillis < REST_MILLIS || waiting.size() >= MOST_WAITING) fail(request);
-        else if (all.size() < MOST_CONNECTIONS) new Connection().open(request);
+        else if (all.isEmpty() || (all.size() < MOST_CONNECTIONS && descriptors.tryAcquire()))
+            new Connection().open(request);
         else waiting.add(request);
     }
 
@@ -138,6 +143,7 @@ final class RequestClient implements NodeClient {
 
         void end() {
             if (!all.remove(this)) return;
+            if (!all.isEmpty()) descriptors.release();
             idle.remove(this);
             if (request != null && !loop.isShuttingDown()) fail(request);
             request = null;

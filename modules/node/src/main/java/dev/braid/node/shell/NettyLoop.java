@@ -1,5 +1,6 @@
 package dev.braid.node.shell;
 
+import dev.braid.platform.Beat;
 import dev.braid.platform.Loop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
@@ -38,9 +39,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private static final long TICK_NANOS = 10_000_000;
 
     private static final double FULL_LOOP_SHARE = 0.6;
-
-    /** A whole window, since work comes in a burst at each one's end. */
-    private static final long LOAD_SAMPLE_NANOS = 1_000_000_000;
 
     private final Thread thread = new FastThreadLocalThread(this::run, "loop");
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
@@ -218,10 +216,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
         schedulerTick = schedule(TICK_NANOS, this::tickScheduler);
     }
 
+    /** A sample spans a whole window, since work comes in a burst at each one's end. */
     private void sampleLoad() {
         load = loadMeter.sample(System.nanoTime());
         scheduler.measured(load);
-        schedule(LOAD_SAMPLE_NANOS, this::sampleLoad);
+        schedule(Beat.nanosToNext(this), this::sampleLoad);
     }
 
     private void guard(Runnable task) {
