@@ -50,7 +50,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | --- | --- |
 | [frames-and-duplicates](frames-and-duplicates.md) | Removing duplicates, and what a slow replica costs |
 | [replica-recovery](replica-recovery.md) | Getting a replica level again |
-| [key-ranges](key-ranges.md) | Splits that copy state, and incremental checkpoints |
+| [room-ahead](room-ahead.md), [key-ranges](key-ranges.md) | Splitting one key range at a time, by copying its state |
 | [retained-frames](retained-frames.md) | Splits and repairs that don't read the log again |
 | [stand-ins](stand-ins.md) | When both replicas of a stage die |
 | [replacements](replacements.md) | A new text's past, `partial`, and what a regional feed lacks |

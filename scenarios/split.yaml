@@ -1,5 +1,5 @@
 about: >
-  The state of anomalies passes a quarter of the heap in two regions at once. Both are split before a replica runs out of
+  The state of anomalies passes a sixth of the heap in two regions at once. Both are split before a replica runs out of
   room, and no window takes over 1.5 s.
 duration: 100
 cluster: {cities: [ams, nyc, lon, chi], java_options: -Xmx160m -XX:ActiveProcessorCount=2}

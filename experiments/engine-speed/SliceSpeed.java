@@ -1,11 +1,12 @@
 import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.Engine;
 import dev.braid.operators.SiteRunner;
+import dev.braid.operators.plan.KeyRange;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** What the site stage of anomalies costs whole, divided from its frame, and divided as it is written. Usage: SliceSpeed DATA */
+/** What the site stage of anomalies costs whole, divided from its frame, and written by range. Usage: SliceSpeed DATA */
 class SliceSpeed {
     public static void main(String[] arguments) throws Exception {
         CompiledQuery query = Engine.compile(Stages.plan("anomalies"));
@@ -17,11 +18,11 @@ class SliceSpeed {
             for (int way = 0; way < 3; way++)
                 for (int index = 0; index < windows.size(); index++) {
                     long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-                    byte[] frame = runner.run(Workload.FIRST_WINDOW + index, windows.get(index), way == 2 ? List.of(4) : List.of()).frame();
+                    byte[] frame = runner.run(Workload.FIRST_WINDOW + index, windows.get(index), KeyRange.ALL.split(way == 2 ? 4 : 1)).getFirst();
                     if (way == 1) query.slice(0, frame, 4);
                     nanos[way] += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
                 }
-            System.out.printf("ms a window: whole %.1f, from the frame %.1f, as written %.1f%n", nanos[0] / 1e7, nanos[1] / 1e7, nanos[2] / 1e7);
+            System.out.printf("ms a window: whole %.1f, from the frame %.1f, by range %.1f%n", nanos[0] / 1e7, nanos[1] / 1e7, nanos[2] / 1e7);
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.braid.catalog;
 
+import dev.braid.operators.plan.KeyRange;
+
 /** A share of a stage's work. The zone is a trio's name for a site stage, a region's for a region stage, or else empty. */
 public record Partition(long query, int stage, String zone, int slice, int slices) {
     /** The same share of another query with the same stages: a shared job, or one of its members. */
@@ -7,8 +9,17 @@ public record Partition(long query, int stage, String zone, int slice, int slice
         return new Partition(otherQuery, stage, zone, slice, slices);
     }
 
-    /** Whether two slices of one zone have keys in common. Each is a range of the keys' hash. */
+    public KeyRange range() {
+        return new KeyRange(slice, slices);
+    }
+
+    /** Another share of the same zone. */
+    public Partition with(KeyRange range) {
+        return new Partition(query, stage, zone, range.slice(), range.slices());
+    }
+
+    /** Whether two slices of one zone have keys in common. */
     public boolean overlaps(Partition other) {
-        return slice * other.slices < (other.slice + 1) * slices && other.slice * slices < (slice + 1) * other.slices;
+        return range().overlaps(other.range());
     }
 }

@@ -1,6 +1,7 @@
 package dev.braid.catalog;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.operators.plan.KeyRange;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -73,6 +74,14 @@ public final class Placement extends AbstractList<Replica> implements RandomAcce
     public List<Replica> ofZone(long query, int stage, String zone) {
         Group group = groups.get(query);
         return group == null ? List.of() : group.byZone.get().getOrDefault(new Zone(stage, zone), List.of());
+    }
+
+    /** A zone's serving slices, in order, and those that have lost all their replicas. Empty while it has none that serves. */
+    public List<KeyRange> ranges(long query, int stage, String zone) {
+        return KeyRange.completed(ofZone(query, stage, zone).stream()
+                .filter(Replica::serving)
+                .map(replica -> replica.partition().range())
+                .toList());
     }
 
     public List<Replica> ofPartition(Partition partition) {

@@ -149,6 +149,7 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
                     rig.inputBytes.applyAsLong(partition),
                     100,
                     rig.failures.containsKey(self) ? 0 : rig.stateBytes / partition.slices(),
+                    rig.limitPercent.applyAsInt(partition),
                     Math.max(0, next - 30),
                     caughtUp ? List.of(next / 60 * 60 - 60, next / 60 * 60) : List.of(),
                     rig.outgrown.test(partition)

@@ -117,7 +117,7 @@ class LivenessTest {
         rig.run(60);
         assertThat(slices("europe")).isOne();
         heal.run();
-        rig.await("a split once it is on time", 30, () -> slices("europe") == 2);
+        rig.await("a split once it is on time", 30, () -> slices("europe") == 4);
     }
 
     @Test
@@ -127,7 +127,7 @@ class LivenessTest {
         rig.run(60);
         assertThat(slices("europe")).isOne();
         rig.sealLagWindows = _ -> 0;
-        rig.await("a split once it is on time", 30, () -> slices("europe") == 2);
+        rig.await("a split once it is on time", 30, () -> slices("europe") == 4);
     }
 
     @Test

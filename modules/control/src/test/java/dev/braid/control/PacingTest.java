@@ -51,7 +51,7 @@ class PacingTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"200, 2", "600, 4"})
+    @CsvSource({"200, 2", "600, 8"})
     void splitsNoFurtherWhenASplitHasGainedNothing(long workMillis, int slices) {
         rig.inputBytes = partition -> 1_000_000 / partition.slices();
         rig.workNanos = (partition, _) -> inEurope(partition) ? workMillis * 1_000_000 : 5_000_000;
@@ -101,7 +101,7 @@ class PacingTest {
         assertThat(rig.catalog().replicas())
                 .filteredOn(replica ->
                         replica.partition().query() == 2 && replica.partition().stage() == 1)
-                .allMatch(replica -> replica.partition().slices() == 4);
+                .allMatch(replica -> replica.partition().slices() == 8);
     }
 
     @Test
@@ -110,7 +110,7 @@ class PacingTest {
         rig.catchUpMillis = _ -> 20_000;
         rig.await("a split to begin", 60, () -> !zonesWithNewSlices(false).isEmpty());
         List<NodeId> twins = rig.catalog().replicas().stream()
-                .filter(replica -> replica.partition().equals(new Partition(1, 1, "europe", 0, 2)))
+                .filter(replica -> replica.partition().equals(new Partition(1, 1, "europe", 0, 4)))
                 .map(Replica::node)
                 .toList();
         rig.machine(twins.getFirst()).kill();
@@ -123,7 +123,7 @@ class PacingTest {
     }
 
     @Test
-    void splitsForMemoryOnlyAtAQuarterOfTheHeap() {
+    void splitsForMemoryOnlyAtASixthOfTheHeap() {
         var roomy = new Rig(1, Maps.topology(15, 3, 6), Plans.LANTERNET);
         roomy.heapBytes = 2L << 30;
         roomy.stateBytes = 140 << 20;

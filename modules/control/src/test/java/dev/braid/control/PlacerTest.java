@@ -9,6 +9,7 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.util.List;
@@ -165,9 +166,9 @@ class PlacerTest {
                 (partition, _) -> partition.query() == 1 && partition.zone().equals("europe")
                         ? 250_000_000 / partition.slices()
                         : 5_000_000;
-        rig.await("a split", 70, () -> hasTwoLiveTwins(new Partition(1, 1, "europe", 1, 2)));
+        rig.await("a split", 70, () -> hasTwoLiveTwins(new Partition(1, 1, "europe", 3, 4)));
         assertThat(rig.serving(EUROPE)).isEmpty();
-        assertThat(hasTwoLiveTwins(new Partition(1, 1, "europe", 0, 2))).isTrue();
+        assertThat(KeyRange.ALL.split(4)).allMatch(range -> hasTwoLiveTwins(EUROPE.with(range)));
         rig.workNanos = (_, _) -> 5_000_000;
         rig.await("a merge", 1000, () -> hasTwoLiveTwins(EUROPE));
     }
@@ -264,16 +265,43 @@ class PlacerTest {
     }
 
     @Test
-    void splitsAGrowingStageBeforeItIsHotButNotOneThatHasOnlyStepped() {
+    void splitsAStageOnceItHasNoRoomToDouble() {
         rig.workNanos = (partition, _) -> partition.equals(EUROPE) ? 95_000_000 : 5_000_000;
-        rig.run(60);
-        rig.workNanos = (partition, _) -> partition.equals(EUROPE) ? 110_000_000 : 5_000_000;
         rig.run(120);
         assertThat(rig.serving(EUROPE)).hasSize(2);
+        rig.workNanos = (partition, _) -> partition.equals(EUROPE) ? 110_000_000 : 5_000_000;
+        rig.await("a split", 30, () -> rig.serving(EUROPE).isEmpty());
+    }
 
-        long start = rig.world.millis();
+    @Test
+    void splitsOnlyTheKeyRangeThatIsHotAndMergesItBack() {
+        var hotKeys = new KeyRange(7, 8);
         rig.workNanos = (partition, _) ->
-                partition.equals(EUROPE) ? 110_000_000 + 500 * (rig.world.millis() - start) : 5_000_000;
-        rig.await("a split before 150 ms", 80, () -> rig.serving(EUROPE).isEmpty());
+                partition.with(KeyRange.ALL).equals(EUROPE) && partition.range().contains(hotKeys)
+                        ? (partition.slices() == 1 ? 190_000_000 : partition.slices() == 2 ? 130_000_000 : 90_000_000)
+                        : 5_000_000;
+        var coolHalf = new Partition(1, 1, "europe", 0, 2);
+        rig.await("a split", 70, () -> hasTwoLiveTwins(coolHalf));
+        List<NodeId> untouched = rig.serving(coolHalf);
+        rig.await("another", 70, () -> rangesInEurope().size() > 2);
+        rig.run(30);
+        assertThat(rangesInEurope()).containsExactly(new KeyRange(0, 2), new KeyRange(2, 4), new KeyRange(3, 4));
+        assertThat(rig.serving(coolHalf)).isEqualTo(untouched);
+        rig.workNanos = (_, _) -> 5_000_000;
+        rig.await("a merge", 400, () -> hasTwoLiveTwins(EUROPE));
+    }
+
+    @Test
+    void splitsAStageThatCouldNotDoubleWithinALimitUnlessThatGainsNothing() {
+        rig.limitPercent = partition -> partition.query() != 1 || partition.stage() != 1
+                ? 0
+                : partition.zone().equals("europe") ? 60 / partition.slices() : 60;
+        rig.run(200);
+        assertThat(rangesInEurope()).hasSize(2);
+        assertThat(rig.catalog().placement().ranges(1, 1, "asia")).hasSize(2);
+    }
+
+    private List<KeyRange> rangesInEurope() {
+        return rig.catalog().placement().ranges(1, 1, "europe");
     }
 }

@@ -38,6 +38,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleBiFunction;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 
@@ -67,6 +68,7 @@ final class Rig {
     ToLongBiFunction<Partition, NodeId> workNanos = (_, _) -> 5_000_000;
 
     ToLongFunction<Partition> inputBytes = _ -> 1000;
+    ToIntFunction<Partition> limitPercent = _ -> 0;
 
     /** How many windows a replica is behind its input. */
     ToLongFunction<String> sealLagWindows = _ -> 0;

@@ -1,6 +1,7 @@
 package dev.braid.operators;
 
 import dev.braid.frame.Rows;
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.LatestTable;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -27,8 +28,13 @@ public interface CompiledQuery {
 
     Compactor compactor(LatestTable table);
 
-    /** Divides a stage's frame by the hash of its keys, one part for each slice of its consumer. */
-    List<byte[]> slice(int stage, byte[] frame, int slices);
+    /** The rows of each range in a stage's frame, or in a part of one. They have the bytes that the same range of the whole has. */
+    List<byte[]> slice(int stage, byte[] frame, List<KeyRange> ranges);
+
+    /** The same for equal ranges of all keys. */
+    default List<byte[]> slice(int stage, byte[] frame, int slices) {
+        return slice(stage, frame, KeyRange.ALL.split(slices));
+    }
 
     /** The rows in a frame of the final stage. */
     Rows resultRows(byte[] frame);

@@ -3,6 +3,7 @@ package dev.braid.operators;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.frame.Batch;
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import dev.braid.wire.WireWriter;
@@ -78,11 +79,14 @@ final class PlanRun {
                 frames.get(stage).get(window).add(runner.run(window, batches));
                 continue;
             }
-            SiteRunner.Divided divided = runner.run(window, TestRows.recut(batches, random), List.of(2, 5));
-            for (int slices : List.of(2, 5))
-                assertThat(divided.parts().get(slices))
-                        .containsExactlyElementsOf(query.slice(stage, divided.frame(), slices));
-            frames.get(stage).get(window).add(divided.frame());
+            List<Batch> recut = TestRows.recut(batches, random);
+            byte[] frame = runner.run(window, recut);
+            List<KeyRange> ranges = List.of(new KeyRange(0, 2), new KeyRange(1, 4), new KeyRange(3, 5));
+            List<byte[]> parts = runner.run(window, recut, ranges);
+            assertThat(parts).containsExactlyElementsOf(query.slice(stage, frame, ranges));
+            assertThat(query.slice(stage, parts.getFirst(), ranges.subList(1, 2)))
+                    .containsExactly(parts.get(1));
+            frames.get(stage).get(window).add(frame);
         }
     }
 

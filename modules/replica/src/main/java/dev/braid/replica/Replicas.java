@@ -19,6 +19,7 @@ public interface Replicas {
      *     the windows of input that it lacks
      * @param caughtUp whether its output is right and it is waiting for input, not working through a backlog
      * @param digests of its last few frames, by window
+     * @param limitPercent the most that its last window used of a fixed limit, or 0 if that was little
      * @param safeBeforeWindow it could restart from its own disk without input from before this window
      * @param checkpoints the windows of the states on its disk, in order
      * @param failure why it has given up or is paused, if so
@@ -32,6 +33,7 @@ public interface Replicas {
             long inputBytesPerWindow,
             long outputBytesPerWindow,
             long stateBytes,
+            int limitPercent,
             long safeBeforeWindow,
             List<Long> checkpoints,
             @Nullable Failure failure) {
@@ -43,7 +45,7 @@ public interface Replicas {
                 List<Long> checkpoints,
                 @Nullable Failure failure) {
             return new Report(
-                    partition, nextWindow, false, new TreeMap<>(), 0, 0, 0, stateBytes, 0, checkpoints, failure);
+                    partition, nextWindow, false, new TreeMap<>(), 0, 0, 0, stateBytes, 0, 0, checkpoints, failure);
         }
     }
 

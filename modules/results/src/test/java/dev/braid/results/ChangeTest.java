@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +66,33 @@ class ChangeTest {
         assertThat(rig.worstDelayFrom(Rig.FIRST + 3)).isLessThan(Windows.DEADLINE_MILLIS);
         assertThat(rig.knobs.get("a2-1").restores).isEqualTo(3);
         assertThat(rig.knobs.get("a2-2").restores).isEqualTo(2);
+    }
+
+    @Test
+    void oneKeyRangeIsSplitAndMergedWhileTheOthersGoOn() {
+        rig.run(40);
+        replaceSlices(slice(0, 2), slice(1, 2));
+        long restores = rig.knobs.get("a2-1").restores;
+        replaceSlices(slice(2, 4), slice(3, 4));
+        replaceSlices(slice(1, 2));
+        rig.assertCurrent();
+        assertThat(rig.worstDelayFrom(Rig.FIRST + 3)).isLessThan(Windows.DEADLINE_MILLIS);
+        assertThat(rig.knobs.get("a2-1").restores).isEqualTo(restores);
+    }
+
+    /** The first half of the keys is on a node of its own. */
+    private void replaceSlices(Partition... joiners) {
+        Function<Partition, String> node = joiner -> "a2-" + (joiner.slice() == 0 ? 1 : 2 + joiner.slice() % 2);
+        for (Partition joiner : joiners) rig.place(joiner, node.apply(joiner), false);
+        rig.publish();
+        for (Partition joiner : joiners) awaitCaughtUp(node.apply(joiner), joiner);
+        for (Partition joiner : joiners) {
+            rig.replicas.removeIf(
+                    old -> old.partition().zone().equals("a") && old.partition().overlaps(joiner));
+            rig.place(joiner, node.apply(joiner), true);
+        }
+        rig.publish();
+        rig.run(5.3);
     }
 
     @Test

@@ -4,6 +4,7 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
+import dev.braid.frame.Batch;
 import dev.braid.frame.Field;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
@@ -14,11 +15,13 @@ import dev.braid.operators.FrozenState;
 import dev.braid.operators.QueryLimitException;
 import dev.braid.operators.SiteRunner;
 import dev.braid.operators.StageRunner;
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -111,11 +114,19 @@ final class ToyQuery implements CompiledQuery {
     @Override
     public SiteRunner siteRunner(int stage, String region, String site) {
         knobs.siteRunners++;
-        return (window, _) -> {
-            knobs.siteRuns++;
-            long[] values = new long[KEYS];
-            Arrays.setAll(values, key -> reading(stage, site, window, key));
-            return encode(values, knobs.frameBytes + knobs.extraSiteBytes);
+        return new SiteRunner() {
+            @Override
+            public byte[] run(long window, List<Batch> batches) {
+                knobs.siteRuns++;
+                long[] values = new long[KEYS];
+                Arrays.setAll(values, key -> reading(stage, site, window, key));
+                return encode(values, knobs.frameBytes + knobs.extraSiteBytes);
+            }
+
+            @Override
+            public List<byte[]> run(long window, List<Batch> batches, List<KeyRange> ranges) {
+                return slice(stage, run(window, batches), ranges);
+            }
         };
     }
 
@@ -158,9 +169,20 @@ final class ToyQuery implements CompiledQuery {
     }
 
     @Override
-    public List<byte[]> slice(int stage, byte[] frame, int slices) {
-        return IntStream.range(0, slices)
-                .mapToObj(slice -> encode(share(decode(frame), slice, slices), frame.length / slices))
+    public List<byte[]> slice(int stage, byte[] frame, List<KeyRange> ranges) {
+        // A part says how large the whole was, so that its own parts are padded as the whole's would be.
+        long noted =
+                frame.length >= Long.BYTES * (KEYS + 1) ? ByteBuffer.wrap(frame).getLong(Long.BYTES * KEYS) : 0;
+        int wholeBytes = noted > 0 ? (int) noted : frame.length;
+        return ranges.stream()
+                .map(range -> {
+                    if (range.equals(KeyRange.ALL)) return frame;
+                    int bytes = Math.max(Long.BYTES * (KEYS + 1), wholeBytes / range.slices());
+                    byte[] part = encode(share(decode(frame), range.slice(), range.slices()), bytes);
+                    return ByteBuffer.wrap(part)
+                            .putLong(Long.BYTES * KEYS, wholeBytes)
+                            .array();
+                })
                 .toList();
     }
 

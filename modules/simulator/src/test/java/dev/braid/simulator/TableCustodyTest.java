@@ -110,7 +110,7 @@ class TableCustodyTest extends TableScenario {
 
     @Test
     void aTableThatIsPausedForItsSizeOutlivesASplit() {
-        String copies = IntStream.range(0, 20).mapToObj(i -> "(" + i + ")").collect(Collectors.joining(", "));
+        String copies = IntStream.range(0, 100).mapToObj(i -> "(" + i + ")").collect(Collectors.joining(", "));
         startScript(
                 "CREATE TABLE copies (i BIGINT NOT NULL) AS VALUES " + copies + ";"
                         + "CREATE VIEW wide AS SELECT ts, region, target, i FROM regional, copies;"

@@ -6,6 +6,7 @@ import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.Engine;
 import dev.braid.operators.SiteRunner;
 import dev.braid.operators.codec.Bundles;
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.PlanText;
 import dev.braid.operators.plan.Program;
@@ -179,9 +180,12 @@ class SharedPlanTest {
         for (int stage = 0; stage < fused.stages().size(); stage++)
             for (ReferenceRun.Input input : data.inputs(TestData.FIRST)) {
                 if (!input.stream().equals(fused.stages().get(stage).stream())) continue;
-                SiteRunner.Divided divided = query.siteRunner(stage, input.region(), input.site())
-                        .run(TestData.FIRST, input.batches(), List.of(3));
-                assertThat(divided.parts().get(3)).containsExactlyElementsOf(query.slice(stage, divided.frame(), 3));
+                SiteRunner runner = query.siteRunner(stage, input.region(), input.site());
+                List<byte[]> parts = runner.run(TestData.FIRST, input.batches(), KeyRange.ALL.split(3));
+                byte[] whole = runner.run(TestData.FIRST, input.batches());
+                assertThat(parts).containsExactlyElementsOf(query.slice(stage, whole, 3));
+                assertThat(query.slice(stage, parts.getFirst(), new KeyRange(0, 3).split(2)))
+                        .containsExactlyElementsOf(query.slice(stage, whole, 6).subList(0, 2));
             }
     }
 

@@ -15,6 +15,7 @@ import dev.braid.control.lifecycle.ScriptEditor;
 import dev.braid.control.placement.Families;
 import dev.braid.control.placement.PlacementInput;
 import dev.braid.control.placement.WorkingPlacement;
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.PlanText;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.Stage;
@@ -220,15 +221,15 @@ final class Explanations {
                     query.plan().stages().get(consumer.partition().stage()).inputs())
                 for (String zone : Zones.feeding(
                         topology, query, edge, consumer.partition().zone())) {
-                    var near = new HashMap<Integer, Boolean>();
+                    var near = new HashMap<KeyRange, Boolean>();
                     if (query.plan().stages().get(edge.from()).scope() == Stage.Scope.SITE)
-                        near.put(0, topology.placeOf(zone).region().equals(region));
+                        near.put(KeyRange.ALL, topology.placeOf(zone).region().equals(region));
                     for (Replica producer : trial.replicas())
                         if (producer.serving()
                                 && producer.partition().stage() == edge.from()
                                 && producer.partition().zone().equals(zone))
                             near.merge(
-                                    producer.partition().slice(),
+                                    producer.partition().range(),
                                     topology.siteOf(producer.node()).region().equals(region),
                                     Boolean::logicalAnd);
                     frames += near.size();

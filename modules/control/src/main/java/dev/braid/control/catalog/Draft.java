@@ -240,10 +240,9 @@ public final class Draft {
     public void finish(Move move) {
         if (!moves.contains(move)) return;
         cancel(move);
-        if (move.cause() == Move.Cause.RESLICE) {
-            for (Move other : List.copyOf(moves)) if (sameZone(other.partition(), move.partition())) cancel(other);
-            replicas.removeIf(replica -> sameZone(replica.partition(), move.partition()));
-        }
+        for (Move other : List.copyOf(moves))
+            if (other.joiners().stream().anyMatch(joiner -> move.reslices(joiner.partition()))) cancel(other);
+        replicas.removeIf(replica -> replica.serving() && move.displaces(replica.partition()));
         for (ReplicaId leaver : move.leavers()) replicas.remove(leaver.serving(true));
         for (ReplicaId joiner : move.joiners()) replicas.add(joiner.serving(true));
     }

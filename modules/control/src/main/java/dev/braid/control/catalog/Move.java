@@ -19,12 +19,22 @@ public record Move(List<ReplicaId> joiners, List<ReplicaId> leavers, Cause cause
         return joiners.getFirst().partition();
     }
 
-    /** Whether it changes the number of slices of this slice's zone. */
-    public boolean reslices(Partition slice) {
-        return cause == Cause.RESLICE && Draft.sameZone(partition(), slice);
+    /** Whether a joiner has some of this slice's keys, but is another slice. No two such may serve. */
+    public boolean displaces(Partition slice) {
+        return Draft.sameZone(partition(), slice)
+                && joiners.stream()
+                        .map(ReplicaId::partition)
+                        .anyMatch(own -> own.overlaps(slice) && !own.equals(slice));
     }
 
-    /** Whether it gives this slice's zone more slices. */
+    /** Whether it splits or merges this slice's keys, or makes this slice by doing so. */
+    public boolean reslices(Partition slice) {
+        return cause == Cause.RESLICE
+                && Draft.sameZone(partition(), slice)
+                && joiners.stream().anyMatch(joiner -> joiner.partition().overlaps(slice));
+    }
+
+    /** Whether it gives this slice's keys to smaller ones. */
     public boolean splits(Partition slice) {
         return reslices(slice) && partition().slices() > slice.slices();
     }

@@ -198,6 +198,7 @@ public final class ReportBuilder {
                 report.inputBytesPerWindow(),
                 report.outputBytesPerWindow(),
                 report.stateBytes(),
+                report.limitPercent(),
                 report.safeBeforeWindow(),
                 report.checkpoints(),
                 report.failure());

@@ -124,6 +124,7 @@ final class ReportCodec {
                 .varint(report.inputBytesPerWindow())
                 .varint(report.outputBytesPerWindow());
         out.varint(report.stateBytes())
+                .varint(report.limitPercent())
                 .varint(report.safeBeforeWindow())
                 .list(report.checkpoints(), WireWriter::varint);
         Fields.writeOptional(
@@ -144,6 +145,7 @@ final class ReportCodec {
                 in.varint(),
                 in.varint(),
                 in.varint(),
+                in.bounded(100),
                 in.varint(),
                 in.list(WireReader::varint),
                 Fields.readOptional(in, _ -> new Failure(in.oneOf(Failure.Kind.values()), in.text(), in.varint())));

@@ -17,13 +17,13 @@ import dev.braid.control.messaging.ReportGroups;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.witness.Ceilings;
 import dev.braid.control.witness.Testimony;
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.Stage;
 import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.results.Results;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -273,17 +273,17 @@ final class Cutovers {
 
     /** How far the best replica of every slice has come, in the best way in which the zone is sliced. */
     private static long finishedBefore(Map<Partition, Long> given, Query query, int stage, String zone) {
-        var slicings = new TreeMap<Integer, long[]>();
+        var slices = new TreeMap<KeyRange, Long>();
         given.forEach((partition, window) -> {
             if (partition.query() == query.id()
                     && partition.stage() == stage
-                    && partition.zone().equals(zone))
-                slicings.computeIfAbsent(partition.slices(), long[]::new)[partition.slice()] = window;
+                    && partition.zone().equals(zone)) slices.put(partition.range(), window);
         });
-        long finished = 0;
-        for (long[] slices : slicings.values())
-            finished = Math.max(finished, Arrays.stream(slices).min().orElse(0));
-        return finished;
+        // For each hash at which a slice ends, how far all the keys before it have come.
+        var upTo = new HashMap<>(Map.of(0L, Long.MAX_VALUE));
+        slices.forEach((range, window) ->
+                upTo.merge(range.end(), Math.min(window, upTo.getOrDefault(range.start(), 0L)), Math::max));
+        return upTo.getOrDefault(KeyRange.ALL.end(), 0L);
     }
 
     private static boolean runsFinalStage(ClusterState state, List<Query> chain, NodeId node) {

@@ -8,6 +8,7 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.operators.plan.Stage;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** How full each node is, from 0 to 1, and what more work would cost there. */
@@ -86,11 +87,15 @@ final class Loads {
         busy.merge(node, -busyOf(partition), Double::sum);
     }
 
-    /** Gives a new slice its share of what an old one of the same zone weighs. */
-    void expect(Partition slice, Partition old) {
-        Double weight = measured.get(old);
-        if (weight != null) measured.put(slice, weight * old.slices() / slice.slices());
-        heapShares.put(slice, heapShareOf(old) * old.slices() / slice.slices());
+    /** Gives a new slice its share of what the old ones that have its keys weigh. */
+    void expect(Partition slice, List<Partition> olds) {
+        measured.remove(slice);
+        heapShares.remove(slice);
+        for (Partition old : olds) {
+            double share = Math.min(1, (double) old.slices() / slice.slices());
+            if (measured.get(old) instanceof Double weight) measured.merge(slice, weight * share, Double::sum);
+            heapShares.merge(slice, heapShareOf(old) * share, Double::sum);
+        }
     }
 
     void add(NodeId node, Query query, Partition partition) {

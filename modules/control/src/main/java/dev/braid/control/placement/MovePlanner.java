@@ -6,6 +6,7 @@ import dev.braid.catalog.SharedJob;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.ReplicaId;
+import dev.braid.operators.plan.KeyRange;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -222,13 +223,19 @@ public final class MovePlanner {
         return surplus;
     }
 
-    /** Runs a partition's zone as so many slices instead, or as half as many if only those fit. Null if none do. */
-    public @Nullable Move reslice(Query query, Partition old, int slices, String reason, Hosts hosts) {
+    /**
+     * Gives a range of a zone's keys to so many new slices, or to half as many if only those fit. With one, the slices that it has are
+     * merged. Null if nothing fits.
+     */
+    public @Nullable Move reslice(Query query, Partition keys, int parts, String reason, Hosts hosts) {
+        List<Partition> olds = layout.slicesOf(keys.query(), keys.stage(), keys.zone()).stream()
+                .filter(keys::overlaps)
+                .toList();
         var joiners = new ArrayList<ReplicaId>();
         var placed = new ArrayList<Slot>();
-        for (int slice = 0; slice < slices; slice++) {
-            var partition = new Partition(old.query(), old.stage(), old.zone(), slice, slices);
-            layout.loads().expect(partition, old);
+        for (KeyRange range : keys.range().split(parts)) {
+            Partition partition = keys.with(range);
+            layout.loads().expect(partition, olds);
             Slot slot = layout.slotsOf(query, partition).getFirst();
             var chooser = new NodeChooser(layout, slot, List.of());
             List<NodeId> chosen = (switch (hosts) {
@@ -240,7 +247,7 @@ public final class MovePlanner {
                     .nodes();
             if (chosen.size() < slot.copies()) {
                 placed.forEach(layout::takeOut);
-                return slices / 2 > old.slices() ? reslice(query, old, slices / 2, reason, hosts) : null;
+                return parts / 2 > 1 ? reslice(query, keys, parts / 2, reason, hosts) : null;
             }
             placed.add(slot);
             layout.add(query, partition, chosen);

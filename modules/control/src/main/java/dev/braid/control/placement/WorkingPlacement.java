@@ -18,6 +18,7 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.catalog.StageZone;
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.Stage;
 import dev.braid.replica.flow.Dataflow;
 import java.util.ArrayList;
@@ -26,6 +27,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,7 +36,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A working copy of the placement, as it will be once the moves under way have finished. */
@@ -44,7 +46,12 @@ public final class WorkingPlacement {
     private final Loads loads;
     private final long sitesLeft;
     private final Set<ReplicaId> leavers = new HashSet<>();
-    private final Map<StageZone, Integer> sliceCounts = new HashMap<>();
+    /** The serving slices of the zones that have several. */
+    private final Map<StageZone, List<KeyRange>> ranges = new HashMap<>();
+
+    /** Every slice that has had nodes here, those that are being split or merged too. */
+    private final Map<StageZone, Set<Partition>> placedSlices = new HashMap<>();
+
     private final Map<Partition, List<NodeId>> nodes = new HashMap<>();
     private final Map<Long, DelayModel> paths = new HashMap<>();
 
@@ -65,9 +72,8 @@ public final class WorkingPlacement {
         loads = new Loads(facts);
         for (Move move : state.moves()) leavers.addAll(move.leavers());
         for (Replica replica : state.catalog().replicas()) {
-            if (replica.serving())
-                sliceCounts.put(
-                        StageZone.of(replica.partition()), replica.partition().slices());
+            if (replica.serving() && replica.partition().slices() > 1)
+                ranges.computeIfAbsent(StageZone.of(replica.partition()), this::servingRanges);
             Query query = state.findQuery(replica.partition().query());
             if (query == null) continue;
 
@@ -167,14 +173,10 @@ public final class WorkingPlacement {
         for (Query earlier : catalog.queriesAndJobs()) {
             if (earlier.id() == query.id()
                     || !(earlier.sql().equals(query.sql()) || isReplacedByItsLike(earlier, query))) continue;
-            for (Slot slot : slotsOf(catalog.runnerOf(earlier, 0)))
-                if (slot.partition().slices() > 1)
-                    sliceCounts.put(
-                            new StageZone(
-                                    query.id(),
-                                    slot.partition().stage(),
-                                    slot.partition().zone()),
-                            slot.partition().slices());
+            long runner = catalog.runnerOf(earlier, 0).id();
+            Map.copyOf(ranges).forEach((zone, its) -> {
+                if (zone.query() == runner) inherit(new StageZone(query.id(), zone.stage(), zone.zone()), its);
+            });
         }
     }
 
@@ -189,24 +191,46 @@ public final class WorkingPlacement {
     private void inheritSlicesOfTables(Query query) {
         Catalog catalog = facts.state().catalog();
         for (TableUse use : query.tables()) {
-            for (Baseline.Checkpoint checkpoint : use.checkpoints())
-                sliceAtLeastLike(checkpoint.partition(), query, use.stage());
+            use.checkpoints().stream()
+                    .map(Baseline.Checkpoint::partition)
+                    .collect(Collectors.groupingBy(
+                            StageZone::of,
+                            LinkedHashMap::new,
+                            Collectors.mapping(Partition::range, Collectors.toList())))
+                    .forEach((zone, its) -> sliceAtLeastLike(zone, KeyRange.completed(its), query, use.stage()));
 
             for (Query earlier : catalog.queries())
                 for (TableUse same : earlier.tables())
                     if (earlier.id() < query.id() && same.table().equals(use.table()))
-                        for (Replica replica : catalog.placement().ofQuery(earlier.id()))
-                            if (replica.serving() && replica.partition().stage() == same.stage())
-                                sliceAtLeastLike(replica.partition(), query, use.stage());
+                        catalog.placement().ofQuery(earlier.id()).stream()
+                                .map(replica -> StageZone.of(replica.partition()))
+                                .filter(zone -> zone.stage() == same.stage())
+                                .distinct()
+                                .forEach(zone -> sliceAtLeastLike(zone, servingRanges(zone), query, use.stage()));
         }
     }
 
-    private void sliceAtLeastLike(Partition former, Query query, int stage) {
-        if (former.slices() == 1) return;
+    private void sliceAtLeastLike(StageZone former, List<KeyRange> its, Query query, int stage) {
+        if (its.size() < 2) return;
         boolean regional = query.plan().stages().get(stage).scope() == Stage.Scope.REGION;
         for (String zone : Zones.of(topology(), query, stage))
             if (!regional || former.zone().isEmpty() || former.zone().equals(zone))
-                sliceCounts.merge(new StageZone(query.id(), stage, zone), former.slices(), Math::max);
+                inherit(new StageZone(query.id(), stage, zone), its);
+    }
+
+    private void inherit(StageZone zone, List<KeyRange> slices) {
+        if (servingRanges(zone).isEmpty()) ranges.merge(zone, slices, (a, b) -> a.size() >= b.size() ? a : b);
+    }
+
+    private List<KeyRange> servingRanges(StageZone zone) {
+        return facts.state().catalog().placement().ranges(zone.query(), zone.stage(), zone.zone());
+    }
+
+    /** The partitions of a zone, as it serves or is to be placed. */
+    List<Partition> slicesOf(long query, int stage, String zone) {
+        return ranges.getOrDefault(new StageZone(query, stage, zone), List.of(KeyRange.ALL)).stream()
+                .map(range -> new Partition(query, stage, zone, range.slice(), range.slices()))
+                .toList();
     }
 
     List<Slot> slotsOf(Query query) {
@@ -215,11 +239,10 @@ public final class WorkingPlacement {
             Stage spec = query.plan().stages().get(stage);
             if (spec.scope() == Stage.Scope.SITE || runnerOf(query, stage) != query.id()) continue;
             if (stage == query.finalStage() && facts.state().catalog().findJob(query.id()) != null) continue;
-            for (String zone : Zones.of(topology(), query, stage)) {
-                int count = spec.splittable() ? sliceCounts.getOrDefault(new StageZone(query.id(), stage, zone), 1) : 1;
-                for (int slice = 0; slice < count; slice++)
-                    found.addAll(slotsOf(query, new Partition(query.id(), stage, zone, slice, count)));
-            }
+            for (String zone : Zones.of(topology(), query, stage))
+                for (Partition slice : spec.splittable()
+                        ? slicesOf(query.id(), stage, zone)
+                        : List.of(new Partition(query.id(), stage, zone, 0, 1))) found.addAll(slotsOf(query, slice));
         }
         return found;
     }
@@ -234,9 +257,9 @@ public final class WorkingPlacement {
 
     /** A node is listed once for each. */
     List<NodeId> nodesOfOtherSlices(Partition slice) {
-        return IntStream.range(0, slice.slices())
-                .filter(other -> other != slice.slice())
-                .mapToObj(other -> new Partition(slice.query(), slice.stage(), slice.zone(), other, slice.slices()))
+        if (slice.slices() == 1) return List.of();
+        return placedSlices.getOrDefault(StageZone.of(slice), Set.of()).stream()
+                .filter(other -> !other.overlaps(slice))
                 .flatMap(other -> nodesOf(other).stream())
                 .toList();
     }
@@ -260,11 +283,9 @@ public final class WorkingPlacement {
 
     /** For each placed slice of a zone, the sites of its replicas. */
     List<int[]> sitesOf(Query query, int stage, String zone) {
-        long runner = runnerOf(query, stage);
-        int count = sliceCounts.getOrDefault(new StageZone(runner, stage, zone), 1);
         var sites = new ArrayList<int[]>();
-        for (int slice = 0; slice < count; slice++) {
-            List<NodeId> twins = nodesOf(new Partition(runner, stage, zone, slice, count));
+        for (Partition slice : slicesOf(runnerOf(query, stage), stage, zone)) {
+            List<NodeId> twins = nodesOf(slice);
             if (!twins.isEmpty())
                 sites.add(twins.stream().mapToInt(this::siteOf).toArray());
         }
@@ -369,6 +390,10 @@ public final class WorkingPlacement {
 
     void add(Query query, Partition partition, List<NodeId> added) {
         nodes.computeIfAbsent(partition, _ -> new ArrayList<>()).addAll(added);
+        if (partition.slices() > 1)
+            placedSlices
+                    .computeIfAbsent(StageZone.of(partition), _ -> new LinkedHashSet<>())
+                    .add(partition);
         for (NodeId node : added) loads.add(node, query, partition);
         DelayModel known = paths.get(query.id());
         if (known != null) known.forget();

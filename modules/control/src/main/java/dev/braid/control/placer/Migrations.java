@@ -200,9 +200,12 @@ final class Migrations {
     private static boolean areEnough(Move move, ClusterState state, Predicate<ReplicaId> good) {
         List<ReplicaId> enough = move.joiners().stream().filter(good).toList();
         return isSplit(move, state)
-                ? enough.stream().map(ReplicaId::partition).distinct().count()
-                        == move.partition().slices()
+                ? slicesOf(enough) == slicesOf(move.joiners())
                 : enough.size() == move.joiners().size();
+    }
+
+    private static long slicesOf(List<ReplicaId> copies) {
+        return copies.stream().map(ReplicaId::partition).distinct().count();
     }
 
     private boolean mayServe(ReplicaId joiner, Move move, ClusterState state, Draft draft) {

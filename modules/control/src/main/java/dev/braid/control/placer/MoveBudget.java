@@ -25,14 +25,14 @@ final class MoveBudget {
         OUTAGE,
         /** It brings back a lost twin. */
         REDUNDANCY,
-        /** It splits a stage that is hot, or as an operator has asked. It takes turns only with its region's other splits. */
+        /** It splits a slice that is hot, or as an operator has asked. It takes turns only with its region's other splits. */
         CAPACITY,
         OPTIONAL
     }
 
     private enum Kind {
         CLUSTER,
-        /** A zone that changes its slices catches up in all of them at once. */
+        /** A split catches up in several new slices at once. */
         RESLICING,
         ZONE,
         NODE

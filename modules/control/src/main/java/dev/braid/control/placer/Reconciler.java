@@ -16,6 +16,7 @@ import dev.braid.control.placement.MovePlanner;
 import dev.braid.control.placement.PlacementInput;
 import dev.braid.control.placer.MoveBudget.Need;
 import dev.braid.control.table.CheckpointHolders;
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.platform.Loop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -103,8 +104,8 @@ final class Reconciler {
             crowded.keySet().stream().map(ReplicaId::partition).distinct().forEach(rehousing::tried);
             for (Sizing.Resize resize : resizes)
                 if (done.resizes().stream()
-                        .noneMatch(found -> Draft.sameZone(found.move().partition(), resize.zone())))
-                    backOff(resize.zone(), 1);
+                        .noneMatch(found -> Draft.sameZone(found.move().partition(), resize.keys())))
+                    backOff(resize.keys(), 1);
             plan = done;
             planned.run();
         });
@@ -154,17 +155,17 @@ final class Reconciler {
         var budget = new MoveBudget(state, state.moves());
         var affordable = new ArrayList<Sizing.Resize>();
         for (Sizing.Resize resize : sizing.wanted())
-            if (mayBegin(state, resize) && budget.take(needOf(resize), resize.zone(), Move.Cause.RESLICE, List.of()))
+            if (mayBegin(state, resize) && budget.take(needOf(resize), resize.keys(), Move.Cause.RESLICE, List.of()))
                 affordable.add(resize);
         return affordable;
     }
 
     private boolean mayBegin(ClusterState state, Sizing.Resize resize) {
-        Partition zone = resize.zone();
+        Partition keys = resize.keys();
         if (resize.motive() == Sizing.Motive.OUTGROWN)
-            return state.moves().stream().noneMatch(move -> move.splits(zone));
-        if (state.moves().stream().anyMatch(move -> move.reslices(zone))) return false;
-        if (backoffs.get(StageZone.of(zone)) instanceof Backoff backoff && loop.nanos() - backoff.untilNanos() < 0)
+            return state.moves().stream().noneMatch(move -> move.splits(keys));
+        if (state.moves().stream().anyMatch(move -> move.reslices(keys))) return false;
+        if (backoffs.get(StageZone.of(keys)) instanceof Backoff backoff && loop.nanos() - backoff.untilNanos() < 0)
             return false;
         return switch (resize.motive()) {
             case OUTGROWN, OVERLOADED, ORDERED, FULL -> true;
@@ -194,7 +195,7 @@ final class Reconciler {
                 case OVERLOADED, ORDERED -> MovePlanner.Hosts.ANY;
                 case HOT, COOL -> MovePlanner.Hosts.WITH_ROOM;
             };
-            if (planner.reslice(resize.query(), resize.zone(), resize.slices(), resize.reason(), hosts)
+            if (planner.reslice(resize.query(), resize.keys(), resize.parts(), resize.reason(), hosts)
                     instanceof Move move) resizes.add(new Needed(move, needOf(resize)));
         }
         return new Plan(repairs, resizes, planner.rehousings(crowded), planner.reinforcements(), surplus);
@@ -233,6 +234,23 @@ final class Reconciler {
         return true;
     }
 
+    /** Whether every key would still be in just one serving slice. A new slicing must take over old slices whole. */
+    private static boolean fitsSlices(Draft draft, Move move) {
+        List<KeyRange> joining = move.joiners().stream()
+                .map(joiner -> joiner.partition().range())
+                .sorted()
+                .toList();
+        return draft.replicas.stream()
+                .filter(replica -> replica.serving() && Draft.sameZone(replica.partition(), move.partition()))
+                .map(replica -> replica.partition().range())
+                .filter(old -> joining.stream().anyMatch(old::overlaps))
+                .allMatch(old -> move.cause() == Move.Cause.RESLICE
+                        ? !joining.contains(old)
+                                && joining.getFirst().start() <= old.start()
+                                && old.end() <= joining.getLast().end()
+                        : joining.contains(old));
+    }
+
     /** The catalog and the nodes may have changed while the move was planned. */
     private boolean stillApplies(ClusterState state, Draft draft, Move move) {
         Partition partition = move.partition();
@@ -240,12 +258,8 @@ final class Reconciler {
         if (query == null
                 || !draft.runs(query, partition.stage())
                 || (!query.isOpen() && !draft.hasReplicas(query.id()))) return false;
-        for (Replica replica : draft.replicas) {
-            if (move.joiners().contains(ReplicaId.of(replica))) return false;
-            if (!replica.serving() || !Draft.sameZone(replica.partition(), partition)) continue;
-            boolean sameSlicing = replica.partition().slices() == partition.slices();
-            if (sameSlicing == (move.cause() == Move.Cause.RESLICE)) return false;
-        }
+        if (draft.replicas.stream().anyMatch(replica -> move.joiners().contains(ReplicaId.of(replica)))) return false;
+        if (!fitsSlices(draft, move)) return false;
         return move.joiners().stream()
                         .allMatch(joiner -> draft.topology.contains(joiner.node())
                                 && (fitness.isUsable(joiner.node())

@@ -16,6 +16,7 @@ import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.Stops;
 import dev.braid.control.messaging.Seconds;
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Failure;
 import dev.braid.replica.Replicas;
@@ -28,19 +29,24 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says how many slices each zone of a stage should have. Its <i>heat</i> is its work or its state as a share of what one
- * slice should carry. A zone that is hot, or is about to be, is split; one that has long been cool is merged, but never
- * below what an operator has asked for; and one whose replica has given up for its size is split at once.
+ * Says which slices to split or merge, one key range at a time, so that each could take twice its load with nothing moved. A slice's
+ * <i>heat</i> is its work or size as a share of what leaves that room. One that is hot is split when its turn comes, and neighbours that
+ * have long been cool are merged, but never below what an operator has asked for. Only a load that has risen far past that room has a
+ * slice split at once.
  */
 public final class Sizing {
     static final int MOST_SLICES = 64;
-    /** A window waits for each stage in turn, so this much is already as long as the longest path. */
-    private static final double HOT_NANOS = 1.5e8;
+    /** A window waits for each stage in turn, so twice this much is already as long as the longest path. */
+    private static final double HOT_NANOS = 1e8;
 
-    private static final double HOT_SHARE_OF_HEAP = 0.25;
+    /** Queries may have half of a heap, and a window's tables and the site stages need theirs beside twice this. */
+    private static final double HOT_SHARE_OF_HEAP = 1.0 / 6;
+
+    private static final double HOT_PERCENT_OF_LIMIT = 40;
     /** With this much work a slice soon falls behind, beside ingest and its own upkeep. */
     private static final double OVERLOADED_NANOS = 5e8;
     /** Merged slices must stay well below hot. */
@@ -51,8 +57,7 @@ public final class Sizing {
     private static final int URGENT_SPLIT_FACTOR = 4;
 
     private static final int OVERLOADED_FOR_SECONDS = 5;
-    private static final int LARGEST_SPLIT_FACTOR = 16;
-    private static final int COOL_FOR_SECONDS = 300;
+    private static final int LARGEST_SPLIT_FACTOR = 8;
     private static final long PROBATION_NANOS = Seconds.nanos(600);
 
     /** In the order of need. */
@@ -66,43 +71,31 @@ public final class Sizing {
         COOL
     }
 
-    /** A zone, named by its first slice, that should run as so many slices. */
-    record Resize(Query query, Partition zone, int slices, Motive motive, double heat, String reason) {}
+    /** A range of a zone's keys that should run as so many slices. With one, it is a merge. */
+    record Resize(Query query, Partition keys, int parts, Motive motive, double heat, String reason) {}
 
-    private record Effort(long workNanos, long inputBytes, long stateBytes, long heapBytes, boolean awaitsLateInput) {
-        /** The hotter of two slices, with the input of both. */
-        Effort beside(Effort other) {
-            Effort hotter = heat() >= other.heat() ? this : other;
-            return new Effort(
-                    hotter.workNanos,
-                    inputBytes + other.inputBytes,
-                    hotter.stateBytes,
-                    hotter.heapBytes,
-                    hotter.awaitsLateInput);
-        }
-
-        double heat() {
-            return Math.max(workHeat(), stateHeat());
-        }
-
-        double workHeat() {
-            return (double) workNanos / HOT_NANOS;
-        }
-
-        double stateHeat() {
-            return (double) stateBytes / (double) heapBytes / HOT_SHARE_OF_HEAP;
+    private record Effort(Replicas.Report report, long heapBytes, boolean awaitsLateInput) {
+        SliceHeat.Sample sample() {
+            double shareOfHeap = (double) report.stateBytes() / (double) heapBytes;
+            return new SliceHeat.Sample(
+                    (double) report.workNanosPerWindow() / HOT_NANOS,
+                    Math.max(shareOfHeap / HOT_SHARE_OF_HEAP, report.limitPercent() / HOT_PERCENT_OF_LIMIT),
+                    report.inputBytesPerWindow());
         }
 
         String describe() {
-            return "it takes " + Seconds.toMillis(workNanos) + " ms a window and " + (stateBytes >> 20) + " MiB";
+            return "it takes " + Seconds.toMillis(report.workNanosPerWindow()) + " ms a window and "
+                    + (report.stateBytes() >> 20) + " MiB"
+                    + (report.limitPercent() > HOT_PERCENT_OF_LIMIT
+                            ? ", and is at " + report.limitPercent() + "% of a limit"
+                            : "");
         }
     }
 
     private final Loop loop;
     private final ClusterView view;
     private final Map<Long, Long> createdNanos = new HashMap<>();
-    private final Map<StageZone, HeatTrend> trends = new HashMap<>();
-    private final Map<StageZone, SplitGain> gains = new HashMap<>();
+    private Map<Partition, SliceHeat> heats = Map.of();
     private Map<ReplicaId, Replicas.Report> outgrown = Map.of();
     private final Map<ReplicaId, Long> crowdedOut = new LinkedHashMap<>();
     private List<Resize> wanted = List.of();
@@ -115,7 +108,7 @@ public final class Sizing {
         knownBeforeId = state.nextQueryId();
     }
 
-    /** The most needed first, and one for a zone at most. */
+    /** The most needed first. No two have keys in common. */
     List<Resize> wanted() {
         return wanted;
     }
@@ -143,74 +136,122 @@ public final class Sizing {
         noteNewQueries(state);
         outgrown = findOutgrown(state);
         crowdedOut.clear();
+        Map<Partition, Effort> efforts = efforts(state);
+        noteHeats(state, efforts);
         var resizes = new LinkedHashMap<Partition, Resize>();
-        Map<Partition, Effort> efforts = hottestSlices(state);
-        trends.keySet()
-                .retainAll(state.catalog().replicas().stream()
-                        .map(replica -> StageZone.of(replica.partition()))
-                        .collect(Collectors.toSet()));
-        gains.keySet().retainAll(trends.keySet());
-        efforts.forEach((zone, effort) -> {
-            if (forLoad(state, draft, zone, effort) instanceof Resize resize) resizes.put(zone, resize);
+        efforts.forEach((slice, effort) -> {
+            if (forLoad(state, draft, slice, effort) instanceof Resize resize) resizes.put(slice, resize);
         });
-        for (Replica replica : state.catalog().replicas())
-            if (replica.serving() && forOrder(state, firstSlice(replica.partition())) instanceof Resize resize)
-                resizes.merge(resize.zone(), resize, Sizing::moreNeeded);
+        for (Partition slice : heats.keySet())
+            if (forOrder(state, slice) instanceof Resize resize) resizes.merge(slice, resize, Sizing::moreNeeded);
         outgrown.forEach((copy, report) -> {
-            if (forOutgrown(state, draft, copy, report) instanceof Resize resize) resizes.put(resize.zone(), resize);
+            if (forOutgrown(state, draft, copy, report) instanceof Resize resize) resizes.put(resize.keys(), resize);
         });
+        Set<StageZone> splitting = resizes.keySet().stream().map(StageZone::of).collect(Collectors.toSet());
+        for (Partition slice : heats.keySet())
+            if (!splitting.contains(StageZone.of(slice)) && forMerge(state, slice) instanceof Resize resize)
+                resizes.put(resize.keys(), resize);
         wanted = resizes.values().stream()
                 .sorted(Comparator.comparing(Resize::motive).thenComparingDouble(resize -> -resize.heat()))
                 .toList();
     }
 
     private static Resize moreNeeded(Resize load, Resize ordered) {
-        Resize larger = load.slices() > ordered.slices() ? load : ordered;
+        Resize larger = load.parts() > ordered.parts() ? load : ordered;
         Motive motive = Collections.min(List.of(load.motive(), ordered.motive()));
-        return new Resize(larger.query(), larger.zone(), larger.slices(), motive, load.heat(), larger.reason());
+        return new Resize(larger.query(), larger.keys(), larger.parts(), motive, load.heat(), larger.reason());
     }
 
-    private @Nullable Resize forLoad(ClusterState state, Draft draft, Partition zone, Effort effort) {
-        Query query = state.findQuery(zone.query());
+    private void noteHeats(ClusterState state, Map<Partition, Effort> efforts) {
+        var serving = new LinkedHashMap<Partition, SliceHeat>();
+        for (Replica replica : state.catalog().replicas())
+            if (replica.serving())
+                serving.computeIfAbsent(
+                        replica.partition(), slice -> heats.containsKey(slice) ? heats.get(slice) : newHeat(slice));
+        heats = serving;
+        efforts.forEach((slice, effort) -> {
+            SliceHeat heat = heatOf(slice);
+            long inputBytes = slicesWithin(state, slice.with(heat.parentKeys()))
+                    .mapToLong(sibling -> efforts.get(sibling) instanceof Effort its
+                            ? its.report().inputBytesPerWindow()
+                            : 0)
+                    .sum();
+            heat.add(effort.sample(), inputBytes);
+        });
+    }
+
+    private SliceHeat newHeat(Partition slice) {
+        for (KeyRange wider : slice.range().ancestors())
+            if (heats.get(slice.with(wider)) instanceof SliceHeat parent) return new SliceHeat(wider, parent.latest());
+        var heat = new SliceHeat(slice.range(), null);
+        if (slice.slices() > 1)
+            heat.assume(heats.keySet().stream()
+                    .filter(old -> Draft.sameZone(old, slice) && old.overlaps(slice))
+                    .map(old -> heatOf(old).peak())
+                    .reduce(Double::sum)
+                    .orElse(Double.POSITIVE_INFINITY));
+        return heat;
+    }
+
+    private SliceHeat heatOf(Partition slice) {
+        return Objects.requireNonNull(heats.get(slice));
+    }
+
+    /** The serving slices that have some of these keys. */
+    private static Stream<Partition> slicesWithin(ClusterState state, Partition keys) {
+        return state.catalog().placement().ofZone(keys.query(), keys.stage(), keys.zone()).stream()
+                .filter(replica -> replica.serving() && replica.partition().overlaps(keys))
+                .map(Replica::partition)
+                .distinct();
+    }
+
+    private @Nullable Resize forLoad(ClusterState state, Draft draft, Partition slice, Effort effort) {
+        Query query = state.findQuery(slice.query());
         if (query == null || !query.isOpen()) return null;
-        HeatTrend trend = trends.computeIfAbsent(StageZone.of(zone), _ -> new HeatTrend());
-        trend.add(effort.heat(), zone.slices());
-        SplitGain gain = gains.computeIfAbsent(StageZone.of(zone), _ -> new SplitGain());
-        gain.add(zone.slices(), effort.workNanos(), effort.inputBytes());
+        SliceHeat history = heatOf(slice);
+        SliceHeat.Sample now = history.latest();
         // A new query that never fitted doesn't get to crowd the nodes of those that do.
-        boolean overloaded = effort.workNanos() >= OVERLOADED_NANOS
-                && trend.least(OVERLOADED_FOR_SECONDS) >= OVERLOADED_NANOS / HOT_NANOS
+        boolean overloaded = Math.min(now.work(), history.least(OVERLOADED_FOR_SECONDS)) >= OVERLOADED_NANOS / HOT_NANOS
                 && !isOnProbation(query);
-        double heat = Math.max(trend.expected(), overloaded ? trend.least(OVERLOADED_FOR_SECONDS) : 0);
-        int slices = zone.slices();
-        Motive motive = overloaded
-                ? Motive.OVERLOADED
-                : heat <= 1 ? Motive.COOL : effort.stateHeat() > effort.workHeat() ? Motive.FULL : Motive.HOT;
+        double heat = overloaded ? history.least(OVERLOADED_FOR_SECONDS) : history.lasting();
+        if (heat <= 1) return null;
+        Motive motive = overloaded ? Motive.OVERLOADED : now.size() > now.work() ? Motive.FULL : Motive.HOT;
         // Its producers are then the bottleneck, and more slices would only give them more to do.
-        if (motive == Motive.HOT && (effort.awaitsLateInput() || readsLateTrio(state, query, zone))) return null;
-        if (heat > 1) {
-            int factor = 2;
-            while (factor < heat && factor < LARGEST_SPLIT_FACTOR) factor *= 2;
-            if (motive == Motive.FULL || effort.stateHeat() > 1 || !gain.isNone())
-                slices = Math.max(slices, Math.min(mostSlices(state), slices * factor));
-        } else if (2 * trend.most(COOL_FOR_SECONDS) <= MERGED_HEAT) {
-            int needed = (int) Math.ceil(slices * trend.most(COOL_FOR_SECONDS) / MERGED_HEAT);
-            slices = Math.min(slices, Math.max(needed, state.leastSlices(zone)));
-        }
-        if (slices != zone.slices() && query.plan().stages().get(zone.stage()).splittable())
-            return new Resize(
-                    query,
-                    zone,
-                    slices,
-                    motive,
-                    heat,
-                    effort.describe() + (heat > 1 && effort.heat() <= 1 ? ", and is growing" : ""));
-        if (heat > 1 && effort.workNanos() > HOPELESS_WORK_NANOS && isOnProbation(query))
+        if (motive == Motive.HOT && (effort.awaitsLateInput() || readsLateTrio(state, query, slice))) return null;
+        int factor = 2;
+        while (factor < heat && factor < LARGEST_SPLIT_FACTOR) factor *= 2;
+        int parts = history.mayGainBySplit() ? partsUpTo(factor, slice, mostSlices(state)) : 1;
+        if (parts > 1 && query.plan().stages().get(slice.stage()).splittable())
+            return new Resize(query, slice, parts, motive, heat, effort.describe());
+        if (effort.report().workNanosPerWindow() > HOPELESS_WORK_NANOS && isOnProbation(query))
             Stops.note(
                     state,
                     draft,
                     query.id(),
-                    state.describe(zone) + " can't keep up or be split further: " + effort.describe());
+                    state.describe(slice) + " can't keep up or be split further: " + effort.describe());
+        return null;
+    }
+
+    /** Fewer parts if those would be smaller than one of so many slices needs to be. */
+    private static int partsUpTo(int parts, Partition slice, int slices) {
+        return Math.min(parts, Math.min(Math.ceilDiv(slices, slice.slices()), MOST_SLICES / slice.slices()));
+    }
+
+    /** Into the widest range around the slice that has long been cool. */
+    private @Nullable Resize forMerge(ClusterState state, Partition slice) {
+        if (slice.slices() == 1 || !(state.findQuery(slice.query()) instanceof Query query) || !query.isOpen())
+            return null;
+        if (heatOf(slice).latest().heat() > MERGED_HEAT) return null;
+        for (KeyRange wider : slice.range().ancestors()) {
+            List<Partition> merged = slicesWithin(state, slice.with(wider)).toList();
+            double heat =
+                    merged.stream().mapToDouble(part -> heatOf(part).peak()).sum();
+            if (heat <= MERGED_HEAT
+                    && wider.slices() >= state.leastSlices(slice)
+                    && merged.stream().allMatch(part -> wider.contains(part.range())))
+                return new Resize(
+                        query, slice.with(wider), 1, Motive.COOL, heat, "its slices have long had little to do");
+        }
         return null;
     }
 
@@ -224,13 +265,19 @@ public final class Sizing {
                 .anyMatch(trio -> !Lag.sealsOnTime(view, trio));
     }
 
-    private static @Nullable Resize forOrder(ClusterState state, Partition zone) {
-        int least = state.leastSlices(zone);
-        return least > zone.slices()
-                        && state.findQuery(zone.query()) instanceof Query query
+    private static @Nullable Resize forOrder(ClusterState state, Partition slice) {
+        int least = state.leastSlices(slice);
+        return least > slice.slices()
+                        && state.findQuery(slice.query()) instanceof Query query
                         && query.isOpen()
-                        && query.plan().stages().get(zone.stage()).splittable()
-                ? new Resize(query, zone, least, Motive.ORDERED, 0, "an operator asked for " + least + " slices")
+                        && query.plan().stages().get(slice.stage()).splittable()
+                ? new Resize(
+                        query,
+                        slice,
+                        Math.ceilDiv(least, slice.slices()),
+                        Motive.ORDERED,
+                        0,
+                        "an operator asked for " + least + " slices")
                 : null;
     }
 
@@ -244,11 +291,11 @@ public final class Sizing {
         // More slices than the nodes can hold at once take turns, which is slow, but gets a protected query through.
         boolean fillsItsNode =
                 view.report(copy.node()) instanceof NodeReport node && report.stateBytes() > node.heapBytes() / 3;
-        int slices = Math.min(
-                isProtected && fillsItsNode ? MOST_SLICES : mostSlices(state), URGENT_SPLIT_FACTOR * slice.slices());
+        int parts =
+                partsUpTo(URGENT_SPLIT_FACTOR, slice, isProtected && fillsItsNode ? MOST_SLICES : mostSlices(state));
         boolean neverFitted = isOnProbation(query) && !inheritsTable(query, slice.stage());
-        if (slices > slice.slices() && query.plan().stages().get(slice.stage()).canBeResliced() && !neverFitted)
-            return new Resize(query, firstSlice(slice), slices, Motive.OUTGROWN, 0, failure.reason());
+        if (parts > 1 && query.plan().stages().get(slice.stage()).canBeResliced() && !neverFitted)
+            return new Resize(query, slice, parts, Motive.OUTGROWN, 0, failure.reason());
         boolean splitting = draft.moves.stream().anyMatch(move -> move.splits(slice));
         // A shared job is dissolved instead, so that only the member that doesn't fit is paused.
         boolean isJob = state.catalog().findJob(query.id()) != null;
@@ -299,8 +346,8 @@ public final class Sizing {
         return reports;
     }
 
-    /** By each zone's first slice. A slice is as hot as its cooler twin, since one slow machine is another matter. */
-    private Map<Partition, Effort> hottestSlices(ClusterState state) {
+    /** A slice is as hot as its cooler twin, since one slow machine is another matter. */
+    private Map<Partition, Effort> efforts(ClusterState state) {
         var slices = new LinkedHashMap<Partition, Effort>();
         for (Replica replica : state.catalog().replicas()) {
             NodeReport node = replica.serving() ? view.report(replica.node()) : null;
@@ -309,21 +356,13 @@ public final class Sizing {
                 slices.merge(
                         replica.partition(),
                         new Effort(
-                                report.workNanosPerWindow(),
-                                report.inputBytesPerWindow(),
-                                report.stateBytes(),
+                                report,
                                 node.heapBytes(),
                                 report.caughtUp()
                                         && view.windowsBehind(ReplicaId.of(replica), report.nextWindow())
                                                 > Lag.ON_TIME_WINDOWS),
-                        (a, b) -> a.heat() <= b.heat() ? a : b);
+                        (a, b) -> a.sample().heat() <= b.sample().heat() ? a : b);
         }
-        var zones = new LinkedHashMap<Partition, Effort>();
-        slices.forEach((slice, effort) -> zones.merge(firstSlice(slice), effort, Effort::beside));
-        return zones;
-    }
-
-    private static Partition firstSlice(Partition slice) {
-        return new Partition(slice.query(), slice.stage(), slice.zone(), 0, slice.slices());
+        return slices;
     }
 }

@@ -186,10 +186,11 @@ public final class Baselines {
         var chosen = new ArrayList<Checkpoint>();
         for (List<Replica> twins : slices.values())
             if (best(use, twins, newest) instanceof Checkpoint best) chosen.add(best);
-        return !chosen.isEmpty()
-                        && chosen.size() == chosen.getFirst().partition().slices()
-                ? chosen
-                : List.of();
+        int all = state.catalog()
+                .placement()
+                .ranges(version.id(), use.stage(), zone)
+                .size();
+        return chosen.size() == all ? chosen : List.of();
     }
 
     /** Until a replica has passed its baseline, its table is a mixture of several windows. */

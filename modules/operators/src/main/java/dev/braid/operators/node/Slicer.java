@@ -3,6 +3,7 @@ package dev.braid.operators.node;
 import dev.braid.frame.Net;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameWriter;
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.SliceBy;
 import dev.braid.operators.plan.SliceKey;
 import dev.braid.operators.vector.Chunk;
@@ -13,7 +14,7 @@ import dev.braid.operators.vector.Table;
 import dev.braid.operators.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Divides a frame by the hash of some columns. The hash is part of the encoding: all producers must agree on it. */
 public final class Slicer {
@@ -21,79 +22,80 @@ public final class Slicer {
     private static final int V4_BLOCK_BITS = 16;
 
     private static final int V6_BLOCK_BITS = 32;
-    private static final int EVERY_SLICE = -1;
+
+    /** Stands for the hash of a row that is in every range. */
+    private static final long EVERYWHERE = -1;
 
     private Slicer() {}
 
-    public static List<byte[]> slice(Shape shape, SliceKey key, byte[] frame, int slices, Coding coding) {
+    public static List<byte[]> slice(Shape shape, SliceKey key, byte[] frame, List<KeyRange> ranges, Coding coding) {
         var table = new Table(shape.blankColumns());
         shape.newReader().read(frame, chunk -> {
             table.append(chunk);
             Limits.checkTable(table.weight(), "what one stage divides among slices");
         });
-        return slice(table.rows(), key, slices, coding);
+        return slice(table.rows(), key, ranges, coding);
     }
 
     /** The same for a frame's rows, in its order. */
-    public static List<byte[]> slice(Chunk all, SliceKey key, int slices, Coding coding) {
-        int[] sliceOf = sliceOfEachRow(all, key, slices);
-        var sizes = new int[slices];
-        int common = 0;
-        for (int slice : sliceOf)
-            if (slice == EVERY_SLICE) common++;
-            else sizes[slice]++;
-        var rows = new int[slices][];
-        for (int slice = 0; slice < slices; slice++) {
-            sizes[slice] += common;
-            rows[slice] = new int[sizes[slice]];
-        }
-        for (int row = sliceOf.length - 1; row >= 0; row--)
-            if (sliceOf[row] != EVERY_SLICE) rows[sliceOf[row]][--sizes[sliceOf[row]]] = row;
-            else for (int slice = 0; slice < slices; slice++) rows[slice][--sizes[slice]] = row;
+    public static List<byte[]> slice(Chunk all, SliceKey key, List<KeyRange> ranges, Coding coding) {
+        long[] hashes = hashes(all, key);
+        var rows = new int[hashes.length];
         var writer = new FrameWriter(coding);
         var selector = new Selector();
         var frames = new ArrayList<byte[]>();
-        for (int[] share : rows) {
-            selector.send(all, share, share.length, writer);
+        for (KeyRange range : ranges) {
+            selector.send(all, rows, listRows(hashes, range, rows), writer);
             frames.add(writer.take());
         }
         return frames;
     }
 
-    /** Passes on the rows of one slice. */
-    public static Sink keeping(SliceKey key, int slice, int slices, Sink sink) {
-        return passing(key, slices, its -> its == slice || its == EVERY_SLICE, sink);
+    /** Passes on the rows of one range. */
+    public static Sink keeping(SliceKey key, KeyRange range, Sink sink) {
+        var selector = new Selector();
+        var rows = new int[Chunk.ROWS];
+        return chunk -> selector.send(chunk, rows, listRows(hashes(chunk, key), range, rows), sink);
     }
 
     /** Passes on the rows that no two slices have. */
     static Sink withoutCommonRows(SliceKey key, Sink sink) {
-        return key.by() == SliceBy.COVERAGE ? passing(key, 1, its -> its != EVERY_SLICE, sink) : sink;
-    }
-
-    private static Sink passing(SliceKey key, int slices, IntPredicate wanted, Sink sink) {
+        if (key.by() != SliceBy.COVERAGE) return sink;
         var selector = new Selector();
         return chunk -> {
-            int[] rows = sliceOfEachRow(chunk, key, slices);
-            int count = 0;
-            for (int row = 0; row < rows.length; row++) if (wanted.test(rows[row])) rows[count++] = row;
-            selector.send(chunk, rows, count, sink);
+            long[] hashes = hashes(chunk, key);
+            int[] rows = IntStream.range(0, chunk.size())
+                    .filter(row -> hashes[row] != EVERYWHERE)
+                    .toArray();
+            selector.send(chunk, rows, rows.length, sink);
         };
     }
 
-    /** A slice is a range of the hash, so it shares keys only with its neighbours in any other slicing. */
-    private static int[] sliceOfEachRow(Chunk rows, SliceKey key, int slices) {
+    /** Lists a range's rows, with no branch to mispredict, and returns how many there are. */
+    private static int listRows(long[] hashes, KeyRange range, int[] rows) {
+        long start = range.start();
+        long last = range.end() - 1;
+        int count = 0;
+        for (int row = 0; row < hashes.length; row++) {
+            long hash = hashes[row];
+            rows[count] = row;
+            count += (int) ((hash | ~((hash - start) | (last - hash))) >>> 63);
+        }
+        return count;
+    }
+
+    private static long[] hashes(Chunk rows, SliceKey key) {
         var hashes = new long[rows.size()];
         for (int column : key.columns())
             if (key.by() == SliceBy.VALUES) addColumn(rows.column(column), hashes);
             else hashBlocks(rows.column(column), hashes);
-        var sliceOf = new int[rows.size()];
-        for (int row = 0; row < sliceOf.length; row++) sliceOf[row] = (int) (((hashes[row] >>> 32) * slices) >>> 32);
+        for (int row = 0; row < hashes.length; row++) hashes[row] >>>= Integer.SIZE;
         if (key.by() == SliceBy.COVERAGE) {
             long[] shapes = rows.column(key.columns().getFirst()).lane(Vector.SHAPE);
-            for (int row = 0; row < sliceOf.length; row++)
-                if ((shapes[row] & (Net.V6 - 1)) < blockBits(shapes[row])) sliceOf[row] = EVERY_SLICE;
+            for (int row = 0; row < hashes.length; row++)
+                if ((shapes[row] & (Net.V6 - 1)) < blockBits(shapes[row])) hashes[row] = EVERYWHERE;
         }
-        return sliceOf;
+        return hashes;
     }
 
     /** A null hashes as the zero that stands in for it. */

@@ -2,6 +2,7 @@ package dev.braid.operators.node;
 
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameWriter;
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.SliceKey;
 import dev.braid.operators.vector.Sink;
 import dev.braid.wire.Rope;
@@ -41,7 +42,8 @@ public final class StateWriter {
     }
 
     private Sink filtered(Sink sink) {
-        Sink share = sliceKey == null || slices == 1 ? sink : Slicer.keeping(sliceKey, slice, slices, sink);
+        Sink share =
+                sliceKey == null || slices == 1 ? sink : Slicer.keeping(sliceKey, new KeyRange(slice, slices), sink);
         return chunk -> {
             pause.run();
             share.push(chunk);

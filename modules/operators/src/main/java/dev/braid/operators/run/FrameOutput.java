@@ -6,6 +6,7 @@ import dev.braid.operators.node.OperatorNode;
 import dev.braid.operators.node.ResultLimitNode;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.Slicer;
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.SliceKey;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Table;
@@ -27,8 +28,8 @@ final class FrameOutput {
         writer = new FrameWriter(coding);
         this.coding = coding;
         rows.feed(chunk -> {
-            writer.push(chunk);
-            if (kept != null) kept.append(chunk);
+            if (kept == null) writer.push(chunk);
+            else kept.append(chunk);
         });
     }
 
@@ -42,19 +43,17 @@ final class FrameOutput {
         return limit == null || limit.moreRows() == 0 ? frame : FrameWriter.withMoreRows(frame, limit.moreRows());
     }
 
-    /** Keeps the next frame's rows as well, so that they can be divided without decoding it. */
+    /** Keeps the next window's rows for {@link #divideKept}, and writes none of them to its frame. */
     void keepRows(Shape shape) {
         kept = new Table(shape.blankColumns()).reserve(lastKept + lastKept / 8);
     }
 
-    /** For each number of slices, the parts that {@link Slicer} would make of the last frame. */
-    List<List<byte[]>> divideKept(SliceKey key, List<Integer> sliceCounts) {
+    /** What {@link Slicer} would make of a frame with the kept rows. */
+    List<byte[]> divideKept(SliceKey key, List<KeyRange> ranges) {
         Chunk rows = Objects.requireNonNull(kept).rows();
         kept = null;
         lastKept = rows.size();
-        return sliceCounts.stream()
-                .map(slices -> Slicer.slice(rows, key, slices, coding))
-                .toList();
+        return Slicer.slice(rows, key, ranges, coding);
     }
 
     long bytes() {

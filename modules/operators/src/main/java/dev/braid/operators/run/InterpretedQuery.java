@@ -20,6 +20,7 @@ import dev.braid.operators.codec.FrameWriter;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.Slicer;
 import dev.braid.operators.node.WindowContext;
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.Outputs;
@@ -33,9 +34,7 @@ import dev.braid.operators.vector.Boxes;
 import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Vector;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -108,23 +107,17 @@ public final class InterpretedQuery implements CompiledQuery {
             }
 
             @Override
-            public Divided run(long window, List<Batch> batches, List<Integer> sliceCounts) {
-                if (sliceCounts.isEmpty()) return new Divided(run(window, batches), Map.of());
+            public List<byte[]> run(long window, List<Batch> batches, List<KeyRange> ranges) {
+                if (ranges.contains(KeyRange.ALL)) return withWhole(run(window, batches), ranges);
                 Prepared it = prepare(stage);
                 List<FrameOutput> outputs = idle().outputs;
                 for (int i = 0; i < outputs.size(); i++) outputs.get(i).keepRows(it.section(i));
-                byte[] frame = run(window, batches);
-                List<List<List<byte[]>>> sections = IntStream.range(0, outputs.size())
-                        .mapToObj(i -> outputs.get(i).divideKept(it.program().sliceKey(i), sliceCounts))
-                        .toList();
-                var parts = new HashMap<Integer, List<byte[]>>();
-                for (int count : sliceCounts)
-                    parts.put(
-                            count,
-                            it.joined(sections.stream()
-                                    .map(section -> section.get(sliceCounts.indexOf(count)))
-                                    .toList()));
-                return new Divided(frame, parts);
+                run(window, batches);
+                List<byte[]> parts = it.joined(IntStream.range(0, outputs.size())
+                        .mapToObj(i -> outputs.get(i).divideKept(it.program().sliceKey(i), ranges))
+                        .toList());
+                for (byte[] part : parts) Limits.checkFrame(part.length);
+                return parts;
             }
 
             @Override
@@ -138,6 +131,14 @@ public final class InterpretedQuery implements CompiledQuery {
                 return Limits.lifted(() -> LateRows.byWindow(arrivals, schema).entrySet().stream()
                         .map(own -> run(own.getKey(), own.getValue()))
                         .toList());
+            }
+
+            private List<byte[]> withWhole(byte[] frame, List<KeyRange> ranges) {
+                var others = new ArrayList<>(ranges);
+                others.remove(KeyRange.ALL);
+                var parts = new ArrayList<byte[]>(others.isEmpty() ? List.of() : slice(stage, frame, others));
+                parts.add(ranges.indexOf(KeyRange.ALL), frame);
+                return parts;
             }
 
             private Pipeline idle() {
@@ -183,7 +184,10 @@ public final class InterpretedQuery implements CompiledQuery {
             case Partitioning.Whole _ -> rows;
             case Partitioning.ByKeys(SliceKey key) -> {
                 var writer = new FrameWriter(Coding.QUICK);
-                it.shapes().get(operator).newReader().read(rows, Slicer.keeping(key, slice, slices, writer));
+                it.shapes()
+                        .get(operator)
+                        .newReader()
+                        .read(rows, Slicer.keeping(key, new KeyRange(slice, slices), writer));
                 yield writer.take();
             }
             case Partitioning.Unknown _ -> throw new QueryLimitException("its table can't be divided among slices");
@@ -196,14 +200,14 @@ public final class InterpretedQuery implements CompiledQuery {
     }
 
     @Override
-    public List<byte[]> slice(int stage, byte[] frame, int slices) {
-        if (slices == 1) return List.of(frame);
+    public List<byte[]> slice(int stage, byte[] frame, List<KeyRange> ranges) {
+        if (ranges.equals(List.of(KeyRange.ALL))) return List.of(frame);
         Prepared producer = prepare(stage);
         List<byte[]> sections = producer.isBundled() ? Bundles.split(frame) : List.of(frame);
         var shares = new ArrayList<List<byte[]>>();
         for (int i = 0; i < sections.size(); i++) {
             Coding its = producer.isBundled() ? FrameReader.coding(sections.get(i)) : coding;
-            shares.add(Slicer.slice(producer.section(i), producer.program().sliceKey(i), sections.get(i), slices, its));
+            shares.add(Slicer.slice(producer.section(i), producer.program().sliceKey(i), sections.get(i), ranges, its));
         }
         return producer.joined(shares);
     }

@@ -5,6 +5,7 @@ import dev.braid.operators.codec.Coding;
 import dev.braid.operators.node.CanonicalFrames;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.Slicer;
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.SliceKey;
@@ -30,7 +31,7 @@ public final class LatestCompactor implements Compactor {
     @Override
     public List<byte[]> frames(int parts) {
         byte[] whole = CanonicalFrames.canonical(shape, rows::sendAll);
-        return parts == 1 ? List.of(whole) : Slicer.slice(shape, key, whole, parts, Coding.DENSE);
+        return parts == 1 ? List.of(whole) : Slicer.slice(shape, key, whole, KeyRange.ALL.split(parts), Coding.DENSE);
     }
 
     @Override

@@ -11,6 +11,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import java.util.ArrayList;
@@ -157,10 +158,9 @@ public final class Dataflow {
         List<Replica> serving = replicas(query.id(), stage, zone).stream()
                 .filter(Replica::serving)
                 .toList();
-        int slices = serving.isEmpty() ? 0 : serving.getFirst().partition().slices();
         var producers = new ArrayList<Producer>();
-        for (int slice = 0; slice < slices; slice++) {
-            var partition = new Partition(query.id(), stage, zone, slice, slices);
+        for (KeyRange range : catalog.placement().ranges(query.id(), stage, zone)) {
+            var partition = new Partition(query.id(), stage, zone, range.slice(), range.slices());
             List<NodeId> nodes = nearestFirst(serving.stream()
                     .filter(replica -> replica.partition().equals(partition))
                     .map(Replica::node)

@@ -46,8 +46,12 @@ public record FrameEnvelope(Coverage coverage, byte[] payload, List<byte[]> late
 
     /** One for each slice of its consumer. */
     public List<FrameEnvelope> divide(Function<byte[], List<byte[]>> slicer) {
-        List<byte[]> payloads = slicer.apply(payload);
-        List<List<byte[]>> lateParts = late.stream().map(slicer).toList();
+        return ofParts(
+                coverage, slicer.apply(payload), late.stream().map(slicer).toList());
+    }
+
+    /** One for each payload. Each of the late frames comes divided in the same way. */
+    public static List<FrameEnvelope> ofParts(Coverage coverage, List<byte[]> payloads, List<List<byte[]>> lateParts) {
         return IntStream.range(0, payloads.size())
                 .mapToObj(slice -> new FrameEnvelope(
                         coverage,

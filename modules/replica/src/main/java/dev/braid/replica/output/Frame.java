@@ -1,51 +1,69 @@
 package dev.braid.replica.output;
 
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.replica.flow.FrameEnvelope;
 import dev.braid.replica.flow.QueryCode;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A window's output: whole, and divided for consumers that run in slices. Built off the loop. */
-public record Frame(long window, byte[] whole, Map<Integer, List<byte[]>> divisions) {
+/** A window's output, as the key ranges that consumers have wanted. Only a site stage's may lack the whole. Built off the loop. */
+public record Frame(long window, SortedMap<KeyRange, byte[]> parts) {
     public static Frame whole(long window, byte[] whole) {
-        return new Frame(window, whole, Map.of());
+        return new Frame(window, new TreeMap<>(Map.of(KeyRange.ALL, whole)));
     }
 
-    public static Frame divided(
-            long window, FrameEnvelope envelope, QueryCode code, int stage, List<Integer> partCounts) {
-        var divisions = new HashMap<Integer, List<byte[]>>();
-        for (int count : partCounts)
-            divisions.put(
-                    count,
-                    envelope.divide(rows -> code.get().slice(stage, rows, count)).stream()
-                            .map(FrameEnvelope::encode)
-                            .toList());
-        return new Frame(window, envelope.encode(), divisions);
+    /** An envelope for each range. */
+    public static Frame of(long window, List<KeyRange> ranges, List<FrameEnvelope> envelopes) {
+        var parts = new TreeMap<KeyRange, byte[]>();
+        for (int i = 0; i < ranges.size(); i++)
+            parts.put(ranges.get(i), envelopes.get(i).encode());
+        return new Frame(window, parts);
     }
 
-    /** {@code payloads} has the envelope's rows, divided for some numbers of slices. It must have no late rows. */
-    public static Frame of(long window, FrameEnvelope envelope, Map<Integer, List<byte[]>> payloads) {
-        var divisions = new HashMap<Integer, List<byte[]>>();
-        payloads.forEach((count, parts) -> divisions.put(
-                count,
-                parts.stream()
-                        .map(payload -> new FrameEnvelope(envelope.coverage(), payload).encode())
-                        .toList()));
-        return new Frame(window, envelope.encode(), divisions);
+    public byte[] whole() {
+        return Objects.requireNonNull(parts.get(KeyRange.ALL));
     }
 
-    /** Null if it was not divided into so many. */
-    byte @Nullable [] part(int part, int parts) {
-        if (parts == 1) return whole;
-        List<byte[]> division = divisions.get(parts);
-        return division == null ? null : division.get(part);
+    /** With those of these ranges too that it can be divided into. */
+    public Frame divided(List<KeyRange> ranges, QueryCode code, int stage) {
+        var bySource = new TreeMap<KeyRange, List<KeyRange>>();
+        for (KeyRange range : ranges)
+            if (!parts.containsKey(range) && sourceOf(range) instanceof KeyRange source)
+                bySource.computeIfAbsent(source, _ -> new ArrayList<>()).add(range);
+        Frame divided = this;
+        for (var source : bySource.entrySet()) {
+            List<KeyRange> wanted = source.getValue();
+            FrameEnvelope envelope = FrameEnvelope.decode(Objects.requireNonNull(parts.get(source.getKey())));
+            divided = divided.with(
+                    of(window, wanted, envelope.divide(rows -> code.get().slice(stage, rows, wanted))));
+        }
+        return divided;
+    }
+
+    /** The narrowest part that has all of a range's keys, if one has. */
+    @Nullable
+    KeyRange sourceOf(KeyRange range) {
+        KeyRange source = null;
+        for (KeyRange held : parts.keySet())
+            if (held.contains(range) && (source == null || held.slices() > source.slices())) source = held;
+        return source;
+    }
+
+    /** With the parts of another frame of its window too. */
+    Frame with(Frame other) {
+        var all = new TreeMap<>(parts);
+        all.putAll(other.parts);
+        return new Frame(window, all);
     }
 
     long bytes() {
-        long bytes = whole.length;
-        for (List<byte[]> division : divisions.values()) for (byte[] part : division) bytes += part.length;
+        long bytes = 0;
+        for (byte[] part : parts.values()) bytes += part.length;
         return bytes;
     }
 }

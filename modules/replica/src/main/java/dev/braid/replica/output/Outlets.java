@@ -1,7 +1,7 @@
 package dev.braid.replica.output;
 
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.overlay.FrameStreams;
-import dev.braid.replica.flow.FrameEnvelope;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.flow.StreamName;
 import dev.braid.replica.resources.Worker;
@@ -50,29 +50,18 @@ public final class Outlets {
         return outflow;
     }
 
-    /** Into how many parts consumers want frames divided. */
-    public List<Integer> partCounts() {
-        var counts = new ArrayList<Integer>();
-        for (Outflow outflow : outflows) {
-            int parts = outflow.name.parts();
-            if (parts > 1 && !counts.contains(parts)) counts.add(parts);
-        }
-        return counts;
+    /** The key ranges that consumers read, or the whole if there is none. */
+    public List<KeyRange> ranges() {
+        var ranges = new TreeSet<KeyRange>();
+        for (Outflow outflow : outflows) ranges.add(outflow.range);
+        return ranges.isEmpty() ? List.of(KeyRange.ALL) : List.copyOf(ranges);
     }
 
-    public void publish(Frame frame) {
-        long window = frame.window();
+    public void publish(Frame made) {
+        long window = made.window();
+        Frame frame = cache.get(window) instanceof Frame cached ? cached.with(made) : made;
         cache.put(frame, code.isProtected());
-        for (Outflow outflow : outflows) {
-            if (!outflow.wants.contains(window)) continue;
-            byte[] bytes = frame.part(outflow.name.part(), outflow.name.parts());
-            if (bytes == null) {
-                divide(frame);
-            } else {
-                outflow.wants.remove(window);
-                outflow.outlet.offer(window, bytes);
-            }
-        }
+        for (Outflow outflow : outflows) if (outflow.wants.contains(window)) outflow.serve(frame);
     }
 
     public boolean has(long window) {
@@ -133,10 +122,10 @@ public final class Outlets {
     }
 
     private void startDividing(Frame frame, Runnable then) {
-        List<Integer> counts = partCounts();
+        List<KeyRange> ranges = ranges();
         worker.run(
                 needed(frame.window()) && worker.mayBeLive(frame.window()),
-                () -> Frame.divided(frame.window(), FrameEnvelope.decode(frame.whole()), code, stage, counts),
+                () -> frame.divided(ranges, code, stage),
                 divided -> {
                     dividing.remove(frame.window());
                     publish(divided);
@@ -145,12 +134,12 @@ public final class Outlets {
     }
 
     private final class Outflow implements FrameStreams.Source {
-        final StreamName name;
+        final KeyRange range;
         final FrameStreams.Outlet outlet;
         final TreeSet<Long> wants = new TreeSet<>();
 
         Outflow(StreamName name, FrameStreams.Outlet outlet) {
-            this.name = name;
+            range = new KeyRange(name.part(), name.parts());
             this.outlet = outlet;
         }
 
@@ -158,8 +147,16 @@ public final class Outlets {
         public void want(long window) {
             wants.add(window);
             Frame cached = cache.get(window);
-            if (cached != null) publish(cached);
+            if (cached != null) serve(cached);
             else wanted.accept(window);
+        }
+
+        void serve(Frame frame) {
+            if (frame.parts().get(range) instanceof byte[] part) {
+                wants.remove(frame.window());
+                outlet.offer(frame.window(), part);
+            } else if (frame.sourceOf(range) != null) divide(frame);
+            else wanted.accept(frame.window());
         }
 
         @Override

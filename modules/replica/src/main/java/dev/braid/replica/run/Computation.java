@@ -4,6 +4,7 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.TableUse;
 import dev.braid.operators.FrozenState;
 import dev.braid.operators.StageRunner;
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.vector.Limits;
 import dev.braid.replica.Coverage;
 import dev.braid.replica.flow.FrameEnvelope;
@@ -42,7 +43,7 @@ final class Computation {
             List<Seed> seeds,
             List<Delivery> deliveries,
             Ending ending,
-            List<Integer> partCounts) {}
+            List<KeyRange> ranges) {}
 
     /** What came of it. The digest is the whole frame's. */
     record Result(
@@ -114,8 +115,8 @@ final class Computation {
                     running.optionalInputs(),
                     running.needsOptionalInputs());
         long window = running.window();
-        Frame frame =
-                Frame.divided(window, new FrameEnvelope(covered, running.finish()), code, stage, step.partCounts());
+        Frame frame = Frame.whole(window, new FrameEnvelope(covered, running.finish()).encode())
+                .divided(step.ranges(), code, stage);
         return new Result(
                 frozen,
                 frame,

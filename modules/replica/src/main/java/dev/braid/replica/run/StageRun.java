@@ -397,7 +397,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
                 List.of(),
                 goal == Goal.UPKEEP ? List.of() : takeReady(),
                 ending,
-                assignment.outlets.partCounts());
+                assignment.outlets.ranges());
 
         advanceOwed = false;
         hand(step, due);

@@ -2,6 +2,7 @@ package dev.braid.replica.run;
 
 import dev.braid.catalog.Partition;
 import dev.braid.cluster.NodeId;
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.Stage;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.replica.flow.Producer;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * What a run reads from one zone over one edge. Windows are counted as the consumer's, so with the edge's lag added. A
@@ -68,12 +70,16 @@ final class ZoneInput {
 
     /** Subscribes to the zone's producers, or follows a change in them. */
     void connect(List<Producer> producers) {
-        if (producers.size() == slices.size()) {
+        if (rangesOf(producers.stream()).equals(rangesOf(slices.stream().map(slice -> slice.producer)))) {
             for (int i = 0; i < slices.size(); i++) slices.get(i).follow(producers.get(i));
             return;
         }
         close();
         for (Producer producer : producers) slices.add(new Slice(producer));
+    }
+
+    private static List<KeyRange> rangesOf(Stream<Producer> producers) {
+        return producers.map(producer -> producer.partition().range()).toList();
     }
 
     /** The next window to be taken. */

@@ -4,7 +4,7 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Site;
 import dev.braid.ingest.SealedLog;
-import dev.braid.operators.SiteRunner;
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.Stage;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.platform.Loop;
@@ -193,8 +193,8 @@ final class SiteStage {
             }
             release = released;
             if (equals(old)) replays.add(1);
-            List<Integer> partCounts = outlets.partCounts();
-            worker.run(urgent, sealed.window(), () -> frameOf(sealed, partCounts), frame -> {
+            List<KeyRange> ranges = outlets.ranges();
+            worker.run(urgent, sealed.window(), () -> frameOf(sealed, ranges), frame -> {
                 outlets.publish(frame);
                 worker.endWindow();
                 finish();
@@ -211,16 +211,16 @@ final class SiteStage {
             worker.run(true, runners::prepare, _ -> finish());
         }
 
-        private Frame frameOf(SealedLog.SealedWindow sealed, List<Integer> partCounts) {
-            SiteRunner.Divided rows = runners.use(runner -> runner.run(sealed.window(), sealed.batches(), partCounts));
+        private Frame frameOf(SealedLog.SealedWindow sealed, List<KeyRange> ranges) {
+            List<byte[]> rows = runners.use(runner -> runner.run(sealed.window(), sealed.batches(), ranges));
             List<byte[]> late = feedsTable && !sealed.arrivals().isEmpty()
                     ? runners.use(runner -> runner.runLate(sealed.arrivals()))
                     : List.of();
-            var envelope = new FrameEnvelope(
-                    Coverage.of(partition.zone(), stream, sealed.missingSources()), rows.frame(), late);
-            return late.isEmpty()
-                    ? Frame.of(sealed.window(), envelope, rows.parts())
-                    : Frame.divided(sealed.window(), envelope, code, partition.stage(), partCounts);
+            List<List<byte[]>> lateParts = late.stream()
+                    .map(frame -> code.get().slice(partition.stage(), frame, ranges))
+                    .toList();
+            Coverage coverage = Coverage.of(partition.zone(), stream, sealed.missingSources());
+            return Frame.of(sealed.window(), ranges, FrameEnvelope.ofParts(coverage, rows, lateParts));
         }
 
         private void finish() {

@@ -176,6 +176,7 @@ public final class StageReplica {
                 assignment.inputBytes.mean(),
                 outputBytes.mean(),
                 assignment.stateBytes(),
+                assignment.headroom.limitPercent(),
                 needsFrom,
                 restartPoints.checkpointWindows(),
                 null);

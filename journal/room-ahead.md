@@ -1,0 +1,55 @@
+# Room made ahead, one key range at a time
+
+## The problem
+
+A zone's slices were all of one size, so any split moved all of the zone's state at once: 165 MiB and 16 new replicas, in [the runs that failed](scale.md#half-of-the-target). It came when
+a forecast of the load said so, which was when CPU was shortest. One hot key range doubled every slice, and with them every trio's streams. A slice was split at a quarter of the heap, and paused at a half,
+so a load that doubled left it nothing. The fixed limits played no part at all, and stopped a stage that had seemed cool. A trio wrote each frame whole, and then again for each number of slices.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Spread every stage over its region's nodes from the start | Not built. A stream from each trio to each slice costs more than Lanternet's region stages do, which take 10 to 25 ms. The planner can't tell which stages will have many keys. |
+| 64 fixed ranges, with any set of them on a node | Not built. A node's set would have to be one runner, one stream and one checkpoint, or pay 64 times for each. A set that changes by a range is a new partition anyway, since its frames differ. |
+| **Slices of different sizes, each split or merged by itself** | Chosen |
+
+A slice was already a range of a hash, named by its place among so many equal ones, and state was already [copied by range](key-ranges.md). So 1/2, 3/4 and 4/4 can serve together, and no stored format changed.
+
+- **A slice keeps room for twice its load.** It is split above 100 ms a window, a sixth of the heap or 40% of a fixed limit. The forecast is gone: a load that rises by half every 30 s keeps every slice under 150 ms without it (`LivenessTest`).
+- **Only its own keys move,** to eight new slices at most, and a region has one such split at a time. With 8 slices that is an eighth of the state and of the extra streams.
+- **A split that gained nothing isn't repeated,** now also for size. A table that every slice holds whole used to be split until the nodes ran out.
+- **A trio encodes only the ranges that are read.** A retained range can be divided further. One that spans several is computed again from the log, which only a merge needs, when there is little to do.
+
+Two reactive rules stay, against the plan. A slice that needs half a second a window, or has outgrown its heap, is still split at once. No room covers a tenfold surge, and without them it would never catch up.
+
+## What went wrong on the way
+
+- **Listing the slices that have replicas would have given wrong answers.** With equal slices, a consumer knew how many to wait for. A slice whose nodes have both been removed has no entry, and would
+  have been passed over. `KeyRange.completed` fills such gaps in the same way on every node, and a property test guards it.
+- Neighbours' peaks expire a second apart, so one pair merged first, and the new slice then needed five cool minutes of its own. It now takes over their peak.
+- At the lower threshold, a stage of 1.2 s went to 16 slices in one step, and its 32 replicas took every node of the region. Hence eight.
+
+## What it gained
+
+`SliceSpeed`, the site stage of `anomalies` on 400,000 rows, in four ranges, as a multiple of the time for the whole frame. Three runs each on a busy machine:
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| 38dce010: whole, and again in parts | 1.43 | 1.29 | 1.46 |
+| By range alone | 1.21 | 1.29 | 1.24 |
+
+The floor is about 1.05, for the hash. The rest is a copy of the sorted rows, which an aggregate could skip by dividing its groups' numbers before it fetches them. Retained frames take half the room.
+
+## Not built: a bounded fan-in
+
+A slice still subscribes to every trio of its region. With T trios, S slices, two senders and two replicas, an edge has 4 T S flows: 3,456 at 54 trios and 16 slices. A slice's node has 2 T of them, and a trio's member 2 S.
+
+The next step is a tier of *combiners*: a stage with no history, whose zone is a group of about eight nearby trios and whose program is `Input, Merge`. Partial aggregates merge to the same bytes in any grouping, so it changes no result,
+and can be added when a region passes 16 trios. A trio then has 2 streams for each sender, a combiner 16 in and 2 S out, and a slice 2 T / 8. That is 4 T + T S / 2 flows, or 648. The prices:
+
+- One more hop, decoding, merging and encoding. By the region stage of the queries by prefix, which does just that, it costs about 70 ns a row for each replica, or a third more for that job.
+- Sites share few keys when prefixes are many, so it saves few bytes.
+- It needs a new scope in `Zones`, in suspensions and in a frame's coverage, and a version's trios must fix its groups.
+
+Bundling a node pair's frames into one packet attacks the same cost with no hop. So first count, in the simulator at 390 and 1,000 nodes with sliced stages, what a slice's node still pays for each trio.
