@@ -19,7 +19,7 @@ that runs anyway adds about 20. So the unit to save is the waking, and a timer t
 | The CPU of the loop, ms/s, with the counters | 16.3 | 12.4 | | |
 
 Idle is 15 nodes with Lanternet's queries and no probe. The main job is 27 nodes with 22 probes each. There the rest is the trio's: 79 wakings for
-records and 25 for syncs took 37 of the loop's 61 ms/s, against 14 for the three rows above. So our first guess, that the overlay was the
+records and 25 for syncs took 37 of the loop's 61 ms/s, against 15 for the three rows above. So our first guess, that the overlay was the
 main job's largest cost, holds only for an idle node.
 
 ## The floor
@@ -35,7 +35,7 @@ nodes need one beat each way. An idle node had 9.5 packets of frames and copies 
 | A cursor rides on the acknowledgement of every second small frame. It used to go in a round of its own, every 2 s. | With the next row, 5 packets a second |
 | Cursors and beats ask for no answer for 1.2 s, so the next second's packet carries it. | 2 more inside the site, and most alarms |
 | A node has one alarm for all held acknowledgements, and alarms move when their cause has gone. | With the last row, 10 wakings |
-| The three ticks share [one beat](../modules/platform/src/main/java/dev/braid/platform/Beat.java). Control's beats to a mate then share a packet with the overlay's. | 2 wakings |
+| The three ticks share [one beat](../modules/platform/src/main/java/dev/braid/platform/Beat.java). | 2 wakings |
 | A tick leaves a calm peer or subscription alone. | 40 flushes and 10 settlings, which are 1.4 ms/s |
 | A pledge with no ceilings gets no answer. | 2 packets on a node with no replica |
 | A late answer ends the detours that its silence opened, inside a region. They stayed for 10 s, with copies and probes. | 6 to 8 packets on a busy machine, and none on a quiet one |
