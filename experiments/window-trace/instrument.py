@@ -45,7 +45,7 @@ open('modules/wire/src/main/java/dev/braid/wire/Trace.java', 'w').write(TRACE)
 SITE = 'dev.braid.replica.flow.StreamName.whole(partition).key().name()'
 RUN = 'dev.braid.replica.flow.StreamName.whole(assignment.partition).key().name()'
 stamp('replica/site/SiteStage', 'last = window;', '"sealed"', SITE, 'window', '0')
-stamp('replica/site/SiteStage', 'List<Integer> partCounts) {', '"work"', SITE, 'sealed.window()', '0')
+stamp('replica/site/SiteStage', 'List<KeyRange> ranges) {', '"work"', SITE, 'sealed.window()', '0')
 stamp('replica/run/StageRun', 'advanceOwed = false;', 'step.ending() != Computation.Ending.STAY_OPEN ? "finish" : "feed"', RUN, 'next', '0')
 stamp('replica/run/StageRun', 'Frame frame = result.frame();', '"finished"', RUN, 'next', '0')
 stamp('overlay/stream/Publication', 'entry.frame = frame;', '"offer"', 'key.name()', 'window', 'bytes.length')
