@@ -571,6 +571,7 @@ components:
         last: {type: boolean}
         rows: {type: array, maxItems: 1000000, items: {type: object, description: The stream's columns}}
         one_off: {type: string, readOnly: true, description: The identity of a one-off request.}
+        saved_as: {type: string, readOnly: true, description: The stored batch of a one-off or a relay.}
         late_windows: {type: array, readOnly: true, items: {type: integer, format: int64}}
         arrived: {type: integer, format: int64, readOnly: true, description: The sealed window in which its late rows arrived.}
     Receipt:
@@ -582,6 +583,7 @@ components:
         open_from: {type: integer, format: int64}
         ingest: {type: array, items: {type: string}, description: "The source's own trio, if this node is not in it."}
         rejected: {type: array, items: {type: object, properties: {row: {type: integer}, error: {type: string}}}}
+        note: {type: string, description: The request was saved before its stream gained a column.}
     Window:
       type: object
       required: [query, window, late, missing_sources, rows]

@@ -186,6 +186,7 @@ public final class Receipts {
 
     /** @param repeat it was here already, so the peers have most likely been sent its bytes too */
     void await(Label label, byte[] bytes, boolean repeat, Consumer<SaveOutcome> reply) {
+        if (waiting.isEmpty()) pulse.wake();
         Waiting batch = waiting.get(label.key());
         if (batch == null) {
             batch = new Waiting(
