@@ -92,7 +92,9 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [overload](overload.md), [background-work](background-work.md) | Who gets a node's cores, and why retries don't multiply |
 | [cost](cost.md) | The cost of a row |
 | [node-runtime](node-runtime.md) | Threads, the JVM, and what an idle node costs |
-| [cold-start](cold-start.md) | Starting under full load |
+| [requests](requests.md) | What a request costs, Netty's transports, timers, and one connection for many sources |
+| [cold-start](cold-start.md), [warm-start](warm-start.md) | Starting under full load, and what the JVM's cache should learn |
+| [shards](shards.md) | A design for a node that uses all its cores |
 | [scale](scale.md) | What held on separate machines, and what did not |
 
 ## Bugs
