@@ -38,8 +38,12 @@ public record ClusterFile(
     /** PEM files. */
     public record Tls(Path certificate, Path key) {}
 
-    /** The {@code host:port} addresses that a node listens on. */
-    public record Bind(String peer, String http) {}
+    /** The {@code host:port} addresses that a node listens on. Few serve PostgreSQL's protocol. */
+    public record Bind(String peer, String http, @Nullable String postgres) {
+        public Bind(String peer, String http) {
+            this(peer, http, null);
+        }
+    }
 
     /** A cluster with default settings and no files. */
     public static ClusterFile of(Topology topology, byte[] secret, String sql) {

@@ -95,12 +95,14 @@ final class ClusterFileReader {
     }
 
     private Node node(Setting node, String site) {
-        node.allowing("name", "peer", "http", "peer_bind", "http_bind");
+        node.allowing("name", "peer", "http", "peer_bind", "http_bind", "postgres");
         var id = new NodeId(unique("node", name(node.get("name")), node.get("name")));
         String peer = address("peer address", node.get("peer"));
         String http = address("http address", node.get("http"));
-        var bind = new ClusterFile.Bind(bind(node.find("peer_bind"), peer), bind(node.find("http_bind"), http));
-        if (!bind.peer().equals(peer) || !bind.http().equals(http)) binds.put(id, bind);
+        String postgres = node.find("postgres") instanceof Setting given ? bind(given, "") : null;
+        var bind =
+                new ClusterFile.Bind(bind(node.find("peer_bind"), peer), bind(node.find("http_bind"), http), postgres);
+        if (!bind.equals(new ClusterFile.Bind(peer, http))) binds.put(id, bind);
         return new Node(id, site, peer, http);
     }
 

@@ -105,7 +105,7 @@ final class Doorkeeper {
             throw new Refusal(403, "a change made with a login needs the header X-Braid-Console");
     }
 
-    private Pass check(String text) {
+    Pass check(String text) {
         Pass pass = verified.get(text);
         if (pass == null) pass = verify(text);
         Token token = pass.token();

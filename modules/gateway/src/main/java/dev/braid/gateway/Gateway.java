@@ -9,6 +9,7 @@ import dev.braid.gateway.http.Refusal;
 import dev.braid.gateway.http.Request;
 import dev.braid.gateway.metrics.NodeMetrics;
 import dev.braid.history.ask.Questions;
+import dev.braid.history.postgres.Admission;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,11 @@ public final class Gateway implements HttpServer.Handler {
     /** Tokens and streams that none of these secrets signed stop working. */
     public void secrets(List<byte[]> secrets) {
         doorkeeper.secrets(secrets);
+    }
+
+    /** The rule of {@code POST /v1/select}, for clients of another protocol. */
+    public Admission admission() {
+        return selects;
     }
 
     /** Sources that were refused must not be taken for silent. */
@@ -99,8 +105,7 @@ public final class Gateway implements HttpServer.Handler {
         } else if (path.equals(List.of("windows"))) {
             eventStreams.serveSeveral(exchange, admitListener(exchange));
         } else if (path.equals(List.of("select"))) {
-            selects.serve(
-                    exchange, doorkeeper.admit(exchange).require(Role.READ).requireAllSites());
+            selects.serve(exchange, doorkeeper.admit(exchange));
         } else if (path.equals(List.of("session"))) {
             sessions.serve(exchange);
         } else {

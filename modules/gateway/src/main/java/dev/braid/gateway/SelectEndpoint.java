@@ -1,6 +1,7 @@
 package dev.braid.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.braid.gateway.access.Role;
 import dev.braid.gateway.http.Exchange;
 import dev.braid.gateway.http.Json;
 import dev.braid.gateway.http.Refusal;
@@ -9,6 +10,7 @@ import dev.braid.history.ask.Questions;
 import dev.braid.history.job.Answer;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.ValueType;
+import dev.braid.history.postgres.Admission;
 import dev.braid.wire.WireReader;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
@@ -18,15 +20,38 @@ import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** {@code POST /v1/select}. A client cancels its question by hanging up. */
-record SelectEndpoint(Questions questions, Doorkeeper doorkeeper, Executor loop) {
+record SelectEndpoint(Questions questions, Doorkeeper doorkeeper, Executor loop) implements Admission {
     /** Every row repeats the columns' names. */
     private static final long MOST_NAME_BYTES = 2L * Answer.MOST_BYTES;
 
+    @Override
+    public void admit(String token) {
+        try {
+            CompletableFuture.runAsync(() -> requireReader(doorkeeper.check(token)), loop)
+                    .join();
+        } catch (CompletionException e) {
+            if (!(e.getCause() instanceof Refusal refusal)) throw e;
+            Unanswered.Cause cause = switch (refusal.status()) {
+                case 401 -> Unanswered.Cause.NOT_ADMITTED;
+                case 403 -> Unanswered.Cause.FORBIDDEN;
+                default -> Unanswered.Cause.UNAVAILABLE;
+            };
+            throw new Unanswered(cause, String.valueOf(refusal.getMessage()));
+        }
+    }
+
+    private static void requireReader(Doorkeeper.Pass pass) {
+        pass.require(Role.READ).requireAllSites();
+    }
+
     void serve(Exchange exchange, Doorkeeper.Pass pass) {
+        requireReader(pass);
         if (!exchange.request().method().equals("POST")) throw Gateway.onlyMethods(exchange, "POST");
         exchange.header(HttpHeaderNames.CACHE_CONTROL, "no-store").readBody(Questions.MOST_SQL_BYTES, body -> {
             Question question = questions.ask(textOf(body.take()), Questions.Wanted.ROWS);

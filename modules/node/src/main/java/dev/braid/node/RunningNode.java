@@ -16,6 +16,7 @@ import dev.braid.gateway.metrics.NodeMetrics;
 import dev.braid.history.History;
 import dev.braid.history.job.Caps;
 import dev.braid.history.keep.LiveResults;
+import dev.braid.history.postgres.PostgresServer;
 import dev.braid.node.shell.DataDirectory;
 import dev.braid.node.shell.HostPort;
 import dev.braid.node.shell.NettyLoop;
@@ -58,6 +59,7 @@ public final class RunningNode implements AutoCloseable {
     private final Path data;
     private final NodeMetrics metrics = new NodeMetrics();
     private final WarmUp warmUp;
+    private final @Nullable PostgresServer postgres;
     private final NettyLoop loop;
     private final DataDirectory disk;
     private final List<FileWatch<?>> watches = new ArrayList<>();
@@ -74,14 +76,13 @@ public final class RunningNode implements AutoCloseable {
         secretsInUse = cluster.secrets();
         warmUp = shell.warmUp();
         InetSocketAddress peerAddress = resolve(cluster.bind(self).peer());
-        InetSocketAddress httpAddress = resolve(cluster.bind(self).http());
-        if (cluster.tls() == null
-                && !cluster.plaintextHttp()
-                && !httpAddress.getAddress().isLoopbackAddress())
-            throw new MalformedException("plain HTTP on " + cluster.bind(self).http() + " would show tokens to the"
-                    + " network; set tls in the cluster file, or plaintext_http: true, or use a loopback address");
+        InetSocketAddress httpAddress =
+                resolveForTokens("HTTP", cluster.bind(self).http());
         closeSecrets();
         Certificate certificate = cluster.tls() == null ? null : new Certificate(cluster.tls());
+        postgres = cluster.bind(self).postgres() instanceof String address
+                ? new PostgresServer(resolveForTokens("PostgreSQL", address))
+                : null;
         loop = new NettyLoop(shell.sockets(), shell.fatal());
         try {
             disk = new DataDirectory(data, self, loop, metrics);
@@ -100,6 +101,7 @@ public final class RunningNode implements AutoCloseable {
             listenForSiteMates(network, peerAddress);
         } catch (IOException refusal) {
             loop.close();
+            if (postgres != null) postgres.close();
             throw refusal;
         }
         LOG.info(
@@ -117,6 +119,7 @@ public final class RunningNode implements AutoCloseable {
     @Override
     public void close() throws IOException {
         loop.close();
+        if (postgres != null) postgres.close();
         if (history instanceof History open) open.close();
         disk.close();
     }
@@ -133,6 +136,8 @@ public final class RunningNode implements AutoCloseable {
         History past = startHistory(member);
         var gateway = new Gateway(backend, cluster.secrets(), metrics, past.questions(), loop::execute);
         server.serveWith(gateway);
+        if (postgres != null)
+            postgres.serve(past.questions(), gateway.admission(), certificate == null ? null : certificate::context);
         warmUp.start(loop);
         if (cluster.alertmanager() != null)
             alerts = new Alerts(loop, loop::execute, member.results(), cluster.alertmanager(), metrics);
@@ -211,6 +216,16 @@ public final class RunningNode implements AutoCloseable {
         if (!bound.isSuccess())
             throw new IOException("can't listen on " + address.getHostString() + ":" + address.getPort() + ": "
                     + bound.cause().getMessage());
+    }
+
+    private InetSocketAddress resolveForTokens(String protocol, String address) throws IOException {
+        InetSocketAddress resolved = resolve(address);
+        if (cluster.tls() == null
+                && !cluster.plaintextHttp()
+                && !resolved.getAddress().isLoopbackAddress())
+            throw new MalformedException("plain " + protocol + " on " + address + " would show tokens to the"
+                    + " network; set tls in the cluster file, or plaintext_http: true, or use a loopback address");
+        return resolved;
     }
 
     private static InetSocketAddress resolve(String address) throws IOException {

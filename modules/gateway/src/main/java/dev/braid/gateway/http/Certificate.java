@@ -4,6 +4,7 @@ import dev.braid.cluster.ClusterFile;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -14,6 +15,7 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 
 /** The node's TLS certificate and key, which can be replaced while it runs. Open connections keep the old ones. */
@@ -29,7 +31,7 @@ public final class Certificate {
     private final Executor handshakes = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("tls").factory());
 
-    private Loaded loaded;
+    private volatile Loaded loaded;
 
     public Certificate(ClusterFile.Tls files) throws IOException {
         this.files = files;
@@ -54,6 +56,11 @@ public final class Certificate {
 
     public long expiresMillis() {
         return loaded.expiresMillis;
+    }
+
+    /** For other protocols than HTTP. Any thread may ask. */
+    public SSLContext context() {
+        return ((JdkSslContext) loaded.context).context();
     }
 
     SslHandler newHandler(ByteBufAllocator allocator) {

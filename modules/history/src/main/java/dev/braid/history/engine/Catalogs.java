@@ -1,19 +1,89 @@
 package dev.braid.history.engine;
 
-import dev.braid.history.job.Job;
-import java.sql.SQLException;
-import java.util.List;
-import java.util.Set;
+import static dev.braid.history.engine.Database.text;
+import static java.util.stream.Collectors.joining;
 
-/** The tables that list the relations and their columns. */
+import dev.braid.history.job.Job;
+import dev.braid.history.job.ValueType;
+import dev.braid.history.store.StoredColumn;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** The tables that list the relations and their columns, and the functions that go with them. See {@code postgres.sql}. */
 final class Catalogs {
+    /** Those of DuckDB's own {@code information_schema} that show no path and no setting. */
     private static final Set<String> STANDARD = Set.of("tables", "columns", "schemata");
+
+    private static final Map<String, String> TABLES = read("VIEW|TABLE");
+    private static final Map<String, String> FUNCTIONS = read("MACRO");
 
     private Catalogs() {}
 
     static boolean has(String schema, String name) {
-        return schema.equals("information_schema") && STANDARD.contains(name);
+        return switch (schema) {
+            case "information_schema" -> STANDARD.contains(name);
+            case "" -> TABLES.containsKey(name);
+            default -> false;
+        };
     }
 
-    static void create(Database database, List<Job.Relation> relations) throws SQLException {}
+    /** Creates those that a question names. */
+    static void create(Database database, Syntax question, List<Job.Relation> relations) throws SQLException {
+        List<String> statements = Stream.concat(
+                        question.catalogNames().stream().map(TABLES::get),
+                        question.functions().stream().map(FUNCTIONS::get))
+                .filter(Objects::nonNull)
+                .toList();
+        if (statements.stream().anyMatch(statement -> statement.contains("braid_"))) list(database, relations);
+        for (String statement : statements) database.execute(statement);
+    }
+
+    private static void list(Database database, List<Job.Relation> relations) throws SQLException {
+        var rows = new ArrayList<String>();
+        for (Job.Relation relation : relations) {
+            // The same in every question, since clients look a name up and then ask by its number.
+            String table = Integer.toUnsignedLong(relation.name().hashCode()) + ", " + text(relation.name());
+            rows.add(row(table, Scans.TIME, 1, ValueType.TIMESTAMPTZ));
+            int place = 2;
+            for (StoredColumn column : relation.columns())
+                rows.add(row(table, Scans.storedName(column.name()), place++, ValueType.ofDuckDb(column.type())));
+        }
+        database.execute(
+                "CREATE TEMP TABLE braid_columns (table_oid BIGINT, table_name TEXT, column_name TEXT, place INT, type_oid BIGINT)");
+        if (!rows.isEmpty()) database.execute("INSERT INTO braid_columns VALUES " + String.join(", ", rows));
+        database.execute(Stream.of(ValueType.values())
+                .map(type -> "(" + type.oid + ", " + text(type.name().toLowerCase(Locale.ROOT)) + ", "
+                        + text(type.sqlName) + ")")
+                .collect(joining(
+                        ", ", "CREATE TEMP TABLE braid_types AS FROM (VALUES ", ") t(oid, typname, sql_name)")));
+    }
+
+    private static String row(String table, String column, int place, ValueType type) {
+        return "(" + table + ", " + text(column) + ", " + place + ", " + type.oid + ")";
+    }
+
+    private static Map<String, String> read(String kinds) {
+        try (InputStream script = Objects.requireNonNull(Catalogs.class.getResourceAsStream("postgres.sql"))) {
+            Matcher statement = Pattern.compile("CREATE TEMP (?:" + kinds + ") (\\w+)[^;]*")
+                    .matcher(new String(script.readAllBytes(), StandardCharsets.UTF_8));
+            var statements = new LinkedHashMap<String, String>();
+            while (statement.find()) statements.put(statement.group(1), statement.group());
+            return statements;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 }

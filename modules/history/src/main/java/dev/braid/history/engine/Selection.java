@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 record Selection(Database database, Syntax syntax, Job.Select job) {
     Answer answer() throws SQLException, IOException {
         for (Job.Relation relation : job.relations()) createView(relation);
-        if (syntax.readsCatalog()) Catalogs.create(database, job.relations());
+        Catalogs.create(database, syntax, job.relations());
         database.confineTo(job.directory());
         // So that now() is the same in the check and in the question.
         database.execute("BEGIN TRANSACTION READ ONLY");

@@ -36,6 +36,7 @@ final class Syntax {
 
     private final Set<String> names = new LinkedHashSet<>();
     private final Set<String> catalogNames = new HashSet<>();
+    private final Set<String> functions = new HashSet<>();
 
     Syntax(Database parser, String sql) throws SQLException, IOException {
         tree = parse(parser, sql);
@@ -57,12 +58,16 @@ final class Syntax {
     /** What it reads, apart from its own WITH clauses and the catalog. */
     List<String> names() {
         var all = new ArrayList<>(names);
-        if (readsCatalog()) all.add(Job.Check.EVERY_NAME);
+        if (!catalogNames.isEmpty()) all.add(Job.Check.EVERY_NAME);
         return all;
     }
 
-    boolean readsCatalog() {
-        return !catalogNames.isEmpty();
+    Set<String> catalogNames() {
+        return catalogNames;
+    }
+
+    Set<String> functions() {
+        return functions;
     }
 
     /** @param local the names that WITH clauses have given */
@@ -84,6 +89,7 @@ final class Syntax {
             default -> {
                 if (FORBIDDEN_FUNCTIONS.matcher(functionOf(node)).matches())
                     throw forbidden("the function " + functionOf(node) + " is not allowed");
+                functions.add(functionOf(node));
             }
         }
         if (!node.has("cte_map")) {

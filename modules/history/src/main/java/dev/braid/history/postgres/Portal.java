@@ -1,0 +1,68 @@
+package dev.braid.history.postgres;
+
+import dev.braid.history.job.Answer;
+import dev.braid.wire.WireReader;
+import java.io.IOException;
+import java.util.List;
+
+/** An answer on its way to the client, which may take it a few rows at a time. */
+final class Portal {
+    private static final int BINARY = 1;
+
+    private final Answer answer;
+    private final List<Integer> formats;
+    private final WireReader values;
+    private int sent;
+
+    Portal(Answer answer, List<Integer> formats) {
+        this.answer = answer;
+        this.formats = formats;
+        values = new WireReader(answer.values());
+    }
+
+    /** No format means text, and one is for all. */
+    static boolean isBinary(List<Integer> formats, int index) {
+        return !formats.isEmpty() && formats.get(formats.size() == 1 ? 0 : index) == BINARY;
+    }
+
+    boolean hasColumns() {
+        return !answer.columns().isEmpty();
+    }
+
+    void describe(Wire wire) throws IOException {
+        if (!hasColumns()) {
+            wire.send('n');
+            return;
+        }
+        wire.send('T', out -> {
+            out.writeShort(answer.columns().size());
+            for (int i = 0; i < answer.columns().size(); i++) {
+                Wire.writeText(out, answer.columns().get(i).name());
+                out.writeInt(0); // of no table
+                out.writeShort(0);
+                out.writeInt(answer.columns().get(i).type().oid);
+                out.writeShort(-1); // of no fixed size
+                out.writeInt(-1);
+                out.writeShort(isBinary(formats, i) ? BINARY : 0);
+            }
+        });
+    }
+
+    /** @param most or 0 for all */
+    void sendRows(Wire wire, int most) throws IOException {
+        int count = most > 0 ? Math.min(most, answer.rowCount() - sent) : answer.rowCount() - sent;
+        for (int row = 0; row < count; row++, sent++)
+            wire.send('D', out -> {
+                out.writeShort(answer.columns().size());
+                for (int i = 0; i < answer.columns().size(); i++) {
+                    if (Answer.readValue(values) instanceof String text) {
+                        byte[] bytes = Values.encode(answer.columns().get(i).type(), text, isBinary(formats, i));
+                        out.writeInt(bytes.length);
+                        out.write(bytes);
+                    } else out.writeInt(-1);
+                }
+            });
+        if (sent < answer.rowCount()) wire.send('s');
+        else wire.send('C', out -> Wire.writeText(out, "SELECT " + count));
+    }
+}

@@ -1,0 +1,119 @@
+package dev.braid.history.postgres;
+
+import dev.braid.history.ask.Questions;
+import dev.braid.history.job.Unanswered;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.BufferUnderflowException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** Accepts clients of PostgreSQL's protocol, each on a virtual thread. */
+public final class PostgresServer implements AutoCloseable {
+    private static final int MOST_SESSIONS = 100;
+
+    /** Beyond this many that have shown no token, the oldest is closed, so that they can't keep others out. */
+    private static final int MOST_STRANGERS = 128;
+
+    /** For all sessions' statements and unread answers. */
+    private static final int MOST_HELD_BYTES = 32 << 20;
+
+    private static final Duration ACCEPT_PAUSE = Duration.ofMillis(100);
+
+    private final ServerSocket listener;
+    private final Semaphore places = new Semaphore(MOST_SESSIONS);
+    private final Semaphore memory = new Semaphore(MOST_HELD_BYTES);
+    private final Map<Long, Session> sessions = new ConcurrentHashMap<>();
+    private final ArrayDeque<Socket> strangers = new ArrayDeque<>();
+    private final SecureRandom random = new SecureRandom();
+
+    /** Listens, but accepts nobody yet. */
+    public PostgresServer(InetSocketAddress address) throws IOException {
+        listener = new ServerSocket();
+        try {
+            listener.setReuseAddress(true);
+            listener.bind(address);
+        } catch (IOException e) {
+            listener.close();
+            throw new IOException(
+                    "can't listen on " + address.getHostString() + ":" + address.getPort() + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** @param tls if there is one, every client must use it */
+    public void serve(Questions questions, Admission admission, @Nullable Supplier<SSLContext> tls) {
+        Thread.ofVirtual().name("postgres").start(() -> {
+            while (!listener.isClosed()) {
+                try {
+                    Socket socket = listener.accept();
+                    meet(socket);
+                    Thread.startVirtualThread(() -> converse(socket, questions, admission, tls));
+                } catch (IOException _) {
+                    // It is closed, or out of file descriptors for now.
+                    LockSupport.parkNanos(ACCEPT_PAUSE.toNanos());
+                }
+            }
+        });
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+        for (Session session : sessions.values()) session.cancel();
+    }
+
+    private void converse(Socket socket, Questions questions, Admission admission, @Nullable Supplier<SSLContext> tls) {
+        try (socket) {
+            socket.setTcpNoDelay(true);
+            socket.setKeepAlive(true);
+            switch (Login.of(socket, admission, tls)) {
+                case Login.Cancel(long key) -> {
+                    if (sessions.get(key) instanceof Session session) session.cancel();
+                }
+                case Login.Admitted(Wire wire, String token) -> {
+                    know(socket);
+                    run(wire, new Session(wire, questions, () -> admission.admit(token), memory));
+                }
+                case Login.Refused _ -> {}
+            }
+        } catch (IOException | BufferUnderflowException _) {
+            // The client has left, or doesn't speak the protocol.
+        } finally {
+            know(socket);
+        }
+    }
+
+    private void run(Wire wire, Session session) throws IOException {
+        if (!places.tryAcquire()) {
+            wire.fatal(new Unanswered(Unanswered.Cause.BUSY, "this node has " + MOST_SESSIONS + " sessions already"));
+            return;
+        }
+        long key = random.nextLong();
+        sessions.put(key, session);
+        try {
+            session.run(key);
+        } finally {
+            sessions.remove(key);
+            places.release();
+        }
+    }
+
+    private synchronized void meet(Socket socket) throws IOException {
+        strangers.add(socket);
+        if (strangers.size() > MOST_STRANGERS) strangers.remove().close();
+    }
+
+    private synchronized void know(Socket socket) {
+        strangers.remove(socket);
+    }
+}

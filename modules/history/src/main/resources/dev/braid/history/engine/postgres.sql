@@ -1,0 +1,38 @@
+-- What clients of PostgreSQL expect to find. Each statement runs only for a question that names its object.
+-- braid_columns has a row for each column of each relation, and braid_types one for each type.
+
+CREATE TEMP VIEW pg_namespace AS
+FROM (VALUES (2200::BIGINT, 'public', 10::BIGINT), (11, 'pg_catalog', 10)) t(oid, nspname, nspowner);
+
+CREATE TEMP VIEW pg_class AS
+SELECT DISTINCT table_oid AS oid, table_name AS relname, 2200::BIGINT AS relnamespace, 'v' AS relkind, 10::BIGINT AS relowner,
+    0 AS relam, 0 AS relchecks, 0 AS reltablespace, 0 AS reloftype, 0 AS reltoastrelid, -1 AS reltuples,
+    false AS relhasindex, false AS relhasrules, false AS relhastriggers, false AS relrowsecurity,
+    false AS relforcerowsecurity, false AS relispartition, 'p' AS relpersistence, 'n' AS relreplident,
+    NULL::TEXT[] AS reloptions, NULL::TEXT[] AS relacl
+FROM braid_columns;
+
+CREATE TEMP VIEW pg_attribute AS
+SELECT table_oid AS attrelid, column_name AS attname, place::SMALLINT AS attnum, type_oid AS atttypid, -1 AS atttypmod,
+    (-1)::SMALLINT AS attlen, false AS attnotnull, false AS atthasdef, false AS attisdropped, 0 AS attcollation,
+    '' AS attidentity, '' AS attgenerated, 'p' AS attstorage
+FROM braid_columns;
+
+CREATE TEMP VIEW pg_type AS
+SELECT oid, typname, 11::BIGINT AS typnamespace, 'b' AS typtype, 0 AS typcollation, 0 AS typbasetype, -1 AS typtypmod,
+    false AS typnotnull, 0 AS typelem, 0 AS typarray, 0 AS typrelid, ',' AS typdelim
+FROM braid_types;
+
+CREATE TEMP VIEW pg_database AS SELECT 1::BIGINT AS oid, 'braid' AS datname, true AS datallowconn, false AS datistemplate;
+CREATE TEMP TABLE pg_am (oid BIGINT, amname TEXT);
+CREATE TEMP TABLE pg_attrdef (adrelid BIGINT, adnum SMALLINT, adbin TEXT);
+CREATE TEMP TABLE pg_collation (oid BIGINT, collname TEXT);
+CREATE TEMP TABLE pg_description (objoid BIGINT, classoid TEXT, objsubid INTEGER, description TEXT);
+
+CREATE TEMP MACRO format_type(wanted, modifier) AS (SELECT sql_name FROM braid_types WHERE oid = wanted);
+CREATE TEMP MACRO pg_table_is_visible(oid) AS true;
+CREATE TEMP MACRO pg_get_userbyid(oid) AS 'braid';
+CREATE TEMP MACRO pg_get_expr(tree, relation) AS tree, (tree, relation, pretty) AS tree;
+CREATE TEMP MACRO current_database() AS 'braid';
+CREATE TEMP MACRO version() AS 'PostgreSQL 14.0 (Braid)';
+CREATE TEMP MACRO date_bin(stride, source, origin) AS time_bucket(stride::INTERVAL, source, origin);
