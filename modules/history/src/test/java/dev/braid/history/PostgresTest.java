@@ -141,7 +141,7 @@ class PostgresTest {
                 .start();
         assertThat(new String(psql.getInputStream().readAllBytes(), StandardCharsets.UTF_8).lines())
                 .containsExactly(
-                        "public|pings|view|braid",
+                        "public|pings|table|braid",
                         "window_time|timestamp with time zone|||",
                         "prefix|text|||",
                         "n|bigint|||",

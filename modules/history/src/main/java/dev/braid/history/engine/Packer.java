@@ -8,13 +8,14 @@ import java.io.IOException;
 import java.sql.PreparedStatement;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.util.ArrayList;
 import java.util.HashSet;
 
 /** Writes Parquet. */
 final class Packer {
-    /** A question about one key decodes a whole group of each file. */
-    private static final int GROUP_ROWS = 32_768;
+    /** A question about one key decodes a whole group of each file, and reads the description of all. */
+    private static final int GROUP_ROWS = 65_536;
 
     private Packer() {}
 
@@ -23,15 +24,21 @@ final class Packer {
                 + text(job.spillBytes() + "B"));
         String rows = Scans.union(Scans.of(job.files(), job.span()));
         var present = new HashSet<String>();
+        // Its deltas are smaller and quicker, but it splits doubles into streams of bytes, which fewer engines read.
+        String version = "V2";
         try (PreparedStatement statement = database.prepare(rows)) {
             ResultSetMetaData columns = statement.getMetaData();
-            for (int i = 1; i <= columns.getColumnCount(); i++) present.add(columns.getColumnName(i));
+            for (int i = 1; i <= columns.getColumnCount(); i++) {
+                present.add(columns.getColumnName(i));
+                if (columns.getColumnType(i) == Types.DOUBLE) version = "V1";
+            }
         }
         var order = new ArrayList<String>();
         for (String key : job.keys()) if (present.contains(key)) order.add(Database.name(key));
         order.add(Scans.TIME + ", window_row");
         database.execute("COPY (SELECT * FROM (" + rows + ") ORDER BY " + String.join(", ", order) + ") TO "
-                + text(job.target()) + " (FORMAT parquet, COMPRESSION zstd, ROW_GROUP_SIZE " + GROUP_ROWS + ")");
+                + text(job.target()) + " (FORMAT parquet, COMPRESSION snappy, PARQUET_VERSION " + version
+                + ", ROW_GROUP_SIZE " + GROUP_ROWS + ")");
         return Answer.NONE;
     }
 }

@@ -23,7 +23,7 @@ record Statement(List<String> tokens) {
             Pattern.DOTALL);
     private static final Pattern QUOTED_NUMBER = Pattern.compile("'-?\\d*+\\.?(\\d*+)'");
     private static final int NUMERIC_SCALE = 12;
-    private static final Set<String> OBJECT_TYPES = Set.of("regclass", "regtype");
+    private static final Set<String> OBJECT_TYPES = Set.of("regclass", "regnamespace", "regtype");
     private static final Pattern PARAMETER = Pattern.compile("\\$[1-9]\\d{0,3}");
 
     static List<Statement> split(String script) {
@@ -68,7 +68,8 @@ record Statement(List<String> tokens) {
             else if (OBJECT_TYPES.contains(tokens.get(at))) {
                 sql.append("text");
                 at++;
-            } else if (isBareNumeric(at)) sql.append("DECIMAL(38, ").append(scaleOfCast(at++)).append(')');
+            } else if (isBareNumeric(at))
+                sql.append("DECIMAL(38, ").append(scaleOfCast(at++)).append(')');
             else if (spells(at, "current_setting", "(") && spells(at + 3, ")")) {
                 sql.append(Values.quote(Settings.get(tokens.get(at + 2))));
                 at += 4;

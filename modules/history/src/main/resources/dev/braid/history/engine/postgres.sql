@@ -5,17 +5,17 @@ CREATE TEMP VIEW pg_namespace AS
 FROM (VALUES (2200::BIGINT, 'public', 10::BIGINT), (11, 'pg_catalog', 10)) t(oid, nspname, nspowner);
 
 CREATE TEMP VIEW pg_class AS
-SELECT DISTINCT table_oid AS oid, table_name AS relname, 2200::BIGINT AS relnamespace, 'v' AS relkind, 10::BIGINT AS relowner,
+SELECT DISTINCT table_oid AS oid, table_name AS relname, 2200::BIGINT AS relnamespace, 'r' AS relkind, 10::BIGINT AS relowner,
     0 AS relam, 0 AS relchecks, 0 AS reltablespace, 0 AS reloftype, 0 AS reltoastrelid, -1 AS reltuples,
     false AS relhasindex, false AS relhasrules, false AS relhastriggers, false AS relrowsecurity,
     false AS relforcerowsecurity, false AS relispartition, 'p' AS relpersistence, 'n' AS relreplident,
-    NULL::TEXT[] AS reloptions, NULL::TEXT[] AS relacl
+    NULL::TEXT[] AS reloptions, NULL::TEXT[] AS relacl, NULL::TEXT AS relpartbound
 FROM braid_columns;
 
 CREATE TEMP VIEW pg_attribute AS
 SELECT table_oid AS attrelid, column_name AS attname, place::SMALLINT AS attnum, type_oid AS atttypid, -1 AS atttypmod,
     (-1)::SMALLINT AS attlen, false AS attnotnull, false AS atthasdef, false AS attisdropped, 0 AS attcollation,
-    '' AS attidentity, '' AS attgenerated, 'p' AS attstorage
+    '' AS attidentity, '' AS attgenerated, 'p' AS attstorage, '' AS attcompression, -1 AS attstattarget
 FROM braid_columns;
 
 CREATE TEMP VIEW pg_type AS
@@ -23,12 +23,26 @@ SELECT oid, typname, 11::BIGINT AS typnamespace, 'b' AS typtype, 0 AS typcollati
     false AS typnotnull, 0 AS typelem, 0 AS typarray, 0 AS typrelid, ',' AS typdelim
 FROM braid_types;
 
-CREATE TEMP VIEW pg_database AS SELECT 1::BIGINT AS oid, 'braid' AS datname, true AS datallowconn, false AS datistemplate;
+CREATE TEMP VIEW pg_database AS
+SELECT 1::BIGINT AS oid, 'braid' AS datname, 10 AS datdba, 6 AS encoding, 'C' AS datcollate, 'C' AS datctype,
+    NULL::TEXT[] AS datacl, true AS datallowconn, false AS datistemplate;
+
 CREATE TEMP TABLE pg_am (oid BIGINT, amname TEXT);
 CREATE TEMP TABLE pg_attrdef (adrelid BIGINT, adnum SMALLINT, adbin TEXT);
 CREATE TEMP TABLE pg_collation (oid BIGINT, collname TEXT);
 CREATE TEMP TABLE pg_description (objoid BIGINT, classoid TEXT, objsubid INTEGER, description TEXT);
+CREATE TEMP TABLE pg_inherits (inhrelid BIGINT, inhparent BIGINT, inhseqno INTEGER, inhdetachpending BOOLEAN);
+CREATE TEMP TABLE pg_policy (polname TEXT, polrelid BIGINT, polcmd TEXT, polpermissive BOOLEAN, polroles BIGINT[], polqual TEXT, polwithcheck TEXT);
+CREATE TEMP TABLE pg_publication (oid BIGINT, pubname TEXT, puballtables BOOLEAN);
+CREATE TEMP TABLE pg_publication_rel (prpubid BIGINT, prrelid BIGINT);
+CREATE TEMP TABLE pg_roles (oid BIGINT, rolname TEXT);
+CREATE TEMP TABLE pg_statistic_ext (oid BIGINT, stxrelid BIGINT, stxnamespace BIGINT, stxname TEXT, stxkind TEXT[], stxstattarget INTEGER);
 
+CREATE TEMP MACRO to_regtype(wanted) AS (SELECT oid FROM braid_types WHERE wanted IN (typname, sql_name));
+CREATE TEMP MACRO pg_encoding_to_char(encoding) AS 'UTF8';
+CREATE TEMP MACRO pg_get_statisticsobjdef_columns(oid) AS NULL::TEXT;
+CREATE TEMP MACRO pg_relation_is_publishable(oid) AS false;
+CREATE TEMP MACRO pg_table_size(oid) AS NULL::BIGINT;
 CREATE TEMP MACRO format_type(wanted, modifier) AS (SELECT sql_name FROM braid_types WHERE oid = wanted);
 CREATE TEMP MACRO pg_table_is_visible(oid) AS true;
 CREATE TEMP MACRO pg_get_userbyid(oid) AS 'braid';
