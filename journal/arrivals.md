@@ -37,6 +37,19 @@ Now a member checks each seal for notices that it lacks, which is one binary sea
 With syncs of 40 ms and probes that send one batch at a time, a site that starts with nine clocks 4 s slow was on time after 11.0 s before, and 16.4 s with notices (mean of 20 seeds).
 Sending the notice without waiting for the next commit changed nothing. Writing it beside the endorsement would give the round back, but a batch can still lose to a rival then,
 and a notice that only its writer holds can still be sealed. Votes would have to check the old pages for rivals, on the live path. I left it for a quicker first round to pay for.
+[Receipts after one round](ticks.md) then made that site's test pass again.
+
+On three real nodes that share three cores of a busy machine, with 200 batches a second of 25 or 1,000 rows (`experiments/arrivals/cost.py`, the range of three runs of each size):
+
+| | Median receipt, ms | CPU a batch, ms |
+| --- | --- | --- |
+| 38dce010, on time | 10 to 16 | 2.3 to 2.8 |
+| 38dce010, late | 9 to 17 | 1.9 to 2.8 |
+| c21a1025, on time | 8 to 11 | 1.0 to 1.5 |
+| c21a1025, late | 28 to 30 | 1.5 to 2.0 |
+
+So a sender that awaits each receipt sends a backlog half as fast as before. From reading, its notice just misses the tick that confirmed the batch, and waits for the next.
+Sending and syncing notices at once is the thing to try, at the price of more syncs during a backlog.
 
 ## Allowed lateness
 
@@ -52,3 +65,18 @@ Renumbering such a query's windows by L would have left all timing code alone, b
   A delayed log now begins L earlier, and so do the queries of a new cluster.
 
 An empty late batch gets no notice, so its source stays in `missing_sources`.
+
+`scenarios/lateness.yaml` gives one trio 400,000 rows a second, and a query 15 minutes. Live heaps were 58 to 65 MiB after 150 s, 59 to 65 after 800 s, and 55 to 73 once the query was reading those rows.
+Its first form had no second query, and failed its limit of 25%: 45 MiB became 68 when the idle query began to work on 120,000 prefixes. About 6 MiB of that is three old pages of the index.
+Each lateness in use needs one of those, so more than three different ones would load a page on the loop every second. That has not been measured.
+
+## What finds a mistake
+
+| Planted | Found by |
+| --- | --- |
+| A delayed window stops counting one window early | 18 of 100 simulator seeds |
+| Late rows miss site stages; or only a table's compaction | 20; 8 of 100 |
+| A reader doesn't look back; old pages aren't compared | 6; 5 of `RandomFaultsTest`'s 250 seeds. No simulator seed in 100 finds the first. |
+| A mention counts without its seal | Nothing, until `aNoticeThatNoSealHasIsNoArrival` was written |
+
+`experiments/arrivals/end-to-end.py` checks real nodes under faults against a model of its own, and against `braid run`.
