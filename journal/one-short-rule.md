@@ -59,8 +59,33 @@ they outlasted, and against a single one that fell silent in their last round.
 - **Backlogs.** We took it that returning sources stopped a site by being awaited while behind. With that mended, and their bodies behind the live ones in the queue, `backlog-returns` failed just as before. Six of eight stack samples were
   in `PageIndex.read`. A minute's backlog touches eight pages of the index, three were cached, and reading one of a busy trio takes 30 to 50 ms. So nearly every old batch read one. A page that takes late records now stays as an *outline*:
   half of each key, and the stretches that each source has covered. That answers "is it new, and does it overlap" in a twentieth of the memory. A larger cache would have passed this scenario and failed at three minutes.
+- **The first outlines changed little,** and the scenario still fell 36 s behind. They left out the late batches that had just come, so each hedge read the page again, and pushed another out. We had tested them without hedges.
+  In the virtual world, 4,800 old batches of 200 sources, each hedged, beside 400 live probes, took over 25 s of CPU. With the newest late batches kept in the outline they took 4.1 s, and with a cache of the old seals that receipts look into, 1.7 s.
 - **A hold that is assumed of a peer** was first taken off on top of the member's own hold of a hedged copy, and never expired. Slow clocks then stayed awaited for good.
 - **One member gives up first,** awaits the slow clock again at its next copy, and started its count again before the second member had polled it. The two took turns for ever.
 - **An old bug showed** once timings moved. A member with a full disk heard of seals whose batches it lacked, and dropped the sources as left behind. Two such members then sealed 70 windows without them.
 - **Another old one:** a first batch that was stored but got no receipt, and was then sent again after a restart, promised windows to a source that nobody awaited.
 - **Hedging probes herd.** In small tests they all end up at two nodes, so the third hears nobody, and every wait is a long one. That is the rule's price, and `status` says so.
+
+## What it costs
+
+| Case | 0.4 | Now |
+| --- | --- | --- |
+| An undeclared probe dies while a node that it doesn't use has failed, or within 10 s after | 0.5 s | Up to 10 s |
+| The same while some node hears no source, as when all probes use one node, or as all input ends | 0.5 s | 10 s |
+| A declared probe dies while some node hears no source | 0.5 s | 0.5 s and its failover time |
+| A probe that sends once a second dies | 0.5 s | Up to 1.25 s, and 1.65 s at a node with few senders |
+| An undeclared slow clock starts beside a failed node | 0.5 s once | Its lag, for about 10 s |
+| `busy-site-faults`, p99 under faults, one run each on different days | 1,290 ms | 1,252 ms |
+| `naive-probes`, one run: late rows; worst window | | None; 3.1 s, which is a naive probe's own timeout |
+
+The package did not shrink: it has 2,860 lines where it had 2,587. The guesses went, and the due times, the hearing of cuts and the naming of sources came. `Roster`, which keeps the members' awaited sets alike, is as it was.
+
+## What remains
+
+- A probe that uses one node at a time, and meets a cut from the senders at three nodes in a row, is given up on after 10 s. Such a node can't stop its count, or one that nobody uses could never testify. One simulator seed
+  in some thousands drew that, and the simulator now leaves 5 s between such cuts at a site.
+- Outlines hold about five minutes of a busy trio. Backlogs that are spread over more than that at once read pages again, and then rest five times as long.
+- **Overload is not mended.** In `scenarios/pause-at-peak.yaml`, a trio on two cores with blind probes did not hold 220,000 rows a second even before the pause: receipts took a second, and 190,000 were saved. It never made up the pause or the restart, and some
+  probes that kept sending were given up on. That was one run, beside two others on the same machine. The first thing to look at is why: closing can't see a connection that waits to be accepted.
+- `island` was 74 s behind when its warm-up ended, in a run whose host withheld a fifth of the CPU. Half as many requests went unanswered as got receipts. Its cause is the hedging loop of a cold start, before any fault or backlog.

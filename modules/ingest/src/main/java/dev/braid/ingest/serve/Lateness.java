@@ -5,13 +5,24 @@ import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.seal.Seal;
 import dev.braid.ingest.store.Label;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Says in which of its windows a batch doesn't count. The answer is the same at every member, for as long as it's kept. */
 public final class Lateness {
+    /** 8 MiB, or a minute of a trio that takes 8,000 batches a second. */
+    private static final int MOST_CACHED_KEYS = 512 << 10;
+
+    private static final int MOST_CACHED_SEALS = 1024;
+
     private final Ledger ledger;
     private final Fetcher fetcher;
+
+    /** Many sources' backlogs ask about the same old seals, which are large at a busy trio. */
+    private final LinkedHashMap<Long, Seal> cached = new LinkedHashMap<>(16, 0.75f, true);
+
+    private long cachedKeys;
 
     public Lateness(Ledger ledger, Fetcher fetcher) {
         this.ledger = ledger;
@@ -37,7 +48,7 @@ public final class Lateness {
             if (window < ledger.firstWindow()) late.add(window);
             else if (window >= ledger.sealedBefore()) known &= window >= onTimeFrom;
             else {
-                Seal seal = ledger.seal(window);
+                Seal seal = seal(window);
                 if (seal == null) {
                     fetcher.wantSeal(window);
                     known = false;
@@ -45,5 +56,16 @@ public final class Lateness {
             }
         }
         return known ? late : null;
+    }
+
+    private @Nullable Seal seal(long window) {
+        if (window >= ledger.sealedBefore() - Ledger.LIVE_SEALED_WINDOWS) return ledger.seal(window);
+        if (window >= ledger.oldestKept() && cached.get(window) instanceof Seal seal) return seal;
+        Seal seal = ledger.seal(window);
+        if (seal == null || cached.putIfAbsent(window, seal) != null) return seal;
+        cachedKeys += seal.batches().size();
+        while (cachedKeys > MOST_CACHED_KEYS || cached.size() > MOST_CACHED_SEALS)
+            cachedKeys -= cached.pollFirstEntry().getValue().batches().size();
+        return seal;
     }
 }

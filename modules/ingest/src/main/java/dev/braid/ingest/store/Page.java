@@ -18,6 +18,7 @@ public final class Page {
     private static final long SLICE_MILLIS = WINDOWS * Windows.LENGTH_MILLIS / SLICES;
 
     private static final int ENTRY_BYTES = 175;
+    private static final int OUTLINED_LATE_RECORDS = 8192;
 
     private static final class SourceRecords {
         final List<Label> labels = new ArrayList<>(4);
@@ -73,14 +74,24 @@ public final class Page {
         return Math.clamp((label.from() - Windows.startMillis(page * WINDOWS)) / SLICE_MILLIS, 0, SLICES - 1);
     }
 
-    /** A copy without the batches and endorsements that it has so far. It takes new records as this one would. */
+    /**
+     * A copy without the batches and endorsements that it has so far. It takes new records as this one would. The newest
+     * late batches stay, since their hedges and receipts are about to look for them.
+     */
     Page outline(long salt) {
         var outline = new Page(of(firstWindow), salt);
         var left = new ArrayList<Label>();
+        int newer = entries.size();
         for (Entry entry : entries.values()) {
-            Label.Kind kind = entry.label().kind();
-            if (kind == Label.Kind.BATCH || kind == Label.Kind.ENDORSEMENT) left.add(entry.label());
-            else outline.put(entry);
+            Label label = entry.label();
+            boolean isNewest = newer-- <= OUTLINED_LATE_RECORDS;
+            boolean stays = switch (label.kind()) {
+                case BATCH -> isNewest && label.marks().countsFrom() > label.firstWindow();
+                case ENDORSEMENT -> false;
+                default -> true;
+            };
+            if (stays) outline.put(entry);
+            else left.add(label);
         }
         outline.omitted = new Omitted(left);
         outline.hasOverlaps = hasOverlaps;

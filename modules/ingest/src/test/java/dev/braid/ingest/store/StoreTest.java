@@ -141,7 +141,12 @@ class StoreTest {
             for (int page = 0; page < pages; page++) {
                 Label late = label("late-" + source, page * Page.WINDOWS, "backlog " + source + " " + page);
                 assertThat(store.overlapping(late)).isEmpty();
+                late = late.with(late.source(), new Marks(WINDOW + 1000, WINDOW + 1000, Marks.NEVER));
                 store.add(late, new byte[1]);
+                // The hedge of an earlier batch.
+                if (source > 0)
+                    assertThat(store.find(late.firstWindow(), Digest.of("backlog 0 " + page)))
+                            .isNotNull();
                 assertThat(store.hasOverlaps(late)).isFalse();
             }
         }
