@@ -45,6 +45,9 @@ The rows were counted by kind in one run with all of them, not built one at a ti
 Frames and other messages are acknowledged as soon as before, so their dead paths are found as fast. A cut inside a site that only beats cross is found
 about 0.15 s later than it was: the worst gap between beats is under 1.4 s, where a mate is missed after 2.5.
 
+With the loop's and the trio's own changes too, at ef0bc1b0, `idle.py` gives 11.7 and 12.5 ms/s for a whole idle node, against 18.3 and 20.5 for 0.4. The aim was 10,
+from a figure of 40 that this method doesn't reproduce. Compilers still take 2, and the loop 8.8 in 36 wakings, of which about half are datagrams.
+
 ## What went wrong
 
 - **A one-way cut took 2.2 s.** The end whose packets were lost still got the answer to its last beat. The other end knew first, and was probing a
@@ -70,6 +73,28 @@ New timing also drew new cases from old seeds, and these were faults of 0.4:
 - **Lazy answers to status polls.** With a dead probe every second or two, polls add 5 messages and 13 wakings a second. A third of their packets could go,
   but under a one-way cut a live replica would pass for silent. Better: let a sender say unasked, once, that its window is late and for whom it waits.
 - **Answers to pledges on the next beat** would use up one of a ceiling's five windows of slack, for packets that mostly share the beat's waking.
+
+## Delay
+
+[The trace](../experiments/window-trace/README.md) at 5059f6a0, with the outside checker on 22 cores of a quiet machine, once each. The runs were cut to 45 s, and `crash`
+to its three single kills. The floor is 146 ms.
+
+| ms | `healthy` | `lossy` | `crash` |
+| --- | --- | --- | --- |
+| `fault_p99_ms` above the floor | 75 | 99 | 99 |
+| The aim, and 0.4's full runs | 50, 94 | 100, about 150 | 150, about 340 |
+| Medians for the slowest console site: the seal | 18 | 20 | 19 |
+| Reading, three stages and rendering | 6 | 5 | 6 |
+| Three hops, beyond their paths' delay | 4 | 10 | 4 |
+| The paths' delay, less the floor | 23 | 23 | 23 |
+
+The gain is the seal's, which took 48. The overlay adds 4 ms, with the network's jitter. `healthy` misses its aim because the way through a region's replica and a
+final one is 23 ms longer than the direct path, which with the seal leaves nothing for the tail. The checker charges 10 ms for each hop between sites, so the
+next step is in placement: fewer hops for the farthest sites.
+
+Beside those runs, `dead-detour`, `large-packets`, `two-machines`, `one-way` and `heal` of `scenarios/network` held. **`two-relays` broke a promise:** `region_health` took 2,419 ms
+in the cut. Routes through two relays are found by trial, four at each tick. In the virtual world, over 12 seeds, the worst small frame while they are sought takes 2.3 s in
+the median and 5.6 at most, against 2.2 and 4.9 before these changes, so the scenario probably held by luck. Reports say which regions each relay reaches, and could name the pair at once.
 
 ## Growth with the cluster
 
