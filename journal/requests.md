@@ -77,7 +77,27 @@ large batches stay off the live sources' connection. The JDK's WebSocket was no 
 
 ## What it gave
 
-Figures follow.
+These compare release 0.4 with all of the work so far: this entry's, [the warm start](warm-start.md), ingest's ticks and the overlay's beat. One run each, with answers checked, in ms/s for a node. The `crowded` pair ran one after the
+other, and the others side by side. The compilers' part is large because the runs are short.
+
+| | 0.4 | Now | Of that, compilers | Wakings a second |
+| --- | --- | --- | --- | --- |
+| `idle` | 29 | 18 | 4.5; 4.6 | 131; 60 |
+| `light` | 74 | 48 | 20; 15 | 262; 136 |
+| `crowded` | 180 | 114 | 17; 13 | 974; 366 |
+
+That is 63%, against a target of 40. With both `crowded` clusters and their labs on the same three cores, both fell over 20 s behind.
+
+| `lab cost`, on three cores | Rows per CPU-second | At, rows/s | Target |
+| --- | --- | --- | --- |
+| 0.4, JSON of 25 | 240,000 | 646,000 | |
+| Now, two runs | 282,000; 315,000 | 497,000; 840,000 | 500,000 |
+| On shared connections, two runs | 491,000; 454,000 | 840,000 | 1 million |
+
+Both targets are missed. The first run of each is from a little earlier, and the machine's load varied from 35 to 70. On shared connections the sockets are no longer the cost: [most of it](shards.md#the-problem) is what each of three
+members files for each batch. They also fell behind at the step after one that used only 1.85 of the three cores, and we have not found why.
+
+Six hundred probes on shared connections kept every promise through a kill and a pause (`scenarios/shared-connections.yaml`). So did 200 sources of one Java sender under TLS: 24,100 receipts, all exported, and none slower than 163 ms.
 
 ## `lab cost` at its saturated step
 
