@@ -2,6 +2,34 @@
 
 A reviewer (a model) read each change against release 0.3, and asked what the old test would have caught that the new one lets pass.
 
+## Changed after 0.4
+
+A reviewer (a model) who wrote none of these read the lines removed from 38dce010 to 7ad74fd9. It also ran the old forms of `AvailabilityTest`, `FallingBehindTest` and one case each of `SiteRepairTest` and `SiteRemovalTest` on the new code.
+"Open" means that the old test is back, expected to fail, with a line in the README.
+
+| Test | Change | Judgement |
+| --- | --- | --- |
+| Cumulative `fping`, two tests | Replaced by one that allows an overcount | **Looser; open.** One had passed: 2 pings now give 120 rows before the refusal. It [can't hold](agent-vouching.md) beside a steady host's reports, but it is a wrong answer that 0.4 didn't give. The other moved tests are as strict. |
+| `FallingBehindTest`, split in two | The same limits and seeds | As strict, and both halves pass |
+| The same, probes that return home | The workload changed | **Looser: three tests failed with the old workload.** Two take the long wait that is now promised beside a node with no senders, and are back with that limit. The busy site is 4 s behind for 16 s, which is more: **open.** The case of a returning source asserted a rule that is gone on purpose. |
+| `AvailabilityTest`, two slow clocks amid refusals | One declares a failover time, and the other steps further back | **Looser; open.** No node has failed there, and windows take 2.7 s where they took under 1.52 s, or 8 ms. |
+| The same, two deaths after a member's | 10 s for 0.5 s | Right: the promised waits changed. The old limit holds 11 s after the return. |
+| Ingest's open bug of two old disks | Deleted | No protocol can pass it, but acknowledged batches are lost, and other such limits keep their tests. **Open.** |
+| `LargeStateTest`, deleted keys | Its bound on state went | **Looser; open.** |
+| `TableCustodyTest`, a paused table | A larger table, and no node has room | As strict for the split. **The old workload was gone; restored** as `aTableThatOutgrowsBothItsHostsMovesWhole`, which passes. |
+| `SiteRepairTest`, a replacement's start | 3 s more for its replay | Right: a replacement now computes its look-back. It misses the old bound by one window, and a wait behind the renewal still fails. |
+| `SiteRemovalTest`, held input | Since the baseline, not since the death | Right, since replicas restart from there. It takes the baseline from the product; `TableCheck` holds that against the disks. |
+| `StartTest` | Deleted with the wait that it tested | Right. `aLoneSourceThatGoesBackToAStartingMemberIsWaitedFor` is unchanged, and passes. It uses no real sockets. |
+| `WaitCheck` | A longer limit once any node has no steady source | Follows the promised waits. A declaring probe also gets its failover time then, which the promise gives only as a node fails. The census still calls such a round "grace". In 120 small seeds only four rounds had no fault. All kept the short limit, but **none was of a probe that declares nothing**. |
+| The simulator's late rows | Deadlines and inputs follow the allowed lateness | As strict with none, and stricter on arrivals and `partial`. `ArrivalWatch` bounds each arrival by its receipt. `stale` is judged by the node's own idea of the lateness, so a wrong one would pass there. |
+| Its cut from the senders | Spaced out after seed 35200130 failed | **The fault was eased, not the system mended.** It is new, and the promise covers one failure, so nothing of 0.4 is lost. But overlapping cuts now go untried for wrong answers too. Better to draw them, and pardon only the probe that they chase. |
+| `TableCheck`, `TextCheck` | Rewritten for baselines | Stricter on holders. **Two blind spots:** a table with no baseline is passed over, and the start of input is checked for no version with unbounded history. Only wrong rows would show either. |
+| `MendTest`, `OverloadTest`, `TableTest`, `TableIdentityTest`, `HandoverTest`, `Promises`, `ExportCheck` | Refusals and gaps became right answers | Stricter |
+| `PlacerTest`, `PacingTest`, `LivenessTest`, `DataPath`, `ChangeTest`, `RetryStormTest`, `RoomTest`, `SiteMessengerTest`, `ManyClientsTest`, `PassPacerTest`, `LostSiteTest`, the lab's `Check`, three planted bugs | New thresholds, set-up or names | As strict. The forecast of a stage's growth went with its test. Read, not run. |
+| Tests of clusters with two releases | Deleted | Right: such clusters are refused. Resends of what 0.3 saved are still tested. |
+
+Not checked: the new `scenarios/lateness.yaml`, whose first minutes were changed after it failed, `LatenessTest` and `SyncPacerTest`'s successor. `OverlapModel`, `LiveSocketTest`, `AlertmanagerClientTest`, the lab's `Ramp` and the operators' `Reference` were only skimmed, or judged from their authors' notes.
+
 ## Changed after 0.3
 
 | Test | Change | Judgement |

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each ping counts once, or the agent says that it can't tell. */
 class FpingTest {
@@ -89,6 +90,23 @@ class FpingTest {
         assertThatThrownBy(() -> read(eachSecond(5 * intervalsAPing, i -> lost(1 + i / intervalsAPing))))
                 .hasMessageContainingAll("cumulative", (intervalsAPing - 1) + " rows have repeated");
         assertThat(rows).hasSize(intervalsAPing);
+    }
+
+    @Test
+    @ExpectedToFail("A total that stands still for over ten intervals is taken for a dead host's new losses")
+    void cumulativeIntervalsWithPingsTwelveApartCountNoPingTwice() {
+        assertThatThrownBy(() -> read(eachSecond(5 * 12, i -> lost(1 + i / 12))))
+                .hasMessageContaining("cumulative");
+        assertThat(rows).hasSizeLessThanOrEqualTo(5);
+    }
+
+    @Test
+    @ExpectedToFail("Such totals are also taken for the reports of a host that always answers in the same time")
+    void norDoThoseOfAHostThatAnswersHoweverFarApartItsPingsAre() {
+        String answered = "::2 : xmt/rcv/%%loss = %d/%<d/0%%, min/avg/max = 1.0/1.0/1.0\n";
+        assertThatThrownBy(() -> read(eachSecond(5 * 60, i -> lost(1 + i / 60) + answered.formatted(1 + i / 60))))
+                .hasMessageContaining("cumulative");
+        assertThat(rows).hasSize(2);
     }
 
     @ParameterizedTest

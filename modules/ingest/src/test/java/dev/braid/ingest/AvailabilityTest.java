@@ -8,6 +8,7 @@ import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Trouble at the site makes no source late, and holds no window for a source that it didn't touch. */
 class AvailabilityTest {
@@ -23,6 +24,24 @@ class AvailabilityTest {
     void aRequestThatVanishesInACutIsWaitedFor() {
         for (long length = 410; length <= 710; length += 100)
             for (long phase = 400; phase <= 1000; phase += 37) cut(length, phase, true);
+    }
+
+    @Test
+    @ExpectedToFail("A refusal that names nobody may have been of its batch, so it gets the long wait")
+    void aSlowClockHoldsNoWindowPastItsDeadlineWhileMembersTurnRequestsAway() {
+        site.addProbes(9, false);
+        Probe slow = site.run(3000).addProbe(0, false);
+        slow.clockMillis = -2700;
+        slow.atFault = true;
+        long window = site.window();
+        for (int second = 0; second < 20; second++) {
+            int node = second % 3;
+            site.machine(node).run(() -> site.ingest(node).turnedAway());
+            site.run(1000);
+        }
+        assertThat(site.worstDelayMillis(window)).isLessThan(1520);
+        assertThat(site.worstDelayMillis(window + 2)).isLessThan(8);
+        Promises.check(site);
     }
 
     @Test
@@ -151,6 +170,14 @@ class AvailabilityTest {
         assertThat(site.run(20_000).worstDelayMillis(window)).isBetween(2700L, 2720L);
         assertThat(site.worstDelayMillis(window + 30 + 11)).isLessThan(8);
         Promises.check(site);
+    }
+
+    @Test
+    @ExpectedToFail(
+            "While a member loses requests, its lag passes for that of a probe which fails over with every batch")
+    void aClockThatStepsBackHoldsWindowsOnlyForTheFailoverGrace() {
+        long window = stepBackAmidRefusals(2700);
+        assertThat(site.worstDelayMillis(window + 14)).isLessThan(8);
     }
 
     private long stepBackAmidRefusals(long millis) {

@@ -8,6 +8,7 @@ import dev.braid.world.Machine;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source that is still sending is waited for if the site has put it behind, and not if it has fallen behind by itself. */
 class FallingBehindTest {
@@ -63,6 +64,20 @@ class FallingBehindTest {
     }
 
     @Test
+    void besideProbesThatHerdItCostsNoMoreThanTheLongWait() {
+        for (long syncMillis : new long[] {1, SLOW_SYNC_MILLIS}) {
+            TestSite site = herding(syncMillis);
+            Probe probe = oneAtATime(site);
+            syncIn(site.run(3000), syncMillis);
+            probe.queueMillis = 400;
+            long window = site.window();
+            assertThat(site.run(30_000).worstDelayMillis(window)).isLessThan(10_000);
+            assertThat(site.worstDelayMillis(window + 15)).isLessThan(2000);
+            assertThat(probe.lateWindows()).isNotEmpty();
+        }
+    }
+
+    @Test
     void aClockThatDriftsBackIsGivenUpOn() {
         TestSite site = steady(1);
         Probe probe = site.addProbe(0, false);
@@ -79,6 +94,15 @@ class FallingBehindTest {
         site.run(3000).addProbe(0, false).clockMillis = -4000;
         long window = site.window();
         assertThat(site.run(20_000).worstDelayMillis(window + 10)).isLessThan(500);
+    }
+
+    @Test
+    void besideProbesThatHerdASlowClockCostsTheLongWaitOnce() {
+        TestSite site = herding(1);
+        syncIn(site, 40);
+        site.run(3000).addProbe(0, false).clockMillis = -4000;
+        long window = site.window();
+        assertThat(site.run(30_000).worstDelayMillis(window + 10 + 4)).isLessThan(500);
     }
 
     @Test
@@ -114,19 +138,26 @@ class FallingBehindTest {
     /** A window is given up on only when all its slow clocks have used up their grace at once. */
     @Test
     void aBusySiteGetsRidOfManySlowClocksAndOfNoRightOne() {
-        getRidOfManySlowClocks(5);
+        getRidOfManySlowClocks(5, true);
     }
 
     @Test
     void soDoesOneWithSlowDisks() {
-        getRidOfManySlowClocks(40);
+        getRidOfManySlowClocks(40, true);
+        getRidOfManySlowClocks(40, false);
     }
 
-    private static void getRidOfManySlowClocks(long syncMillis) {
+    @Test
+    @ExpectedToFail("Their hedges leave a node with no senders, and the site is then 4 s behind for 16 s")
+    void soDoesOneWhoseProbesStayWhereTheyLastGotAReceipt() {
+        getRidOfManySlowClocks(5, false);
+    }
+
+    private static void getRidOfManySlowClocks(long syncMillis, boolean returnHome) {
         var site = new TestSite(syncMillis).start();
         List<Probe> right = site.addProbes(30, false), slow = site.addProbes(9, false);
         slow.forEach(probe -> probe.clockMillis = -4000);
-        right.forEach(probe -> probe.returnsHome = true);
+        right.forEach(probe -> probe.returnsHome = returnHome);
         for (Probe probe : site.probes) {
             probe.lanes = 1;
             probe.batchMillis = 200;
@@ -221,6 +252,13 @@ class FallingBehindTest {
         var site = new TestSite(seed).start();
         // Or their hedges could leave a node with no senders, which makes every wait a long one.
         site.addProbes(9, false).forEach(probe -> probe.returnsHome = true);
+        return site.run(3000);
+    }
+
+    /** Its probes stay where they last got a receipt, so a node can end up with no senders. */
+    private static TestSite herding(long seed) {
+        var site = new TestSite(seed).start();
+        site.addProbes(9, false);
         return site.run(3000);
     }
 

@@ -18,6 +18,25 @@ class OpenBugsTest {
     private final TestSite site = new TestSite(1).start().run(3000);
 
     @Test
+    @ExpectedToFail("Disks from after the third member left look just as they did then")
+    void twoOldDisksNeverPassForAnEmptySecond() {
+        site.follows = false;
+        site.machine(2).kill();
+        var disks = site.world.machines().stream()
+                .map(machine -> machine.disk().copy())
+                .toList();
+        long now = site.run(2000).world.millis();
+        site.save(0, TestSite.batch("a", now, now + 1, true, 1));
+        site.world.machines().forEach(Machine::kill);
+        for (int node = 0; node < 2; node++) site.machine(node).disk().restore(disks.get(node));
+        site.world.machines().forEach(Machine::start);
+        assertThat(site.run(10_000)
+                        .tryExport(0, Windows.of(now), Windows.of(now))
+                        .orElse(1))
+                .isOne();
+    }
+
+    @Test
     @ExpectedToFail("Release 0.2 may have acknowledged both, and kept no record of that")
     void onlyOneOfTwoOverlappingBatchesThatRelease02SavedCounts() {
         var upgraded = new TestSite(1);

@@ -39,6 +39,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What only shows with many keys or many windows. */
 class LargeStateTest {
@@ -88,6 +89,16 @@ class LargeStateTest {
 
     @Test
     void aTableGivesOnlyTheKeysThatAreNotDeleted() {
+        deleteMostKeys();
+    }
+
+    @Test
+    @ExpectedToFail("A late row must lose to a newer deletion, so every deleted key is kept")
+    void deletedKeysLeaveALatestTable() {
+        assertThat(deleteMostKeys().stateBytes()).isLessThan(1 << 20);
+    }
+
+    private StageRunner deleteMostKeys() {
         builder.endStage(builder.project(scan, List.of(scan.ref(1), scan.ref(2))), 0, List.of());
         Rel input = builder.input(0, false, 0);
         Expr deleted = Expr.call(
@@ -103,6 +114,7 @@ class LargeStateTest {
                             .toList());
             runner.advance();
         }
+        return runner;
     }
 
     @Test

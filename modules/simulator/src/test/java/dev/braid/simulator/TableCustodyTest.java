@@ -108,14 +108,35 @@ class TableCustodyTest extends TableScenario {
         assertThat(keysAfter(40)).isEqualTo(keys);
     }
 
-    @Test
-    void aTableThatIsPausedForItsSizeOutlivesASplit() {
+    private void startAWideTable() {
         String copies = IntStream.range(0, 100).mapToObj(i -> "(" + i + ")").collect(Collectors.joining(", "));
         startScript(
                 "CREATE TABLE copies (i BIGINT NOT NULL) AS VALUES " + copies + ";"
                         + "CREATE VIEW wide AS SELECT ts, region, target, i FROM regional, copies;"
                         + query("n", "LATEST(TABLE wide, DESCRIPTOR(ts), DESCRIPTOR(region, target, i))"),
                 PLANNER);
+    }
+
+    @Test
+    void aTableThatOutgrowsBothItsHostsMovesWhole() {
+        startAWideTable();
+        long keys = fillAndExpire();
+        long usual = cluster.heapBytes;
+        cluster.heapBytes = 1;
+        List<Machine> hosts = tableReplicas().stream()
+                .map(replica -> cluster.machine(replica.node()))
+                .toList();
+        hosts.forEach(Machine::kill);
+        hosts.forEach(Machine::start);
+        world.runFor(Duration.ofSeconds(1));
+        cluster.heapBytes = usual;
+        await(() -> tableReplicas().stream().anyMatch(replica -> !hosts.contains(cluster.machine(replica.node()))), 60);
+        assertThat(keysAfter(40)).isEqualTo(keys);
+    }
+
+    @Test
+    void aTableThatIsPausedForItsSizeOutlivesASplit() {
+        startAWideTable();
         long keys = fillAndExpire();
         long usual = cluster.heapBytes;
         cluster.heapBytes = 1;
