@@ -99,6 +99,14 @@ members files for each batch. They also fell behind at the step after one that u
 
 Six hundred probes on shared connections kept every promise through a kill and a pause (`scenarios/shared-connections.yaml`). So did 200 sources of one Java sender under TLS: 24,100 receipts, all exported, and none slower than 163 ms.
 
+## A storm of hedges still feeds itself
+
+One trio on three cores got 300,000 rows/s from 3,000 probes that add a node every 50 ms, which is under half of what it holds with well-behaved ones. It was 5 s behind after the cold start. A surge of 14 times for 10 s
+made that 22 s, and it stayed there for the remaining 27 s, on 2.75 cores. Statuses, `stale` and every answer stayed right. That is one run, with the lab itself up to 364 ms late, and we did not run 0.4 beside it.
+
+Once receipts are slow, each batch comes three times, and each copy still costs its system calls and a parse. Next we would profile this state, and recognise a small copy by its source and span before parsing it.
+To repeat it, run `experiments/node-cost/restart.yaml` with no `steps`, that count and rate, `spread_ms: 250` and such a surge.
+
 ## `lab cost` at its saturated step
 
 It printed thousands of stack traces, and 9,223,372,036,854,775,807 rows per CPU-second. We first suspected its shutdown, and could not reproduce it so. Both had one cause. With slow receipts, the probes opened connections until the
