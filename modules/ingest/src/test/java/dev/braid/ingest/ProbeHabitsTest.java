@@ -62,6 +62,24 @@ class ProbeHabitsTest {
     }
 
     @Test
+    void aProbeThatGoesBackToAConnectionWhichIsStillBackingOffAfterACutIsWaitedFor() {
+        for (int failoverMillis : new int[] {0, 1000})
+            for (long sinceMillis = 500; sinceMillis < 6000; sinceMillis += 1100) {
+                TestSite site = new TestSite(sinceMillis).start();
+                site.addProbes(9, false).forEach(probe -> probe.returnsHome = true);
+                Probe kept = site.addProbe(1, false);
+                kept.failoverMillis = failoverMillis;
+                site.run(13_000).cutFromClients(0);
+                site.run(7000).heal();
+                site.run(sinceMillis).runToPhase(900);
+                kept.fallSilent(1000);
+                assertThat(site.run(4000).probes.getLast().lateWindows())
+                        .as("declaring %d, %d ms after the cut", failoverMillis, sinceMillis)
+                        .isEmpty();
+            }
+    }
+
+    @Test
     void besideADeadNodeAnOddProbeHoldsWindowsOnlyUntilItsHabitShows() {
         TestSite site = new TestSite(1).start();
         site.addProbes(9, false);

@@ -17,6 +17,9 @@ public final class Hearing {
     /** No request is lost for good in a shorter one. TCP brings each within a second of its end, even on a new connection. */
     static final long BRIEF_CUT_MILLIS = 400, BRIEF_CUT_ECHO_MILLIS = 1200;
 
+    /** Twice the time after which any source has left a connection that doesn't answer. */
+    private static final long LONGEST_ECHO_MILLIS = 10_000;
+
     /** How far a request may come behind its time without being missed. */
     private static final long JITTER_MILLIS = 100;
 
@@ -35,7 +38,7 @@ public final class Hearing {
     private final List<Runnable> listeners = new ArrayList<>();
     private long requestAt = ReadThrough.NEVER;
     private long deafUntilAt = ReadThrough.NEVER;
-    private long brieflyDeafUntilAt = ReadThrough.NEVER;
+    private long echoesUntilAt = ReadThrough.NEVER;
     private long quietUntilAt = ReadThrough.NEVER;
     private long resumedAt = ReadThrough.NEVER;
     private boolean deaf = true;
@@ -70,11 +73,13 @@ public final class Hearing {
         slotNumbers[slot] = number;
     }
 
-    /** The node has been cut off from then until now. */
+    /** The node has been cut off from then until now. TCP then backs off for up to as long again, also with later batches. */
     void wasCutOff(long sinceAt) {
-        long now = readThrough.nowAt();
-        if (now - sinceAt < BRIEF_CUT_MILLIS) brieflyDeafUntilAt = now;
-        else deafUntilAt = now;
+        long now = readThrough.nowAt(), lengthMillis = now - sinceAt;
+        if (lengthMillis >= BRIEF_CUT_MILLIS) deafUntilAt = now;
+        if (sinceAt == ReadThrough.NEVER) return;
+        echoesUntilAt =
+                Math.max(echoesUntilAt, now + Math.clamp(lengthMillis, BRIEF_CUT_ECHO_MILLIS, LONGEST_ECHO_MILLIS));
     }
 
     boolean isDeaf() {
@@ -99,7 +104,7 @@ public final class Hearing {
     /** A brief cut counts only while its requests may still come, since a pause of the senders' machine looks the same. */
     long deafUntilAt() {
         long now = readThrough.nowAt();
-        return deaf || now - brieflyDeafUntilAt < BRIEF_CUT_ECHO_MILLIS ? now : deafUntilAt;
+        return deaf || now < echoesUntilAt ? now : deafUntilAt;
     }
 
     private void checkIn(long millis) {
