@@ -13,6 +13,8 @@ public final class WireWriter {
     static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+    private static final int DOUBLING_BYTES = 4 << 20, SPARE_BYTES = 64 << 10;
+
     private byte[] buffer;
     private int size;
 
@@ -120,6 +122,13 @@ public final class WireWriter {
         return Arrays.copyOf(buffer, size);
     }
 
+    /** These bytes and then some others, which are copied only once. */
+    public byte[] toBytes(byte[] rest, int length) {
+        byte[] joined = Arrays.copyOf(buffer, size + length);
+        System.arraycopy(rest, 0, joined, size, length);
+        return joined;
+    }
+
     public WireWriter clear() {
         size = 0;
         return this;
@@ -129,7 +138,10 @@ public final class WireWriter {
         if (buffer.length - size < bytes) grow(bytes);
     }
 
+    /** A large write leaves room for the few bytes that follow it, and a large buffer no longer doubles. */
     private void grow(int bytes) {
-        buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, bytes), 2 * size));
+        int needed = Math.addExact(size, bytes);
+        int step = Math.min(size, Math.max(DOUBLING_BYTES, size / 4));
+        buffer = Arrays.copyOf(buffer, Math.max(needed + Math.min(needed / 8, SPARE_BYTES), size + step));
     }
 }

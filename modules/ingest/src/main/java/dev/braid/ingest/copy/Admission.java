@@ -16,7 +16,6 @@ import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
-import dev.braid.wire.WireWriter;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -138,9 +137,8 @@ public final class Admission {
             byte[] bytes =
                     label.until() > reaches.getOrDefault(label.source(), Long.MAX_VALUE) ? store.read(entry) : null;
             if (bytes == null) continue;
-            WireWriter out = peer.send(Item.SPARE);
-            label.write(out);
-            out.bytes(bytes);
+            label.write(peer.send(Item.SPARE));
+            peer.attach(bytes);
         }
     }
 

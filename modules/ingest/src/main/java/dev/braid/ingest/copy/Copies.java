@@ -9,7 +9,6 @@ import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Log;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
-import dev.braid.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,9 +48,8 @@ public final class Copies {
     }
 
     public static void send(Peer peer, Label label, byte[] bytes) {
-        WireWriter out = peer.send(Item.COPY);
-        label.write(out);
-        out.bytes(bytes);
+        label.write(peer.send(Item.COPY));
+        peer.attach(bytes);
     }
 
     /** A member that may not store yet fetches the batch when it merges. */

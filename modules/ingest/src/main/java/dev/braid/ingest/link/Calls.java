@@ -50,9 +50,10 @@ public final class Calls {
     /** Calls exactly one of {@code replied} and {@code failed}, or both in turn if the reply is malformed. */
     public void call(Target to, Request request, WireWriter content, Consumer<WireReader> replied, Runnable failed) {
         LongConsumer send = id -> {
-            WireWriter out = Envelope.REQUEST.begin(content.size() + 64).i64(id).text(to.trio);
-            out.u8(request.ordinal()).u8(to.priority.ordinal()).raw(content.array(), 0, content.size());
-            messenger.send(to.node, Messenger.Channel.INGEST, to.priority, out.toBytes());
+            WireWriter out = Envelope.REQUEST.begin(64).i64(id).text(to.trio);
+            out.u8(request.ordinal()).u8(to.priority.ordinal());
+            messenger.send(
+                    to.node, Messenger.Channel.INGEST, to.priority, out.toBytes(content.array(), content.size()));
         };
         waiting.start(new Waiting(to.node, replied, failed), 1, to.timeoutNanos, send, failed);
     }
@@ -63,9 +64,8 @@ public final class Calls {
         Request request = in.oneOf(REQUESTS);
         Messenger.Priority priority = in.oneOf(PRIORITIES);
         server.serve(from, trio, request, in, content -> {
-            WireWriter out = Envelope.REPLY.begin(content.size() + 16).i64(id);
-            out.raw(content.array(), 0, content.size());
-            messenger.send(from, Messenger.Channel.INGEST, priority, out.toBytes());
+            WireWriter out = Envelope.REPLY.begin(16).i64(id);
+            messenger.send(from, Messenger.Channel.INGEST, priority, out.toBytes(content.array(), content.size()));
         });
     }
 

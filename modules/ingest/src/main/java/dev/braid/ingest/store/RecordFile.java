@@ -65,10 +65,15 @@ final class RecordFile {
         if (position < 0) return null;
         if (position < blockStart || (long) position + length > blockStart + blockLength) {
             if ((long) position + length > file.size()) return null;
-            int wanted = Math.max(length, BLOCK_BYTES);
-            if (block.length != wanted) block = new byte[wanted];
+            // Each open segment would otherwise keep a copy of the last large batch that was read from it.
+            if (length > BLOCK_BYTES) {
+                var large = new byte[length];
+                file.read(position, large, 0, length);
+                return new WireReader(large);
+            }
+            if (block.length == 0) block = new byte[BLOCK_BYTES];
             blockStart = position;
-            blockLength = file.read(position, block, 0, wanted);
+            blockLength = file.read(position, block, 0, BLOCK_BYTES);
         }
         return new WireReader(block, position - blockStart, length);
     }
