@@ -91,3 +91,11 @@ Neither is built. This is how the path is meant to grow.
   The new trio refuses what begins earlier than that. A batch that begins before T, reaches past it and comes after that seal has to be confirmed by both.
 - Claims, refutals and endorsements are local to a trio and never move. Nor do batches: the old trio answers resends and exports until they expire, and queries read it for 5 minutes more.
 - A one-off with a key has no `from` until it is stamped. It must go to the old trio for as long as that remembers keys.
+
+## Large batches
+
+Serving one batch of 30 MiB to a peer held 210 MiB: the record, its content, a reply that doubled for its last few bytes, and two more copies. It now holds about 90. A large copy goes straight into its message, and a repeat reads nothing.
+Pulls are still not budgeted against each other, and a batch still travels whole.
+
+A large late batch's notice could miss its window for ever, since its request timed out before the lead had grown, and each resend began again. The lead now follows from the batch's size and from the misses that the log shows.
+With 12 MB on a shared 100 Mbit/s, that gave a receipt after 9 s and 38 MB of log, where there had been none after 62 s and 306 MB. A notice that takes over 8 s to copy still never arrives.

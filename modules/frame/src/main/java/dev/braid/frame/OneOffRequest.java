@@ -39,7 +39,15 @@ final class OneOffRequest {
     /** For an export's line, which has its span and its id. */
     Batch ofLine(OneOff mark) {
         Batch.Head former = header.head(mark, null);
-        return encode(mark, sorted, List.of(Batch.digestOf(former, rows, sorted), Batch.digestOf(former, rows, sent)));
+        // A line of release 0.4 doesn't say that the trio stamped its rows.
+        Batch.Head stamped = header.head(new OneOff(OneOff.Timing.STAMPED, mark.id()), null);
+        return encode(
+                mark,
+                sorted,
+                List.of(
+                        Batch.digestOf(former, rows, sorted),
+                        Batch.digestOf(former, rows, sent),
+                        Batch.digestOf(stamped, rows, sent)));
     }
 
     /** @param noTime what stands for the time of the rows that have none */

@@ -17,6 +17,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ArrivalsTest {
     private TestSite site = new TestSite(1).start().run(20_000);
 
+    /** Each request times out before its notice is known to have missed, so only the log can tell how far ahead to stamp. */
+    @Test
+    void aLateBatchWhoseNoticesTakeOverAWindowToCopyArrivesAfterAFewResends() {
+        var slow = new TestSite(1).start().run(40_000);
+        slow.wires.extraNanos.put(slow.ids.getFirst(), 1_400_000_000L);
+        long from = slow.run(3000).world.millis() - 20_000;
+        Batch late = TestSite.batch("a", from, from + 100, true, 1);
+        SaveOutcome outcome = slow.save(0, late);
+        for (int resends = 0; resends < 12 && outcome instanceof SaveOutcome.Unavailable; resends++)
+            outcome = slow.run(2000).save(0, late);
+        assertThat(SavingTest.late(outcome)).isNotEmpty();
+    }
+
     @Test
     void aLateBatchArrivesInTheWindowOfItsReceipt() {
         long now = site.runToPhase(300).window();

@@ -18,6 +18,7 @@ import dev.braid.world.World;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -152,6 +153,19 @@ class IdentityTest {
                 for (Batch part : whole.parts())
                     assertThat(SavingTest.late(site.save(2, request(schema, lineOf(part, schema), null))))
                             .isEmpty();
+        }
+        assertThat(exported()).hasSize(2);
+    }
+
+    @Test
+    void aStampedLineThatRelease04ExportedCountsOnce() {
+        start(BEFORE);
+        for (String key : Arrays.asList(null, "key"))
+            SavingTest.late(site.save(0, request(BEFORE, "{'source':'me','rows':[{'v':2},{'v':1}]}", key)));
+        for (Batch batch : exported()) {
+            String line = lineOf(batch, BEFORE).replaceFirst("\"saved_as\":\"\\w+\",", "");
+            assertThat(SavingTest.late(site.save(1, request(BEFORE, line, null))))
+                    .isEmpty();
         }
         assertThat(exported()).hasSize(2);
     }

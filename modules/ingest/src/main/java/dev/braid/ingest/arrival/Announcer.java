@@ -36,6 +36,7 @@ public final class Announcer {
     private static final int NOTICE_LINES = 64;
 
     private static final long FIRST_LEAD_MILLIS = 125;
+    private static final int LEAD_STEP_BYTES = 4 << 20, MOST_DOUBLINGS = 6;
     private static final long TIMEOUT_NANOS = 2_500_000_000L;
 
     /** Takes a notice through what a one-off goes through. */
@@ -153,8 +154,20 @@ public final class Announcer {
         Long arrival = index.arrival(mentions, ledger.sealedBefore());
         if (arrival != null && arrival != ArrivalIndex.NONE) batch.listener.announced(null);
         else if (arrival == null || !complete) stuck.add(batch);
-        else return batch.leadMillis > 0 || !joinsAnother(batch, mentions);
+        else if (batch.leadMillis > 0) return true;
+        else if (!joinsAnother(batch, mentions)) {
+            batch.leadMillis = firstLeadMillis(batch, mentions.size());
+            return true;
+        }
         return false;
+    }
+
+    /** A request may time out before it learns that its notice missed, so a resend goes on from the tries that the log shows. */
+    private static long firstLeadMillis(Pending batch, int missed) {
+        long copyingMillis = batch.late.bytes().length / LEAD_STEP_BYTES * FIRST_LEAD_MILLIS;
+        if (missed == 0) return copyingMillis;
+        // Each miss of a large batch costs every disk its size, so it is not tried in small steps.
+        return Math.max(FIRST_LEAD_MILLIS, 16 * copyingMillis) << Math.min(missed - 1, MOST_DOUBLINGS);
     }
 
     /** A batch that was sent twice, or to two members, waits for the notice that it has. */
@@ -238,7 +251,7 @@ public final class Announcer {
             if (aheadMillis <= 0 || notice.firstWindow() == ledger.firstWindow()) batch.listener.announced(null);
             else loop.schedule(aheadMillis * 1_000_000, () -> batch.listener.announced(null));
         } else {
-            batch.leadMillis = Math.max(FIRST_LEAD_MILLIS, 2 * batch.leadMillis);
+            batch.leadMillis = Math.max(firstLeadMillis(batch, 1), 2 * batch.leadMillis);
             fresh.add(batch);
             pulse.wake();
         }

@@ -133,11 +133,11 @@ public final class Intake {
     /** A stored batch of the kin whose span contains this one's. */
     private @Nullable Label findKin(Label label, Batch batch, Digest streamDigest) {
         var keys = new ArrayList<Digest>();
-        if (batch.kin().savedAs() instanceof Digest savedAs) {
-            keys.add(Label.batchKey(savedAs, streamDigest));
-            if (batch.oneOff() instanceof OneOff mark)
-                keys.addAll(Label.stampedOnceKeys(mark, savedAs, streamDigest, label.firstWindow()));
-        }
+        Digest savedAs = batch.kin().savedAs();
+        if (savedAs != null) keys.add(Label.batchKey(savedAs, streamDigest));
+        if (batch.oneOff() instanceof OneOff mark)
+            keys.addAll(Label.stampedOnceKeys(
+                    mark, savedAs == null ? batch.digest() : savedAs, streamDigest, label.firstWindow()));
         for (Digest former : batch.kin().formerDigests()) keys.add(Label.batchKey(former, streamDigest));
         for (Digest key : keys)
             if (store.find(label.firstWindow(), key) instanceof Entry entry
