@@ -52,6 +52,12 @@ class HistoryTest {
                     .readTree(cluster.outputOf(
                             "sql", "--json", "SELECT DISTINCT target, first FROM kept WHERE later IS NULL"));
             assertThat(answer.path("rows")).hasToString("[{\"target\":\"192.0.2.7\",\"first\":7}]");
+            node.post("sql", """
+                    CREATE TABLE prices (target INET NOT NULL, price DECIMAL(18, 2), PRIMARY KEY (target));
+                    INSERT INTO prices VALUES ('192.0.2.7', 9999999999999999.99), ('192.0.2.8', NULL)""");
+            assertThat(node.post("select", "SELECT DISTINCT prices.* FROM prices JOIN kept USING (target)")
+                            .body())
+                    .contains("[{\"target\":\"192.0.2.7\",\"price\":9999999999999999.99}]");
             assertThat(node.post("select", "SELECT * FROM measurements").body()).contains("is a stream");
         }
     }

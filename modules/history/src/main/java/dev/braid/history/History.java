@@ -4,6 +4,7 @@ import dev.braid.catalog.Catalog;
 import dev.braid.cluster.NodeId;
 import dev.braid.history.ask.Questions;
 import dev.braid.history.ask.Relations;
+import dev.braid.history.ask.Tables;
 import dev.braid.history.job.Caps;
 import dev.braid.history.keep.Archivist;
 import dev.braid.history.keep.LiveResults;
@@ -25,11 +26,11 @@ public final class History implements AutoCloseable {
     private final Questions questions;
 
     /** Call on the loop. */
-    public History(Path directory, LiveResults live, Messenger messenger, Caps caps, Duration pause) {
+    public History(Path directory, LiveResults live, Tables tables, Messenger messenger, Caps caps, Duration pause) {
         self = live.self();
         var archives = new Archives(directory.toAbsolutePath().normalize());
         archivist = new Archivist(live, messenger, archives, caps, pause);
-        questions = new Questions(new Relations(live, archives, archivist::start), archives, caps);
+        questions = new Questions(new Relations(live, archives, tables, archivist::start), archives, caps);
         if (Files.exists(directory)) archivist.start();
     }
 

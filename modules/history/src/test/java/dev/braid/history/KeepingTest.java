@@ -121,8 +121,6 @@ class KeepingTest {
             awaitFiles("a", span(0, 60), span(60, 120));
             cluster.readableFrom = START + 120;
             cluster.clockAhead = MONTH;
-            cluster.ask("a", "SELECT count(*) FROM pings");
-            cluster.clockAhead = 0;
             assertHasEachWindowOnce(cluster, "a", START);
             cluster.next = START + 215;
             assertHasEachWindowOnce(cluster, "a", START + 95);

@@ -8,6 +8,7 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.frame.Schema;
 import dev.braid.history.ask.Questions;
+import dev.braid.history.ask.Tables;
 import dev.braid.history.job.Answer;
 import dev.braid.history.job.Caps;
 import dev.braid.history.job.Unanswered;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -87,7 +89,13 @@ final class TestCluster implements AutoCloseable {
     History start(String name) {
         var self = new NodeId(name);
         var live = new LiveResults(loop, self, new Feed(), () -> catalog, () -> true, () -> (next + clockAhead) * 1000);
-        var history = new History(directory.resolve(name), live, new Link(self), caps, Duration.ofMillis(20));
+        var history = new History(
+                directory.resolve(name),
+                live,
+                new Tables(_ -> new CompletableFuture<>()),
+                new Link(self),
+                caps,
+                Duration.ofMillis(20));
         history.catalog(catalog);
         nodes.put(name, history);
         return history;

@@ -14,6 +14,7 @@ import dev.braid.gateway.http.HttpLimits;
 import dev.braid.gateway.http.HttpServer;
 import dev.braid.gateway.metrics.NodeMetrics;
 import dev.braid.history.History;
+import dev.braid.history.ask.Tables;
 import dev.braid.history.job.Caps;
 import dev.braid.history.keep.LiveResults;
 import dev.braid.history.postgres.PostgresServer;
@@ -33,6 +34,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -177,8 +179,14 @@ public final class RunningNode implements AutoCloseable {
         Control control = member.control();
         var live = new LiveResults(
                 loop::execute, self, member.results(), control::catalog, control::isCurrent, loop::wallMillis);
-        var started =
-                new History(data.resolve("history"), live, member.messenger(), Caps.forThisMachine(), History.PAUSE);
+        var tables = new Tables(name -> {
+            var page = new CompletableFuture<byte[]>();
+            var request = new Control.Request("GET", List.of("tables", name, "rows"), Map.of(), new byte[0]);
+            loop.execute(() -> control.handle(request, response -> page.complete(response.json())));
+            return page;
+        });
+        var started = new History(
+                data.resolve("history"), live, tables, member.messenger(), Caps.forThisMachine(), History.PAUSE);
         control.watch(started::catalog);
         history = started;
         return started;

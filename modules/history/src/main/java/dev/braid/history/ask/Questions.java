@@ -11,7 +11,6 @@ import dev.braid.history.store.Archives;
 import dev.braid.history.store.Scratch;
 import dev.braid.wire.WireReader;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,7 +93,7 @@ public final class Questions implements AutoCloseable {
             question.answer.complete(answer);
         } catch (Unanswered refusal) {
             question.answer.completeExceptionally(refusal);
-        } catch (IOException | UncheckedIOException | InterruptedException | RejectedExecutionException e) {
+        } catch (IOException | InterruptedException | RuntimeException e) {
             question.answer.completeExceptionally(
                     new Unanswered(Cause.UNAVAILABLE, "this node can't read its history: " + e));
         }

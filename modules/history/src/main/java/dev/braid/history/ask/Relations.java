@@ -1,6 +1,7 @@
 package dev.braid.history.ask;
 
 import dev.braid.catalog.Catalog;
+import dev.braid.catalog.KeyedTable;
 import dev.braid.history.job.Job;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
@@ -17,8 +18,10 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Turns the names in a question into rows. An engine can reach nothing but what this hands it, so rules on who may see
@@ -26,7 +29,7 @@ import java.util.TreeSet;
  *
  * @param saving is called before files are written for a query that has no retention, so that they will expire
  */
-public record Relations(LiveResults live, Archives archives, Runnable saving) {
+public record Relations(LiveResults live, Archives archives, Tables tables, Runnable saving) {
     /** Of windows that aren't in the archive: the newest, and any that found the disk full. */
     private static final long MOST_COPIED_BYTES = 256 << 20;
 
@@ -43,13 +46,15 @@ public record Relations(LiveResults live, Archives archives, Runnable saving) {
         requireReady(view);
         List<Past> pasts =
                 view.pasts().values().stream().filter(past -> !past.isDropped()).toList();
+        Catalog catalog = Objects.requireNonNull(view.catalog());
         for (String name : named) {
-            long matches = pasts.stream()
-                    .filter(past -> past.name().equalsIgnoreCase(name))
+            long matches = Stream.concat(
+                            pasts.stream().map(Past::name),
+                            catalog.keyedTables().stream().map(KeyedTable::name))
+                    .filter(name::equalsIgnoreCase)
                     .count();
-            if (matches == 0) throw unknown(name, view);
-            if (matches > 1)
-                throw new Unanswered(Cause.UNSUPPORTED, "several queries are named " + name + " but for capitals");
+            if (matches == 0) throw unknown(name, catalog);
+            if (matches > 1) throw new Unanswered(Cause.UNSUPPORTED, "several queries or tables are named " + name);
         }
         var relations = new ArrayList<Job.Relation>();
         for (Past past : pasts) {
@@ -59,6 +64,15 @@ public record Relations(LiveResults live, Archives archives, Runnable saving) {
                 relations.add(withRows(past, view, wanted, own, question));
             }
         }
+        for (KeyedTable table : catalog.keyedTables()) {
+            if (named.contains(table.name()) && wanted == Questions.Wanted.ROWS)
+                relations.add(tables.withRows(
+                        table, new Scratch(Files.createDirectory(scratch.file(Integer.toString(relations.size()))))));
+            else if (named.contains(table.name()) || listsAll) relations.add(Tables.withoutRows(table));
+        }
+        // A list of all shows one of those that differ only in capitals.
+        Set<String> seen = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        relations.removeIf(relation -> !seen.add(relation.name()));
         return relations;
     }
 
@@ -99,21 +113,21 @@ public record Relations(LiveResults live, Archives archives, Runnable saving) {
 
     private static Job.Relation relation(Past past, List<String> files, Span span, List<Span> gaps) {
         return new Job.Relation(
-                past.name(), StoredColumn.of(past.newest().plan().output()), files, span, gaps);
+                Job.Kind.RESULTS,
+                past.name(),
+                StoredColumn.of(past.newest().plan().output()),
+                files,
+                span,
+                gaps);
     }
 
-    private static Unanswered unknown(String name, LiveResults.View view) {
-        if (view.catalog() instanceof Catalog now) {
-            if (now.streams().stream().anyMatch(stream -> stream.name().equalsIgnoreCase(name)))
-                return new Unanswered(
+    private static Unanswered unknown(String name, Catalog catalog) {
+        return catalog.streams().stream().anyMatch(stream -> stream.name().equalsIgnoreCase(name))
+                ? new Unanswered(
                         Cause.UNSUPPORTED,
-                        name
-                                + " is a stream, and only queries' results can be read here; `braid export` gives its rows");
-            if (now.keyedTables().stream().anyMatch(table -> table.name().equalsIgnoreCase(name)))
-                return new Unanswered(
-                        Cause.UNSUPPORTED, name + " is a table, and only queries' results can be read here");
-        }
-        return new Unanswered(Cause.UNKNOWN_NAME, "there is no query named " + name);
+                        name + " is a stream, which can't be read here; `braid export` gives its rows")
+                : new Unanswered(
+                        Cause.UNKNOWN_NAME, "there is no query, and no table with a primary key, named " + name);
     }
 
     private static void requireReady(LiveResults.View view) {

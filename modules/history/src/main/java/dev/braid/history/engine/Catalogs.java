@@ -56,8 +56,8 @@ final class Catalogs {
         for (Job.Relation relation : relations) {
             // The same in every question, since clients look a name up and then ask by its number.
             String table = Integer.toUnsignedLong(relation.name().hashCode()) + ", " + text(relation.name());
-            rows.add(row(table, Scans.TIME, 1, ValueType.TIMESTAMPTZ));
-            int place = 2;
+            int place = 1;
+            if (relation.kind() == Job.Kind.RESULTS) rows.add(row(table, Scans.TIME, place++, ValueType.TIMESTAMPTZ));
             for (StoredColumn column : relation.columns())
                 rows.add(row(table, Scans.storedName(column.name()), place++, ValueType.ofDuckDb(column.type())));
         }

@@ -47,7 +47,12 @@ record Selection(Database database, Syntax syntax, Job.Select job) {
                 .collect(joining("", "SELECT NULL::TIMESTAMPTZ AS " + Scans.TIME, " WHERE false")));
         for (String scan : Scans.of(relation.files(), relation.span()))
             parts.add("SELECT * EXCLUDE (" + String.join(", ", Scans.NOTES) + ") FROM (" + scan + ")");
-        database.execute("CREATE VIEW " + name(relation.name()) + " AS " + Scans.union(parts));
+        String shown = switch (relation.kind()) {
+            case RESULTS -> "*";
+            case TABLE -> "* EXCLUDE (" + Scans.TIME + ")";
+        };
+        database.execute(
+                "CREATE VIEW " + name(relation.name()) + " AS SELECT " + shown + " FROM (" + Scans.union(parts) + ")");
     }
 
     private static List<Answer.Column> columnsOf(ResultSetMetaData described) throws SQLException {

@@ -20,14 +20,21 @@ public sealed interface Job {
         public static final String EVERY_NAME = "";
     }
 
+    /** What a name in {@code FROM} stands for. */
+    enum Kind {
+        RESULTS,
+        TABLE
+    }
+
     /**
-     * A query's results.
+     * A query's results, or a table's rows as if they were one window.
      *
      * @param columns those of its newest version
      * @param span the files' other rows don't count
      * @param gaps the parts of the span that no file has
      */
-    record Relation(String name, List<StoredColumn> columns, List<String> files, Span span, List<Span> gaps) {}
+    record Relation(
+            Kind kind, String name, List<StoredColumn> columns, List<String> files, Span span, List<Span> gaps) {}
 
     /**
      * Answers a question.

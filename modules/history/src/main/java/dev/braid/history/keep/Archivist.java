@@ -7,7 +7,6 @@ import dev.braid.history.store.Span;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Warning;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -122,7 +120,7 @@ public final class Archivist implements AutoCloseable {
         threads.add(Thread.ofPlatform().daemon().name(code).start(() -> {
             try {
                 while (true) Thread.sleep(pass(code, advice, duty) ? pause : pause.multipliedBy(pausesAfterFailure));
-            } catch (InterruptedException | RejectedExecutionException _) {
+            } catch (InterruptedException _) {
                 // The node is closing.
             }
         }));
@@ -135,7 +133,7 @@ public final class Archivist implements AutoCloseable {
             Set<String> stored = archives.names();
             view = live.view(query -> query.plan().options().retentionWindows() > 0 || stored.contains(query.name()));
             if (view.current()) for (String name : stored) if (!view.names().contains(name)) archives.delete(name);
-        } catch (IOException | UncheckedIOException e) {
+        } catch (IOException | RuntimeException e) {
             LOG.warn("History can't be kept: {}", e.toString());
             return false;
         }
@@ -145,7 +143,7 @@ public final class Archivist implements AutoCloseable {
             String problem;
             try {
                 problem = duty.attend(past, view);
-            } catch (IOException | UncheckedIOException e) {
+            } catch (IOException | RuntimeException e) {
                 problem = e.toString();
                 succeeded = false;
             }

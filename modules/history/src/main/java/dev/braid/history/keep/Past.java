@@ -1,6 +1,7 @@
 package dev.braid.history.keep;
 
 import dev.braid.catalog.Query;
+import dev.braid.catalog.StopReasons;
 import dev.braid.history.store.Piece;
 import dev.braid.history.store.Span;
 import dev.braid.results.ResultFeed;
@@ -25,9 +26,11 @@ public record Past(List<Query> versions, long firstVersion, Span kept, long read
         long next = feed.nextWindow();
         long readableFrom = feed.oldestKeptFor(next - 1);
         long retention = newest.plan().options().retentionWindows();
-        long from = retention == 0
-                ? readableFrom
-                : Math.max(newest.lineage().fromWindow(), newest.plan().windowAt(nowMillis) - retention);
+        boolean ended = feed.endedBecause() != null;
+        long byClock = newest.plan().windowAt(nowMillis);
+        // A clock that jumps ahead takes nothing from a running query, since its windows don't follow.
+        long present = ended ? byClock : Math.min(byClock, next);
+        long from = retention == 0 ? readableFrom : Math.max(newest.lineage().fromWindow(), present - retention);
         // Versions from before 0.5 don't know their lineage.
         long firstVersion = newest.lineage().firstVersion();
         for (Query version : named)
@@ -36,7 +39,7 @@ public record Past(List<Query> versions, long firstVersion, Span kept, long read
         long first = firstVersion;
         List<Query> versions =
                 named.stream().filter(version -> version.id() >= first).toList();
-        return new Past(versions, first, new Span(from, next), readableFrom, feed.endedBecause() != null);
+        return new Past(versions, first, new Span(from, next), readableFrom, ended);
     }
 
     public Query newest() {
@@ -60,18 +63,19 @@ public record Past(List<Query> versions, long firstVersion, Span kept, long read
         return !newest().isOpen() && newest().stoppedBecause() == null;
     }
 
-    /** A clock that jumps ahead deletes nothing of a running query, since its windows don't follow. */
     boolean hasLost(Piece piece) {
-        boolean byWindows = hasRetention() && !ended;
-        long from = byWindows ? Math.min(kept.from(), kept.to() - retentionWindows()) : kept.from();
-        return piece.version() < firstVersion || piece.span().to() <= from - EXPIRY_SLACK_WINDOWS;
+        return piece.version() < firstVersion || piece.span().to() <= kept.from() - EXPIRY_SLACK_WINDOWS;
     }
 
-    /** The part of a piece that counts. It is less than all if this node ran past the end that the cluster then gave its version. */
+    /** The part of a piece that counts. It is less than all if this node ran past the end that the cluster then gave its version, or past a disputed window. */
     public Span validPart(Piece piece) {
         long end = piece.version() < firstVersion ? 0 : piece.span().to();
-        for (Query version : versions) if (version.id() == piece.version()) end = Math.min(end, version.endWindow());
+        for (Query version : versions) if (version.id() == piece.version()) end = Math.min(end, validEnd(version));
         return new Span(piece.span().from(), end);
+    }
+
+    private static long validEnd(Query version) {
+        return Math.min(version.endWindow(), StopReasons.disputedWindow(version.stoppedBecause()));
     }
 
     public boolean isValid(Piece piece) {

@@ -17,9 +17,12 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Accepts clients of PostgreSQL's protocol, each on a virtual thread. */
 public final class PostgresServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(PostgresServer.class);
     private static final int MOST_SESSIONS = 100;
 
     /** Beyond this many that have shown no token, the oldest is closed, so that they can't keep others out. */
@@ -88,6 +91,9 @@ public final class PostgresServer implements AutoCloseable {
             }
         } catch (IOException | BufferUnderflowException _) {
             // The client has left, or doesn't speak the protocol.
+        } catch (RuntimeException e) {
+            // No live window depends on a session, so this must not stop the node.
+            LOG.error("A session of PostgreSQL's protocol failed", e);
         } finally {
             know(socket);
         }

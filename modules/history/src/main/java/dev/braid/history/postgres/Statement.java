@@ -17,10 +17,13 @@ import java.util.regex.Pattern;
  */
 record Statement(List<String> tokens) {
     private static final String BLANK = " ";
+
+    /** What is never closed runs to the end, so that nothing is searched twice. The engine then refuses it. */
     private static final Pattern TOKEN = Pattern.compile(
-            "(?<blank>(?:\\s++|--[^\\n]*+|/\\*.*?\\*/)++)|[eE]'(?:[^'\\\\]++|\\\\.|'')*+'|'(?:[^']++|'')*+'|\"(?:[^\"]++|\"\")*+\""
-                    + "|(?<tag>\\$(?:\\p{L}\\w*+)?\\$).*?\\k<tag>|\\$\\d++|[\\p{L}\\p{N}_][\\p{L}\\p{N}_$]*+|.",
+            "(?<blank>(?:\\s++|--[^\\n]*+|/\\*.*?\\*/)++)|[eE]'(?:[^'\\\\]++|\\\\.|'')*+'?|'(?:[^']++|'')*+'?|\"(?:[^\"]++|\"\")*+\""
+                    + "|/\\*.*+|(?<tag>\\$(?:\\p{L}\\w*+)?\\$).*?(?:\\k<tag>|\\z)|\\$\\d++|[\\p{L}\\p{N}_][\\p{L}\\p{N}_$]*+|.",
             Pattern.DOTALL);
+
     private static final Pattern QUOTED_NUMBER = Pattern.compile("'-?\\d*+\\.?(\\d*+)'");
     private static final int NUMERIC_SCALE = 12;
     private static final Set<String> OBJECT_TYPES = Set.of("regclass", "regnamespace", "regtype");

@@ -23,6 +23,7 @@ final class Values {
     private static final int FLOAT4 = 700;
     private static final int VARCHAR = 1043;
     private static final int NEGATIVE = 0x4000;
+    private static final int MOST_DIGITS = 11;
     private static final BigInteger DIGIT = BigInteger.valueOf(10_000);
     private static final LocalDateTime EPOCH = LocalDateTime.of(2000, 1, 1, 0, 0);
     private static final Pattern INTERVAL = Pattern.compile(
@@ -115,6 +116,8 @@ final class Values {
         int scale = in.getShort();
         if (sign != 0 && sign != NEGATIVE)
             throw new Unanswered(Cause.UNSUPPORTED, "a numeric parameter must be finite");
+        if (count > MOST_DIGITS || Math.abs(weight) > MOST_DIGITS || Math.abs(scale) > 4 * MOST_DIGITS)
+            throw new Unanswered(Cause.UNSUPPORTED, "a numeric parameter may have 38 digits at most");
         BigInteger digits = BigInteger.ZERO;
         for (int i = 0; i < count; i++) digits = digits.multiply(DIGIT).add(BigInteger.valueOf(in.getShort()));
         return new BigDecimal(sign == 0 ? digits : digits.negate(), 4 * (count - weight - 1)).setScale(scale);

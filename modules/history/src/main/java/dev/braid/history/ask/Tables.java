@@ -1,0 +1,78 @@
+package dev.braid.history.ask;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import dev.braid.catalog.KeyedTable;
+import dev.braid.frame.Schema;
+import dev.braid.history.job.Job;
+import dev.braid.history.job.Unanswered;
+import dev.braid.history.store.Piece;
+import dev.braid.history.store.Scratch;
+import dev.braid.history.store.Span;
+import dev.braid.history.store.SpoolWriter;
+import dev.braid.history.store.StoredColumn;
+import dev.braid.results.ResultWindow;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+
+/**
+ * Gives an engine the present rows of tables with a primary key.
+ *
+ * @param page the body of {@code GET /v1/tables/NAME/rows}, whatever its status
+ */
+public record Tables(Function<String, CompletableFuture<byte[]>> page) {
+    private static final JsonFactory JSON = new JsonFactory();
+    private static final Span ONE_WINDOW = new Span(0, 1);
+    private static final long WAIT_SECONDS = 45;
+
+    static Job.Relation withoutRows(KeyedTable table) {
+        return relation(table, List.of());
+    }
+
+    Job.Relation withRows(KeyedTable table, Scratch scratch) throws IOException, InterruptedException {
+        Schema columns = table.definition().columns();
+        Path file = scratch.file(new Piece(ONE_WINDOW, 0, 0, 0, Piece.Format.JSONL).name());
+        try (var out = new SpoolWriter(file, columns)) {
+            out.write(new ResultWindow(ONE_WINDOW.from(), 0, List.of(), rowsOf(table)));
+        }
+        return relation(table, List.of(file.toString()));
+    }
+
+    private byte[] rowsOf(KeyedTable table) throws IOException, InterruptedException {
+        byte[] json;
+        try {
+            json = page.apply(table.name()).get(WAIT_SECONDS, TimeUnit.SECONDS);
+        } catch (ExecutionException | TimeoutException _) {
+            throw unavailable(table, "the nodes that keep it gave no answer");
+        }
+        try (JsonParser in = JSON.createParser(json)) {
+            in.nextToken();
+            while (in.nextFieldName() instanceof String field) {
+                in.nextToken();
+                if (field.equals("error")) throw unavailable(table, in.getText());
+                int start = (int) in.currentTokenLocation().getByteOffset();
+                in.skipChildren();
+                if (field.equals("rows"))
+                    return Arrays.copyOfRange(
+                            json, start, (int) in.currentLocation().getByteOffset());
+            }
+        }
+        throw unavailable(table, "its page has no rows");
+    }
+
+    private static Job.Relation relation(KeyedTable table, List<String> files) {
+        List<StoredColumn> columns = StoredColumn.of(table.definition().columns());
+        return new Job.Relation(Job.Kind.TABLE, table.name(), columns, files, ONE_WINDOW, List.of());
+    }
+
+    private static Unanswered unavailable(KeyedTable table, String reason) {
+        return new Unanswered(Unanswered.Cause.UNAVAILABLE, "the table " + table.name() + " can't be read: " + reason);
+    }
+}
