@@ -121,6 +121,9 @@ class KeepingTest {
             awaitFiles("a", span(0, 60), span(60, 120));
             cluster.readableFrom = START + 120;
             cluster.clockAhead = MONTH;
+            assertThat(cluster.ask("a", "SELECT count(*) FROM pings WHERE window_time < '2027-01-01T22:02:00Z'"))
+                    .containsExactly("240");
+            cluster.clockAhead = 0;
             assertHasEachWindowOnce(cluster, "a", START);
             cluster.next = START + 215;
             assertHasEachWindowOnce(cluster, "a", START + 95);
@@ -152,6 +155,22 @@ class KeepingTest {
             awaitFiles("a", span(110, 120));
             cluster.versions();
             await(() -> files("a").isEmpty());
+        }
+    }
+
+    @Test
+    void aNodeThatHasFallenBehindSaysFromWhenItHasNothing() {
+        try (var cluster = new TestCluster(directory, FIRST)) {
+            cluster.next = START + 30;
+            cluster.clockAhead = 12;
+            cluster.start("a");
+            assertHasEachWindowOnce(cluster, "a", START);
+            cluster.clockAhead = 16;
+            String before = "window_time < '2027-01-01T22:00:30Z'";
+            assertThatThrownBy(() -> cluster.ask("a", "SELECT count(*) FROM pings"))
+                    .hasMessageContaining(before);
+            assertThat(cluster.ask("a", "SELECT count(*) FROM pings WHERE " + before))
+                    .containsExactly("60");
         }
     }
 

@@ -106,7 +106,7 @@ class PostgresTest {
             statement.setQueryTimeout(0);
             client.setAutoCommit(false);
             statement.setFetchSize(30);
-            assertThat(column(statement.executeQuery("SELECT n FROM pings"), "n"))
+            assertThat(column(statement.executeQuery("SELECT abs(n) FROM pings"), "abs"))
                     .hasSize(200);
             client.commit();
             revoked = "good for now";

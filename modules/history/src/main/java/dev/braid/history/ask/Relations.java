@@ -104,7 +104,9 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
         List<String> files = pieces.stream()
                 .map(piece -> scratch.file(piece.name()).toString())
                 .toList();
-        return relation(past, files, past.kept(), gapsOf(past.kept(), pieces));
+        var gaps = new ArrayList<>(gapsOf(past.kept(), pieces));
+        if (past.overdue().hasWindows()) gaps.add(past.overdue());
+        return relation(past, files, past.kept(), gaps);
     }
 
     private static List<Span> gapsOf(Span kept, List<Piece> pieces) {

@@ -106,6 +106,11 @@ record GapCheck(Database database, List<Job.Relation> relations) {
 
     private static Unanswered lack(Job.Relation relation, Span gap) {
         Instant first = Instant.ofEpochSecond(gap.from());
+        if (gap.from() >= relation.span().to())
+            return new Unanswered(
+                    Cause.LACKS_A_SPAN,
+                    "this node has no results of " + relation.name() + " from " + first
+                            + " on; `braid why-stale` says why. To do without, add: window_time < '" + first + "'");
         Instant last = Instant.ofEpochSecond(gap.to() - 1);
         return new Unanswered(
                 Cause.LACKS_A_SPAN,

@@ -55,17 +55,18 @@ record Selection(Database database, Syntax syntax, Job.Select job) {
                 "CREATE VIEW " + name(relation.name()) + " AS SELECT " + shown + " FROM (" + Scans.union(parts) + ")");
     }
 
-    private static List<Answer.Column> columnsOf(ResultSetMetaData described) throws SQLException {
+    private List<Answer.Column> columnsOf(ResultSetMetaData described) throws SQLException {
         var columns = new ArrayList<Answer.Column>();
         for (int i = 1; i <= described.getColumnCount(); i++) {
-            String name = described.getColumnLabel(i);
-            columns.add(new Answer.Column(
-                    name.equals("count_star()") ? "count" : name, ValueType.ofDuckDb(described.getColumnTypeName(i))));
+            String name = syntax.nameOfCall(i - 1, described.getColumnCount()) instanceof String function
+                    ? function
+                    : described.getColumnLabel(i);
+            columns.add(new Answer.Column(name, ValueType.ofDuckDb(described.getColumnTypeName(i))));
         }
         return columns;
     }
 
-    private static Answer read(ResultSet rows) throws SQLException {
+    private Answer read(ResultSet rows) throws SQLException {
         List<Answer.Column> columns = columnsOf(rows.getMetaData());
         var values = new WireWriter();
         int count = 0;

@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A question as DuckDB parses it. It may be one SELECT that reads plain names. The database that runs it is confined as
@@ -60,6 +61,17 @@ final class Syntax {
         var all = new ArrayList<>(names);
         if (!catalogNames.isEmpty()) all.add(Job.Check.EVERY_NAME);
         return all;
+    }
+
+    /** PostgreSQL names a column that is a bare call after its function. Null for any other. */
+    @Nullable
+    String nameOfCall(int column, int columns) {
+        JsonNode items = tree.at("/statements/0/node/select_list");
+        JsonNode item = items.path(column);
+        boolean bareCall = item.path("type").asText().equals("FUNCTION")
+                && !item.path("is_operator").asBoolean()
+                && item.path("alias").asText().isEmpty();
+        return items.size() == columns && bareCall ? functionOf(item).replace("count_star", "count") : null;
     }
 
     Set<String> catalogNames() {

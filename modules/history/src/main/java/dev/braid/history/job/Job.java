@@ -31,7 +31,7 @@ public sealed interface Job {
      *
      * @param columns those of its newest version
      * @param span the files' other rows don't count
-     * @param gaps the parts of the span that no file has
+     * @param gaps the parts of the span that no file has, and what is overdue after it
      */
     record Relation(
             Kind kind, String name, List<StoredColumn> columns, List<String> files, Span span, List<Span> gaps) {}

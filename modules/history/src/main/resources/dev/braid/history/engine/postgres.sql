@@ -8,7 +8,7 @@ CREATE TEMP VIEW pg_class AS
 SELECT DISTINCT table_oid AS oid, table_name AS relname, 2200::BIGINT AS relnamespace, 'r' AS relkind, 10::BIGINT AS relowner,
     0 AS relam, 0 AS relchecks, 0 AS reltablespace, 0 AS reloftype, 0 AS reltoastrelid, -1 AS reltuples,
     false AS relhasindex, false AS relhasrules, false AS relhastriggers, false AS relrowsecurity,
-    false AS relforcerowsecurity, false AS relispartition, 'p' AS relpersistence, 'n' AS relreplident,
+    false AS relforcerowsecurity, false AS relispartition, 'p' AS relpersistence, 'd' AS relreplident,
     NULL::TEXT[] AS reloptions, NULL::TEXT[] AS relacl, NULL::TEXT AS relpartbound
 FROM braid_columns;
 
