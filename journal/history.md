@@ -1,1 +1,76 @@
 # History
+
+**The problem.** Braid could not say what had happened. Results were kept only for consoles to read in order, and under one retention with the raw rows, so 30 days
+of `anomalies` (52 million rows) would have kept 56 TB of measurements. [The manual](../docs/history.md) has the result.
+
+## Decisions
+
+**History is copied from the feed that consoles read.** It is then equal to what they got by construction, and `results/`, which is already synced and
+backfilled, is its write-ahead log. So it needs no agreement and no place in the state machines. The price is that the simulator doesn't see it.
+
+**Every console node keeps it.** Two chosen keepers would need placement, handover, and a way to forward questions, all to save 0.6 GB a node for each month of
+`anomalies`. With hundreds of console sites or very large results that will be worth doing. A cluster with one console site has it at one site only.
+
+**A file's name is the whole record:** span, version, columns and checksum. Files never change and appear by a rename, so there is no manifest to disagree with them.
+After a crash a file that lies within another is deleted, and that is all the recovery. A question holds its files by hard links, so packing and expiry never wait for it.
+
+**The catalog says what should exist.** Versions leave the catalog after a day, so a node with an empty disk could not tell a lost month from a new query, nor a node that
+slept through a drop its old files from the new query's. Each version therefore carries its `Lineage`. Leaving the option out of a replacement would have deleted a
+month by an oversight, so that is refused.
+
+**The node writes JSON, and DuckDB writes Parquet.** A window's rows are already JSON, so a spool file is a copy. A Parquet writer in the node would parse every row on the
+node's heap. DuckDB takes about a second of CPU to start, so it packs every 15 minutes. DuckDB reads JSON's fractions as doubles, so decimals are quoted first.
+
+**A query without a retention writes nothing until it is asked about.** Then the same files serve as a cache. A thousand small queries thus cost nothing.
+
+**One job to a process, one database to a question.** Cancelling and the time limit are a kill, which works whatever DuckDB is doing, and costs the next question a second.
+DuckDB's memory limit leaves some things out, so the process also watches its resident size. Opening a database takes 30 ms, and is done after the answer before.
+It is locked to one directory, which has only the named queries' files. The parsed statement is checked too, since tenants' filters will be in the views and a
+file must then not be readable by its path. `Relations` is the only place that turns names into rows, and `SelectEndpoint` the only one that admits.
+
+**A gap fails only the questions that could read it.** Failing all would make one lost minute cost a month. A poisoned row in the view would depend on the order in which the
+optimiser applies filters. So the conditions on `window_time` alone are taken from the parsed statement, and run on each second of the gap. It errs towards refusing.
+
+**PostgreSQL's protocol is written here,** as only a small part of it is needed. Parameters become literals, so a prepared statement goes the way of any other. DuckDB's own
+`pg_catalog` shows settings and paths, so a script makes a small one.
+
+## Wrong guesses
+
+- Streaming results from the driver, to stop at 8 MiB early. Running out of memory then came back as "Invalid result set". Results are now built whole, under the cap.
+- That "up to the newest window" needs no check. A node that was cut off answered with no rows for the last 25 s, which reads as "no anomalies". Overdue windows are now a gap.
+  The bound is 15 s and not the deadline, or each probe that dies would fail every dashboard for 10 s.
+- That versions' columns could be joined by name. DuckDB then converts: `BIGINT` to `DOUBLE` rounds, and `TIMESTAMP` to `BIGINT` fails every question. A column is now its name and its type.
+- That `::numeric` means the same. DuckDB rounds it to three places, which a JDBC parameter in simple mode showed. The PostgreSQL port respells it; HTTP has DuckDB's meaning.
+- That small row groups make a look-up quick. Reading their descriptions took 45 of its 70 ms.
+
+## Figures
+
+[experiments/history](../experiments/history) generates 30 days of `anomalies`, skewed over 100,000 prefixes. Formats, in DuckDB alone on three cores of a busy machine, medians of six, in ms:
+
+| Rows in a group | Compression, encodings | MB | One prefix | Top 20 rows | Top 20 prefixes |
+| --- | --- | --- | --- | --- | --- |
+| 32,768 | zstd, version 1 | 669 | 72 | 830 | 880 |
+| 122,880 | zstd, version 1 | 660 | 74 | 720 | 610 |
+| 122,880 | zstd, version 2 | 558 | 43 | 520 | 560 |
+| 65,536 | LZ4, version 2 | 564 | 29 | 430 | 450 |
+
+The last was taken, with Snappy, which more engines read. Files with a `DOUBLE` stay at version 1 for the same reason.
+
+FIGURES
+
+On four real nodes with a cluster retention of a minute: one was down for 90 s, one was killed three times, and one had a full disk for three minutes, while its console got all 272 windows on time. Afterwards each node's
+history equalled that console's record. 50 heavy questions and one that ran out of memory, at once, got 50 answers and a 422, and no window was late. That cluster's load was light.
+
+## Next
+
+**Raw rows** (designed, not built; a stream's `retention` and its name in `FROM` are refused).
+
+- Each trio member packs its own log, so the three copies need no new traffic. Pieces are spans of *arrival* windows, which are sealed and so the same on all members, and never change when a late row comes.
+  Each row has its `window_time` and `late`. Statistics on `ts` prune, and the gap check must widen a condition on time by the greatest lateness.
+- JSON is far too costly at 400,000 rows a second. The node should hand the engine the log's encoded batches, and the engine decode them with `frame` and append vectors. A tenth of the main job's CPU is
+  some tens of nanoseconds a row, so probably only one member should pack and the others fetch, through `Refill` as it is. Measure that first.
+- The log must not expire what no two members have packed. That is one more term in the placer's safe window.
+- A question sends each site the conditions and columns that `GapCheck` knows how to find, and gets Parquet back. A silent site is a gap that has a name. Sums by site come later.
+
+**Also open:** progress of a question; warnings in `braid status`, which sees only the member's own; changes to tables through the PostgreSQL port; `to_char` and Grafana's list of tables;
+scrubbing files between restarts (they are checked at start, before packing and before sending); keeping history when a cluster is restored into a new one; the notes of a window that has no rows; ClickHouse's times for comparison.

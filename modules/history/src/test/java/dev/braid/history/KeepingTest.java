@@ -159,6 +159,22 @@ class KeepingTest {
     }
 
     @Test
+    void aColumnThatChangesItsTypeIsAnotherColumn() throws Exception {
+        try (var cluster = new TestCluster(directory, FIRST)) {
+            cluster.next = START + 60;
+            cluster.start("a");
+            awaitFiles("a", span(0, 60));
+            String columns = "n TIMESTAMP, window_time BIGINT, window_time_ BIGINT";
+            cluster.versions(version(2, columns, START + 60, MONTH).succeeding(FIRST, 0));
+            cluster.rows = _ -> "[{\"n\":0,\"window_time\":1,\"window_time_\":2}]";
+            cluster.next = START + 61;
+            assertThat(cluster.ask(
+                            "a", "SELECT max(n), max(n_bigint), max(window_time_), max(window_time__) FROM pings"))
+                    .containsExactly("1970-01-01 00:00:00+00|" + (START + 59) + "|1|2");
+        }
+    }
+
+    @Test
     void aNodeThatHasFallenBehindSaysFromWhenItHasNothing() {
         try (var cluster = new TestCluster(directory, FIRST)) {
             cluster.next = START + 30;

@@ -38,7 +38,7 @@ public record Tables(Function<String, CompletableFuture<byte[]>> page) {
 
     Job.Relation withRows(KeyedTable table, Scratch scratch) throws IOException, InterruptedException {
         Schema columns = table.definition().columns();
-        Path file = scratch.file(new Piece(ONE_WINDOW, 0, 0, 0, Piece.Format.JSONL).name());
+        Path file = scratch.file(new Piece(ONE_WINDOW, 0, SpoolWriter.shapeOf(columns), 0, Piece.Format.JSONL).name());
         try (var out = new SpoolWriter(file, columns)) {
             out.write(new ResultWindow(ONE_WINDOW.from(), 0, List.of(), rowsOf(table)));
         }

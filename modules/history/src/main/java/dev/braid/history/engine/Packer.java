@@ -22,7 +22,8 @@ final class Packer {
     static Answer pack(Database database, Job.Pack job) throws SQLException, IOException {
         database.execute("SET temp_directory = " + text(job.target() + ".spill") + "; SET max_temp_directory_size = "
                 + text(job.spillBytes() + "B"));
-        String rows = Scans.union(Scans.of(job.files(), job.span()));
+        String rows = Scans.union(
+                Scans.of(job.files(), job.span()).stream().map(Scans.Scan::sql).toList());
         var present = new HashSet<String>();
         // Its deltas are smaller and quicker, but it splits doubles into streams of bytes, which fewer engines read.
         String version = "V2";

@@ -28,14 +28,17 @@ final class Scans {
     /** A window's rows have 16 MiB at most, and quoting its decimals adds a fifth at most. */
     private static final int MOST_LINE_BYTES = 24 << 20;
 
+    /** A SELECT of the files of one shape and format. */
+    record Scan(int shape, String sql) {}
+
     private record Kind(int shape, Piece.Format format) {}
 
     private record Header(List<StoredColumn> columns) {}
 
     private Scans() {}
 
-    /** The rows of some files in a span. Where versions differ, a column is null in the rows of those that lack it. */
-    static List<String> of(List<String> files, Span span) throws IOException {
+    /** The rows of some files in a span. The newest come first. */
+    static List<Scan> of(List<String> files, Span span) throws IOException {
         var kinds = new LinkedHashMap<Kind, List<String>>();
         for (String file : files.reversed()) {
             Piece piece = Objects.requireNonNull(
@@ -43,14 +46,16 @@ final class Scans {
             kinds.computeIfAbsent(new Kind(piece.shape(), piece.format()), _ -> new ArrayList<>())
                     .addFirst(file);
         }
-        var scans = new ArrayList<String>();
+        var scans = new ArrayList<Scan>();
         for (var kind : kinds.entrySet()) {
             String scan = switch (kind.getKey().format()) {
                 case PARQUET -> "read_parquet(" + list(kind.getValue()) + ", hive_partitioning = false)";
                 case JSONL -> spool(kind.getValue());
             };
-            scans.add("SELECT * FROM " + scan + " WHERE " + TIME + " >= to_timestamp(" + span.from() + ") AND " + TIME
-                    + " < to_timestamp(" + span.to() + ")");
+            scans.add(new Scan(
+                    kind.getKey().shape(),
+                    "SELECT * FROM " + scan + " WHERE " + TIME + " >= to_timestamp(" + span.from() + ") AND " + TIME
+                            + " < to_timestamp(" + span.to() + ")"));
         }
         return scans;
     }
@@ -59,9 +64,9 @@ final class Scans {
         return String.join(" UNION ALL BY NAME ", selects);
     }
 
-    /** The name of a query's column in history, which must not be one of history's own. */
+    /** The name of a query's column in history, which must be neither one of history's own nor another column's. */
     static String storedName(String column) {
-        String folded = column.toLowerCase(Locale.ROOT);
+        String folded = column.toLowerCase(Locale.ROOT).replaceFirst("_+$", "");
         return folded.equals(TIME) || NOTES.contains(folded) ? column + "_" : column;
     }
 

@@ -1,8 +1,5 @@
 package dev.braid.history.engine;
 
-import static dev.braid.history.engine.Database.name;
-import static java.util.stream.Collectors.joining;
-
 import dev.braid.history.job.Answer;
 import dev.braid.history.job.Job;
 import dev.braid.history.job.Unanswered;
@@ -25,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs one question, in a database that has a view of each relation and nothing else. */
 record Selection(Database database, Syntax syntax, Job.Select job) {
     Answer answer() throws SQLException, IOException {
-        for (Job.Relation relation : job.relations()) createView(relation);
+        for (Job.Relation relation : job.relations()) new View(database, relation).create();
         Catalogs.create(database, syntax, job.relations());
         database.confineTo(job.directory());
         // So that now() is the same in the check and in the question.
@@ -38,21 +35,6 @@ record Selection(Database database, Syntax syntax, Job.Select job) {
                 return read(rows);
             }
         }
-    }
-
-    private void createView(Job.Relation relation) throws SQLException, IOException {
-        var parts = new ArrayList<String>();
-        parts.add(relation.columns().stream()
-                .map(column -> ", NULL::" + column.type() + " AS " + name(Scans.storedName(column.name())))
-                .collect(joining("", "SELECT NULL::TIMESTAMPTZ AS " + Scans.TIME, " WHERE false")));
-        for (String scan : Scans.of(relation.files(), relation.span()))
-            parts.add("SELECT * EXCLUDE (" + String.join(", ", Scans.NOTES) + ") FROM (" + scan + ")");
-        String shown = switch (relation.kind()) {
-            case RESULTS -> "*";
-            case TABLE -> "* EXCLUDE (" + Scans.TIME + ")";
-        };
-        database.execute(
-                "CREATE VIEW " + name(relation.name()) + " AS SELECT " + shown + " FROM (" + Scans.union(parts) + ")");
     }
 
     private List<Answer.Column> columnsOf(ResultSetMetaData described) throws SQLException {

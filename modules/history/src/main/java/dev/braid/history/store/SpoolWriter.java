@@ -45,8 +45,12 @@ public final class SpoolWriter implements AutoCloseable {
     }
 
     public static int shapeOf(Schema columns) {
+        return shapeOf(StoredColumn.of(columns));
+    }
+
+    public static int shapeOf(List<StoredColumn> columns) {
         var crc = new CRC32C();
-        for (StoredColumn column : StoredColumn.of(columns))
+        for (StoredColumn column : columns)
             crc.update((column.name() + "\0" + column.type() + "\0").getBytes(StandardCharsets.UTF_8));
         return (int) crc.getValue();
     }

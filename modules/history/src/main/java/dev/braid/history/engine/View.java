@@ -1,0 +1,68 @@
+package dev.braid.history.engine;
+
+import static dev.braid.history.engine.Database.name;
+
+import dev.braid.history.job.Job;
+import dev.braid.history.store.SpoolWriter;
+import dev.braid.history.store.StoredColumn;
+import java.io.IOException;
+import java.sql.PreparedStatement;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A relation as a question sees it, with the columns of all its versions. No value is ever converted: an earlier column
+ * whose name now has another type gets its own type after that name.
+ */
+final class View {
+    private final Database database;
+    private final Job.Relation relation;
+    private final Map<String, String> types = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+    View(Database database, Job.Relation relation) {
+        this.database = database;
+        this.relation = relation;
+    }
+
+    void create() throws SQLException, IOException {
+        var nulls = new ArrayList<>(List.of("NULL::TIMESTAMPTZ AS " + Scans.TIME));
+        for (StoredColumn column : relation.columns())
+            nulls.add("NULL::" + column.type() + " AS "
+                    + name(shownName(Scans.storedName(column.name()), column.type())));
+        var parts = new ArrayList<>(List.of("SELECT " + String.join(", ", nulls) + " WHERE false"));
+        int shape = SpoolWriter.shapeOf(relation.columns());
+        for (Scans.Scan scan : Scans.of(relation.files(), relation.span())) {
+            String rows = "SELECT * EXCLUDE (" + String.join(", ", Scans.NOTES) + ") FROM (" + scan.sql() + ")";
+            parts.add(scan.shape() == shape ? rows : renamed(rows));
+        }
+        String shown = switch (relation.kind()) {
+            case RESULTS -> "*";
+            case TABLE -> "* EXCLUDE (" + Scans.TIME + ")";
+        };
+        database.execute(
+                "CREATE VIEW " + name(relation.name()) + " AS SELECT " + shown + " FROM (" + Scans.union(parts) + ")");
+    }
+
+    private String renamed(String rows) throws SQLException {
+        var items = new ArrayList<String>();
+        try (PreparedStatement statement = database.prepare(rows)) {
+            ResultSetMetaData columns = statement.getMetaData();
+            for (int i = 1; i <= columns.getColumnCount(); i++)
+                items.add(name(columns.getColumnName(i)) + " AS "
+                        + name(shownName(columns.getColumnName(i), columns.getColumnTypeName(i))));
+        }
+        return "SELECT " + String.join(", ", items) + " FROM (" + rows + ")";
+    }
+
+    private String shownName(String column, String type) {
+        String suffix = "_" + type.toLowerCase(Locale.ROOT).replaceAll("\\W+", "_");
+        String shown = column;
+        while (!types.computeIfAbsent(shown, _ -> type).equals(type)) shown += suffix;
+        return shown;
+    }
+}
