@@ -56,7 +56,21 @@ optimiser applies filters. So the conditions on `window_time` alone are taken fr
 
 The last was taken, with Snappy, which more engines read. Files with a `DOUBLE` stay at version 1 for the same reason.
 
-FIGURES
+Through a node's line of questions, with 14 minutes of spool, three threads and every answer checked. Nine runs each, on a machine with a load of 45 to 60 on 32 cores:
+
+| Question | Median, ms | Range | Target |
+| --- | --- | --- | --- |
+| One that reads nothing, after the first (1.3 s) | 19 | 16 to 21 | |
+| The rows of one prefix | **115** | 103 to 172 | 100 |
+| The busiest prefix, by day | **173** | 134 to 208 | 100 |
+| The top 20 rows | **1,107** | 911 to 1,235 | 1,000 |
+| The top 20 prefixes | 655 | 579 to 825 | 1,000 |
+
+Three miss. DuckDB alone is two to four times as quick on like files, so the time is on our side of it. It has not been profiled. The suspects are the spool, which each question parses;
+the fresh database, which reads every file's description again; and the filter on time, which even whole files get. Try those in that order, on a quiet machine.
+
+Writing: on a real node with one query of 20 rows a window, history's threads took 0.42 CPU-seconds in 329 s. Packing a day took 1.8 s on one thread. With an engine's start every 15 minutes, estimated at 1.5 s,
+that is about 3 ms a second on each console node. Three nodes take 180 to 1,600 ms a second for 400,000 rows ([sizing](../docs/sizing.md)), so it should add 0.6 to 5%. That is arithmetic, not a run under load.
 
 On four real nodes with a cluster retention of a minute: one was down for 90 s, one was killed three times, and one had a full disk for three minutes, while its console got all 272 windows on time. Afterwards each node's
 history equalled that console's record. 50 heavy questions and one that ran out of memory, at once, got 50 answers and a 422, and no window was late. That cluster's load was light.
