@@ -37,6 +37,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [mapped-addresses](mapped-addresses.md) | Where `::ffff:a.b.c.d` becomes IPv4 |
 | [sql-planning](sql-planning.md) | From SQL to stages |
 | [shared-stages](shared-stages.md) | Running similar queries as one |
+| [stage-cost](stage-cost.md) | What the stages cost in a cluster, and their roofline |
 | [rank-first](rank-first.md) | Three plans for a global ranking |
 | [latest-tables](latest-tables.md) | Tables that outlive their queries |
 | [one-table](one-table.md) | One table for one definition; baselines in place of succession and custody; why no query writes to a log |

@@ -41,6 +41,18 @@ Two reactive rules stay, against the plan. A slice that needs half a second a wi
 
 The floor is about 1.05, for the hash. The rest is a copy of the sorted rows, which an aggregate could skip by dividing its groups' numbers before it fetches them. Retained frames take half the room.
 
+`scenarios/split-one-range.yaml` takes a stage from two slices to four on nine real nodes, and kills one meanwhile. Each range took 3.4 s, and the worst window 143 ms. The 30 answers that were checked equalled DuckDB's.
+
+`scenarios/doubling.yaml`, cut down to two sites with six one-core nodes, doubles the load of 50 queries within a second. One run each, on cores that other work also used. Every window was on time, and 50 answers of each run were checked.
+
+| Code | Million rows/s | Cores, before and after | Median and worst window of `q1` after it, ms |
+| --- | --- | --- | --- |
+| By range | 0.63 to 1.24 | 1.5, 2.6 | 609; 1,878 |
+| By range | 0.90 to 1.78 | 1.8, 3.2 | 872; 1,747 |
+| 38dce010 | 0.90 to 1.78 | 2.0, 3.6 | 967; 1,999 |
+
+**These runs don't show a gain from the new rules.** Neither placer began a split or a move, and the old code held too, by a millisecond. We did not measure the six nodes' capacity. The scenario at its full twelve nodes, on a quiet machine, is still to be run.
+
 ## Not built: a bounded fan-in
 
 A slice still subscribes to every trio of its region. With T trios, S slices, two senders and two replicas, an edge has 4 T S flows: 3,456 at 54 trios and 16 slices. A slice's node has 2 T of them, and a trio's member 2 S.
