@@ -66,9 +66,9 @@ class InitCommandTest {
     void aClustersFirstScriptCannotAskForFeedsThatCouldNeverRun() throws Exception {
         run(new InitCommand(), directory.toString());
         Files.writeString(directory.resolve("queries.sql"), """
-                CREATE VIEW twice AS SELECT ts, target FROM measurements UNION ALL SELECT ts, target FROM measurements;
+                CREATE VIEW seen AS SELECT THIS_SECOND() AS ts, target FROM measurements GROUP BY target;
                 CREATE QUERY q WITH (regional_feeds = 'always') AS
-                SELECT COUNT(*) AS n FROM LATEST(TABLE twice, DESCRIPTOR(ts), DESCRIPTOR(target));
+                SELECT COUNT(*) AS n FROM LATEST(TABLE seen, DESCRIPTOR(ts), DESCRIPTOR(target));
                 """, StandardOpenOption.APPEND);
         assertThatThrownBy(this::check).hasMessageContaining("can't have regional feeds");
     }

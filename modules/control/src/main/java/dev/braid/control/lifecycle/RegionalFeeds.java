@@ -161,6 +161,6 @@ public final class RegionalFeeds {
         if (query.plan().options().regionalFeeds() == QueryOptions.RegionalFeeds.OFF
                 || !query.plan().hasUnboundedHistory()) return null;
         return query.name()
-                + " can't have regional feeds, since no feed could fill its LATEST table of an aggregate, a join or a union";
+                + " can't have regional feeds, since no feed could fill its LATEST table of an aggregate or a join";
     }
 }
