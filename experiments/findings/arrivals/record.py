@@ -1,0 +1,348 @@
+#!/usr/bin/env python3
+"""Probes of several habits, backlogs, rival batches, one-offs and table writers, through faults. The checker shares no code with Braid.
+    record.py SITES EPISODE,EPISODE,...      exits 1 if the record breaks a promise. Needs root, nftables, loop devices and cc."""
+import asyncio, collections, itertools
+from rig import *
+
+COUNT = "SELECT site, COUNT(*) AS n, SUM(v) AS s FROM s GROUP BY site"
+HOP = "SELECT COUNT(*) AS n, SUM(v) AS s, {} AS tag FROM HOP(TABLE s, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '20' SECOND)"
+LATEST = "LATEST(TABLE kv, DESCRIPTOR(ts), DESCRIPTOR(k))"
+TEXTS = {  # name: kind, lateness, text
+    "plain": ("count", 0, COUNT), "waits": ("count", 6, COUNT),
+    "hop": ("hop", 0, HOP.format(0)), "hop_waits": ("hop", 4, HOP.format(0)),
+    "newest": ("latest", 0, f"SELECT k, v FROM {LATEST}"), "newest_waits": ("latest", 5, f"SELECT k, v FROM {LATEST}"),
+    "looked_up": ("lookup", 0, f"SELECT COUNT(*) AS n, SUM(t.m) AS s FROM s JOIN (SELECT v % 7 AS g, MAX(v) AS m FROM {LATEST} WHERE v % 3 > 0 GROUP BY v % 7) t ON t.g = s.k % 7"),
+    "keyed": ("keyed", 0, "SELECT k, v FROM rules"), "keyed_waits": ("keyed", 5, "SELECT k, v FROM rules")}
+LATER = ("newest", "newest_waits", "keyed", "keyed_waits", "looked_up")
+create = lambda name, late, text, how="": f"CREATE {how} QUERY {name} " + f"WITH (allowed_lateness = '{late} s') " * bool(late) + f"AS {text};\n"
+SQL = """CREATE STREAM s (ts TIMESTAMP NOT NULL, k BIGINT, v BIGINT);
+CREATE VIEW kv AS SELECT ts, k, v FROM s;
+CREATE TABLE rules (k BIGINT PRIMARY KEY, v BIGINT);
+""" + "".join(create(name, *rest[1:]) for name, rest in TEXTS.items())
+PATH, WRITERS = "/v1/streams/s/batches", 3
+broken, ids, sent, contests, tasks, idle = collections.defaultdict(list), itertools.count(1), [], [], set(), collections.defaultdict(list)
+changes, versions, faults, going = [[] for _ in range(WRITERS)], collections.defaultdict(list), [], [True]
+bad = lambda promise, *what: broken[promise].append(what)
+rows = lambda a, b, n, keys=400: [{"ts": random.randrange(a, b), "k": random.randrange(keys), "v": next(ids)} for _ in range(n)]
+
+
+def task(job):
+    tasks.add(made := asyncio.ensure_future(job)); made.add_done_callback(tasks.discard)
+    return made
+
+
+async def post(node, path, body, headers="", seconds=5):
+    async def once():
+        reader, writer = idle[node].pop() if idle[node] else await asyncio.open_connection("127.0.0.1", c.ports[node])
+        try:
+            writer.write(f"POST {path} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {c.token}\r\n{headers}Content-Length: {len(body)}\r\n\r\n{body}".encode())
+            head = (await reader.readuntil(b"\r\n\r\n")).lower()
+            reply = json.loads(await reader.readexactly(int(head.split(b"content-length:")[1].split()[0])))
+        except BaseException:
+            writer.close(); raise
+        idle[node].append((reader, writer))
+        return int(head[9:12]), reply
+    try: return await asyncio.wait_for(once(), seconds)
+    except (OSError, EOFError, asyncio.TimeoutError): return 0, {}
+
+
+class Socket:
+    """One WebSocket to a node, for many sources."""
+    def __init__(self, node): self.node, self.writer = node, None; task(self.keep())
+
+    async def keep(self):
+        while True:
+            self.waiting, self.count, writer = {}, 0, None
+            try:
+                reader, writer = await asyncio.wait_for(asyncio.open_connection("127.0.0.1", c.ports[self.node]), 2)
+                writer.write(f"GET {PATH} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {c.token}\r\nBraid-Failover-Ms: 1000\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+                             "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n".encode())
+                if b" 101 " not in await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), 5): raise OSError()
+                self.writer = writer
+                while True:
+                    kind, size = await reader.readexactly(2)
+                    data = await reader.readexactly(size if size < 126 else int.from_bytes(await reader.readexactly(2 if size == 126 else 8), "big"))
+                    if kind == 0x81:
+                        reply = json.loads(data)
+                        if reply["batch"] not in self.waiting: bad("a reply to no batch", reply)
+                        else: self.waiting.pop(reply["batch"]).set_result((reply["status"], reply))
+            except (OSError, EOFError, asyncio.TimeoutError): pass
+            self.writer = None
+            if writer: writer.close()
+            for future in self.waiting.values(): future.set_result((0, {}))
+            await asyncio.sleep(.2)
+
+    async def send(self, body):
+        if not self.writer: return 0, {}
+        self.writer.write(b"\x81\xfe" + struct.pack(">H", len(body := body.ljust(126))) + bytes(4) + body.encode())
+        future = self.waiting[self.count] = asyncio.get_running_loop().create_future(); self.count += 1
+        return await future
+
+
+async def deliver(site, habit, batch, order, patience, headers="", sockets=None, at_once=1):
+    """Offers a batch to one node after another until one decides. Every answer is kept."""
+    entry, body, done = dict(site=site, habit=habit, batch=batch, answers=[], offers=[]), json.dumps(batch), asyncio.Event()
+    sent.append(entry)
+
+    async def offer(node):
+        entry["offers"].append((node, now()))
+        status, reply = await (sockets[node].send(body) if sockets else post(node, PATH, body, headers))
+        if status not in (0, 429, 503): entry["answers"].append((status, reply, node, now())); done.set()
+
+    for turn, node in enumerate(itertools.cycle(order)):
+        task(offer(node))
+        if turn + 1 < at_once: continue
+        try: await asyncio.wait_for(done.wait(), patience if turn < 6 else max(1, patience)); return entry
+        except asyncio.TimeoutError: pass
+
+
+async def probe(site, habit, index, sockets):
+    nodes, home, period = c.at[site], index, 1 if habit == "slow" else .25
+    await asyncio.sleep(random.random()); until = now() - 1
+    while going[0]:
+        begin, until = until, min(max(now(), until + 1), until + 200_000)
+        batch = {"source": f"{site}-{habit}-{index}", "from": begin, "until": until, "rows": rows(begin, until, 4)}
+        home += habit == "turns"
+        job = deliver(site, habit, batch, [nodes[(home + k) % 3] for k in range(3)], {"slow": 3, "sticky": 2}.get(habit, .4),
+                      "Braid-Failover-Ms: 1000\r\n" * (habit == "declares"), sockets if habit == "socket" else None)
+        if habit in ("socket", "declares"): task(job)
+        elif habit == "turns": await job
+        else: home = nodes.index((await job)["answers"][0][2])
+        if habit in ("sticky", "slow") and random.random() < .1: home = index
+        await asyncio.sleep(max(0, until / 1000 + period - time.time()))
+
+
+async def odd_senders(site):
+    """Backlogs, batches that race with their seal, rivals, and one-offs with a field that becomes a column."""
+    for n in itertools.count():
+        if not going[0]: return
+        if len(tasks) > 2500: await asyncio.sleep(.5); continue
+        order = lambda: random.sample(c.at[site], 3)
+        until = now() - random.choice([0, 0, random.randrange(1500), random.randrange(9000)]); begin = until - random.randrange(100, 2500)
+        span = lambda source, shift=0: {"source": source, "from": begin - shift, "until": until - shift, "last": True, "rows": rows(begin - shift, until - shift, 3)}
+        if begin > c.began:
+            task(deliver(site, "backlog", span(f"{site}-b{n}"), order(), 1, at_once=random.choice([1, 3])))
+            first = order()
+            contests.append([task(deliver(site, "rival", span(f"{site}-r{n}", 10 * k), first[k:] + first[:k], 1)) for k in range(random.choice([2, 3]))])
+            extra = [{**row, "x": random.choice([1, 1, "many"])} for row in rows(begin, until, 3)]
+            if n % 3 == 0: task(deliver(site, "one-off", {"source": "once", "rows": extra[:-1] + [{**extra[-1], "x": 2}]}, order(), 1, at_once=3))
+        await asyncio.sleep(.2)
+
+
+async def writer(key):
+    while going[0]:
+        number = len(changes[key]) + 1
+        value = None if number % 4 == 0 else key * 10**6 + number
+        sql = f"DELETE FROM rules WHERE v = {key * 10**6 + number - 1}" if value is None else f"INSERT INTO rules VALUES ({key}, {value}), ({key + 100}, {value})"
+        changes[key].append(change := dict(value=value, tries=1, sent=now(), window=1 << 60))
+        while (answer := await post(random.choice(c.nodes), "/v1/sql", sql, seconds=33))[0] != 200:
+            if answer[0] not in (0, 429, 503): bad("a change is refused", answer)
+            change["tries"] += 1; await asyncio.sleep(.2)
+        change.update(window=answer[1]["from_window"], got=now())
+        await asyncio.sleep(random.random() / 2)
+
+
+async def clients():
+    for site in c.at:
+        sockets = {node: Socket(node) for node in c.at[site]}
+        for habit in ("sticky", "turns", "slow", "declares", "socket"):
+            for index in range(int(os.environ.get("SOCKETS", 9)) if habit == "socket" else 3): task(probe(site, habit, index, sockets))
+        task(odd_senders(site))
+    for key in range(WRITERS): task(writer(key))
+    await asyncio.Event().wait()
+
+
+def sql(text):
+    for _ in range(40):
+        status, reply = c.call(random.choice(c.nodes), "/v1/sql", text)
+        if status not in (0, 429, 503): break
+        time.sleep(.5)
+    if status != 200: say("   refused:", text[:60], status, reply)
+    return status == 200
+
+
+def add_readers():
+    for name in random.sample(LATER, 2):
+        later = f"{name}_{next(ids)}"
+        if sql(create(later, *TEXTS[name][1:])):
+            TEXTS[later] = TEXTS[name]
+            first = eventually(lambda: (r := c.call(random.choice(c.nodes), "/v1/queries/" + later, timeout=2))[0] == 200 and r[1]["first_window"], 30)
+            c.watch(random.choice(c.nodes), later, first)
+
+
+def replace():
+    for name in ("hop", "hop_waits"):
+        late = random.choice([0, 3, 8]) if name == "hop_waits" else 0
+        sql(create(name, late, HOP.format(100 * next(ids) + late), "OR REPLACE"))
+
+
+def whole():
+    text = json.dumps(c.call(random.choice(c.nodes), "/v1/status"))
+    return text.startswith("[200") and "ingest-history" not in text
+
+
+def episode(kind, dice):
+    kind, _, seconds = kind.partition(":")
+    kind, *also = kind.split("+")
+    seconds, site = float(seconds or 4), dice.choice(list(c.at))
+    node = dice.choice([n["name"] for n in c.call(c.nodes[0], "/v1/nodes")[1]["nodes"] if "_tables" in n["trios"]] if dice.random() < .6 else c.nodes)
+    victims = c.at[site] if kind.startswith("site") else c.nodes if kind.startswith("all") else [node]
+    say("==", kind, also, seconds, victims)
+    if kind == "old":
+        c.pause(node); shutil.copytree(node + "/data", "old"); c.pause(node, False); time.sleep(12)
+    faults.append((now(), kind, victims))
+    for job in also: threading.Timer(dice.random() * seconds, {"readers": add_readers, "replace": replace, "alter": lambda: sql("ALTER STREAM s ADD COLUMN x BIGINT")}[job]).start()
+    if "power" in kind or kind in ("wipe", "old"):
+        c.lose_power(victims)
+        if kind in ("wipe", "old"): shutil.rmtree(node + "/data")
+        if kind == "old": shutil.move("old", node + "/data"); subprocess.run(["sync", "-f", node])
+        time.sleep(seconds)
+        for n in victims: c.start(n)
+    elif "pause" in kind:
+        for n in victims: c.pause(n)
+        time.sleep(seconds)
+        for n in victims: c.pause(n, False)
+    elif kind == "senders":
+        c.nft("table ip cut { chain c { type filter hook input priority -400;\n" + f"tcp dport {c.ports[node]} drop\ntcp sport {c.ports[node]} drop\n" + "}\n}\n")
+        time.sleep(seconds); c.heal()
+    elif kind in ("cut", "sitecut", "mute", "link"):
+        c.cut(victims, [dice.choice([n for n in c.at[node[:3]] if n != node])] if kind == "link" else None, kind != "mute"); time.sleep(seconds); c.heal()
+    else: time.sleep(seconds)
+    healed = time.time()
+    if not c.ready(c.nodes, 90): bad("recovers", kind, "not ready")
+    lagging = lambda: {k: v for k, v in c.behind(3).items() if v > (12 if "waits" in k[1] else 3) and k not in c.ends}
+    if not eventually(lambda: not lagging(), 60): bad("recovers", kind, lagging()); c.command("status"); c.command("why-stale")
+    if kind in ("wipe", "old") and not eventually(whole, 60): bad("recovers", kind, "history"); c.command("status")
+    say("   flowing %.1f s after the end" % (time.time() - healed))
+    for n, p in list(c.processes.items()):
+        if p.poll() is not None: bad("crash", n, p.poll()); c.start(n)
+    time.sleep(2)
+
+
+def check_batches(first, last):
+    """Returns the saved rows, each with its site and its window of arrival."""
+    exports, saved = {}, []
+    for node in c.nodes:
+        text = eventually(lambda: (r := c.call(node, f"{PATH}?from={first}&to={last}&sealed=true"))[0] == 200 and r[1], 30)
+        need(text or c.command("status") and None, f"no export from {node}")
+        lines = sorted(text.splitlines())
+        if exports.setdefault(node[:3], lines) != lines: bad("members export the same", node, sorted(set(lines) ^ set(exports[node[:3]]))[:2])
+    line_of = {}
+    for site, lines in exports.items():
+        for line in map(json.loads, lines):
+            for row in line["rows"]:
+                if row["v"] in line_of: bad("counts once", line, line_of[row["v"]])
+                line_of[row["v"]], w = line, row["ts"] // 1000
+                saved.append((site, row, line.get("arrived", 1 << 60) if w in line["late_windows"] else w))
+    for entry in list(sent):
+        batch, good, refused = entry["batch"], [a for a in entry["answers"] if a[0] == 200], [a for a in entry["answers"] if a[0] != 200]
+        if max(r["ts"] for r in batch["rows"]) >= last * 1000: continue
+        line = line_of.get(batch["rows"][-1]["v"])
+        if not entry["answers"]: bad("gets an answer", batch, entry["offers"][-1])
+        if refused and (good or line or entry["habit"] != "rival" or refused[0][0] != 409): bad("a refusal saves nothing", entry, line)
+        if len({(a[1]["saved"], tuple(a[1]["late_windows"])) for a in good}) > 1: bad("same receipt", entry)
+        if not good: continue
+        if not line or len(line["rows"]) != good[0][1]["saved"] or line["late_windows"] != good[0][1]["late_windows"]: bad("not lost", entry, line)
+        elif good[0][3] < last * 1000 and line.get("arrived", 1 << 60 if any(r["ts"] // 1000 in line["late_windows"] for r in line["rows"]) else 0) > good[0][3] // 1000: bad("arrives by its receipt", entry, line)
+        if good[0][1]["late_windows"] and entry["habit"] not in ("backlog", "rival", "one-off") and batch["from"] > c.settled:
+            fault = max((f for f in faults if f[0] < good[0][3]), default=(0, "none", []))
+            bad("sound probe is late", batch["source"], "span", batch["until"] - batch["from"], fault[1:], "until", batch["until"] - fault[0],
+                [(n, t - batch["until"]) for n, t in entry["offers"][:4]], "receipt", good[0][2], good[0][3] - batch["until"], batch["until"], good[0][1]["late_windows"])
+    winners = collections.Counter(sum(any(a[0] == 200 for a in t.result()["answers"]) for t in contest) for contest in contests if all(t.done() for t in contest))
+    if any(n > 1 for n in winners): bad("one rival at most", winners)
+    answered = [e for e in sent if e["answers"]]
+    odd = [e for e in answered if e["habit"] in ("backlog", "rival", "one-off")]
+    for entry in random.sample(answered, 150) + random.sample(odd, min(350, len(odd))):
+        (status, reply, *_), batch = entry["answers"][0], entry["batch"]
+        again = c.call(random.choice(c.at[entry["site"]]), PATH, {**batch, "rows": batch["rows"][::-1]})
+        if again[0] != status or status == 200 and any(again[1][k] != reply[k] for k in ("saved", "late_windows")): bad("same receipt later", entry, again)
+    say(len(answered), "batches,", sum(a != r["ts"] // 1000 for _, r, a in saved), "late rows; contests by winners:", dict(winners))
+    return saved
+
+
+def check_windows(saved, first, last):
+    own, memo = collections.defaultdict(list), {}
+    for site, row, arrived in saved: own[row["ts"] // 1000].append((site, row, arrived))
+    counted = lambda w, late: [(site, row) for site, row, arrived in own.get(w, ()) if arrived <= w + late]
+
+    def table(w, late):
+        if late not in memo:
+            steps, state, memo[late] = collections.defaultdict(list), {}, {}
+            for _, row, arrived in saved: steps[max(row["ts"] // 1000, arrived - late)].append(row)
+            for x in range(first, last + 1):
+                memo[late][x] = {k: -v for k, (_, v) in state.items()}
+                for row in steps[x]: state[row["k"]] = max(state.get(row["k"], (0, 0)), (row["ts"], -row["v"]))
+        return memo[late].get(w, {})
+
+    def expected(kind, late, w, got):
+        if kind == "count":
+            return [dict(site=s, n=len(g), s=sum(g)) for s in sorted(c.at) if (g := [r["v"] for site, r in counted(w, late) if site == s])]
+        if kind == "hop":
+            tag = got[0]["tag"] if got else 0
+            g = [r["v"] for x in range(w - 19, w + 1) for _, r in counted(x, tag % 100 if tag else late)]
+            return [dict(n=len(g), s=sum(g) or None, tag=tag)]
+        if kind == "latest": return [dict(k=k, v=v) for k, v in sorted(table(w, late).items())]
+        most = {v % 7: v for v in sorted(table(w, late).values()) if v % 3}
+        g = [most[r["k"] % 7] for _, r in counted(w, late) if r["k"] % 7 in most]
+        return [dict(n=len(g), s=sum(g) or None)]
+
+    total, keyed = 0, {}
+    for (node, query), windows in c.seen.items():
+        kind, late, _ = TEXTS[query]
+        windows = list(windows)
+        if not windows or windows[-1]["window"] < last - 12: bad("all windows come", node, query, c.ends.get((node, query)), c.statuses.get((node, query)))
+        for a, b in zip(windows, windows[1:]):
+            if b["window"] != a["window"] + 1: bad("no gap", node, query, a["window"], b["window"])
+        for event in windows:
+            w, got = event["window"], event["rows"]
+            if w > last - 9: continue
+            total += 1
+            if event.get("partial") and w > first + 45: bad("keeps its past", query, w)
+            if kind != "keyed":
+                if got != (want := expected(kind, late, w, got)): bad("exact " + query, node, w, [r for r in got if r not in want][:2], [r for r in want if r not in got][:2])
+                continue
+            if keyed.setdefault(w, (got, query))[0] != got: bad("same keyed table", w, query, got, keyed[w])
+            state = {r["k"]: r["v"] for r in got}
+            for key, made in enumerate(changes):
+                count = sum(change["window"] <= w for change in made)
+                allowed = [made[count - 1]["value"] if count else None] + [m["value"] for m in made[count:count + 1] if m["tries"] > 1 or "got" not in m]
+                if state.get(key) not in allowed or state.get(key) != state.get(key + 100): bad("changes count " + query, w, key, got, made[max(0, count - 1):count + 1])
+    for key, made in enumerate(changes):
+        for a, b in zip(made, made[1:]):
+            if b["window"] < a["window"]: bad("changes keep their order", a, b)
+    for key, end in c.ends.items(): bad("no query ends", key, end)
+    done = c.braid("export", "s", "s.jsonl", "--from", str(first), "--to", str(last))
+    compared = ("plain", "waits", "newest", "newest_waits", "looked_up")
+    ran = c.braid("run", "q.sql", "--input", "s=s.jsonl", "--from", str(first), "--to", str(last - 9), *(x for q in compared for x in ("--query", q)))
+    if done.returncode or ran.returncode: bad("braid run agrees", done.stderr, ran.stderr)
+    for event in map(json.loads, ran.stdout.splitlines()):
+        if event["rows"] != expected(*TEXTS[event["query"]][:2], event["window"], None): bad("braid run agrees", event["query"], event["window"])
+    say(total, "windows,", len(ran.stdout.splitlines()), "of braid run,", sum(map(len, changes)), "changes, the slowest", max(m.get("got", 0) - m["sent"] for made in changes for m in made), "ms")
+
+
+def scenario(c):
+    seed = int(os.environ.get("SEED", random.randrange(10**6))); dice = random.Random(seed); say("seed", seed, c.work)
+    c.began = now(); first = c.began // 1000 - 1
+    spawn(asyncio.run, clients())
+    for query in TEXTS:
+        for node in random.sample(c.nodes, 2): c.watch(node, query, first)
+    time.sleep(12); c.settled = now()
+    for kind in sys.argv[2].split(","):
+        episode(kind, dice)
+        if "recovers" in broken: break
+    time.sleep(11); last = now() // 1000 - 1; time.sleep(5)
+    going[0] = False
+    check_windows(check_batches(first, last), first, last)
+    os.system("grep -hE 'ERROR|Exception' *-?.log | cut -c1-260 | head -20")
+    for promise, cases in broken.items():
+        say("BROKEN", promise, len(cases))
+        for case in cases[:3] + cases[3::max(1, len(cases) // 6)]: print("     ", str(case)[:900])
+    raise Verdict(1 if broken else 0, str(list(broken)))
+
+
+own_network()
+c = Cluster({site: (3, {"streams": ["s"]}) for site in sys.argv[1].split(",")}, SQL)
+c.file["sql"] = ["q.sql"]; c.save()
+c.real_disks()
+if len(c.at) > 1: c.wide_area()
+c.run(scenario)

@@ -1,0 +1,1 @@
+../saving/rig.py
