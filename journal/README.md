@@ -106,7 +106,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 
 | File | Subject |
 | --- | --- |
-| [audit-0.3](audit-0.3.md), [audit](audit.md) | Every promise, checked from outside, with every run |
+| [audit-0.3](audit-0.3.md), [audit](audit.md), [audit-0.5](audit-0.5.md) | Every promise, checked from outside, with every run |
 | [quiet-runs](quiet-runs.md) | Release 0.3 against 0.2 on a quiet machine |
 | [machines-audit](machines-audit.md) | Faults and power losses on separate machines, checked from outside, with every run |
 | [history](history.md) | Where past results live, and what answers one-off SQL |

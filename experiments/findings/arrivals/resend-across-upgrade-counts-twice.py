@@ -25,7 +25,9 @@ def scenario(c):
         c.start(node)
     need(c.ready(c.nodes), "the upgrade failed")
     need(c.call("ams-1", "/v1/sql", "ALTER STREAM measurements ADD COLUMN hops BIGINT")[0] == 200, "no column")
-    need(c.call("ams-1", PATH, keyed, headers=KEY)[0] == c.call("ams-1", PATH, line)[0] == 200, "a resend was refused")
+    time.sleep(2)
+    answers = c.call("ams-1", PATH, keyed, headers=KEY), c.call("ams-1", PATH, line)
+    need(all(status == 200 for status, _ in answers), "a resend was refused")
     counts = collections.Counter(batch["source"] for batch in export())
     raise Verdict(int(max(counts.values()) > 1), f"saved so many times: {dict(counts)}")
 
