@@ -55,3 +55,18 @@ We starved a smaller cluster to see: 9 nodes and the checker on three cores, wit
 | 400 | R7 | 0. Every window came, 75 s late at worst, and was right. |
 
 So a site that is behind gives the same signs, and has lost nothing once it catches up. That is the likely cause of the large run's count, but no proof.
+
+## `crowded`: 1080a6fc against 0.4
+
+Six runs in turn on a 32-core machine that ran nothing else, with fresh seeds. None had a wrong, missing or repeated window, or a lost batch.
+
+| Code | Seed | Cores | On time | p99, ms | Receipts' p99, ms | Wait for the host's CPUs, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 38dce010 | 513411069 | 11.14 | 76% | 9,647 | 297 | 63.7 |
+| 1080a6fc | 997676484 | 7.60 | 100% | 824 | 55 | 9.2 |
+| 38dce010 | 589603725 | 10.14 | 100% | 826 | 75 | 3.5 |
+| 1080a6fc | 109813969 | 7.48 | 100% | 763 | 50 | 8.7 |
+| 38dce010 | 162343187 | 10.18 | 100% | 828 | 74 | 2.2 |
+| 1080a6fc | 874085969 | 7.47 | 100% | 766 | 54 | 3.0 |
+
+The new code takes 73% of the CPU, against a target of 40%, and its receipts miss their 40 ms. 0.4's one failure came with the longest wait for the host, so it says nothing for the new code.

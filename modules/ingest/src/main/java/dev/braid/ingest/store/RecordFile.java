@@ -14,6 +14,8 @@ final class RecordFile {
     static final int HEADER_BYTES = 12;
     private static final int BLOCK_BYTES = 32 << 10;
 
+    private record Header(int length, int checksum) {}
+
     private final DiskFile file;
     private final long salt;
     private byte[] block = new byte[0];
@@ -38,16 +40,34 @@ final class RecordFile {
     /** The body of the record at a position, valid until the next call, or null if there is no intact one. */
     @Nullable
     WireReader read(int position) {
-        WireReader header = bytes(position, HEADER_BYTES);
+        Header header = header(position);
         if (header == null) return null;
-        int length = header.i32();
-        if (length <= 0 || header.i32() != headerCheck(position, length)) return null;
-        int expected = header.i32();
-        WireReader body = bytes(position + HEADER_BYTES, length);
+        WireReader body = bytes(position + HEADER_BYTES, header.length);
         if (body == null) return null;
         var crc = new CRC32C();
-        crc.update(body.array(), body.position(), length);
-        return (int) crc.getValue() == expected ? body : null;
+        crc.update(body.array(), body.position(), header.length);
+        return (int) crc.getValue() == header.checksum ? body : null;
+    }
+
+    /** The length of the body at a position, or 0 if no intact record is there. It holds only a block at a time. */
+    int intactLength(int position) {
+        Header header = header(position);
+        if (header == null) return 0;
+        var crc = new CRC32C();
+        for (int done = 0; done < header.length; done += BLOCK_BYTES) {
+            int length = Math.min(BLOCK_BYTES, header.length - done);
+            WireReader part = bytes(position + HEADER_BYTES + done, length);
+            if (part == null) return 0;
+            crc.update(part.array(), part.position(), length);
+        }
+        return (int) crc.getValue() == header.checksum ? header.length : 0;
+    }
+
+    private @Nullable Header header(int position) {
+        WireReader in = bytes(position, HEADER_BYTES);
+        if (in == null) return null;
+        int length = in.i32();
+        return length > 0 && in.i32() == headerCheck(position, length) ? new Header(length, in.i32()) : null;
     }
 
     /** The first position from this one on that may start a record, or the file's size. */

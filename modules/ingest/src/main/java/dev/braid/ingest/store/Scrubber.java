@@ -52,14 +52,14 @@ public final class Scrubber {
         var gaps = new ArrayList<Gap>();
         int at = from;
         while (at < until) {
-            var body = records.read(at);
-            if (body != null) {
-                at += RecordFile.HEADER_BYTES + body.remaining();
+            int length = records.intactLength(at);
+            if (length > 0) {
+                at += RecordFile.HEADER_BYTES + length;
                 continue;
             }
             int start = at;
             do at = records.skipZeros(at + 1);
-            while (at < end && records.read(at) == null);
+            while (at < end && records.intactLength(at) == 0);
             gaps.add(new Gap(start, at));
         }
         return new Findings(gaps, at);
