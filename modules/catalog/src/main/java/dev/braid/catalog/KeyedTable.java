@@ -2,6 +2,7 @@ package dev.braid.catalog;
 
 import dev.braid.operators.plan.TableDefinition;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table with a primary key. The {@linkplain Topology#tableTrio() table trio} keeps it until it is dropped, whether or not a query reads it.
@@ -11,6 +12,11 @@ import java.util.Objects;
 public record KeyedTable(TableDefinition definition, Table table) {
     public String name() {
         return definition.name();
+    }
+
+    /** The column that says whose each row is. Without one, tenants see nothing of it. */
+    public @Nullable String tenantColumn() {
+        return definition.tenantColumn();
     }
 
     public String stream() {

@@ -158,6 +158,11 @@ public record Query(
         return inputFromWindow + LookBack.of(plan);
     }
 
+    /** The column that says whose each row is. Without one, tenants see nothing of it. */
+    public @Nullable String tenantColumn() {
+        return plan.options().tenantColumn();
+    }
+
     public boolean hasUnboundedHistory() {
         return plan.hasUnboundedHistory();
     }

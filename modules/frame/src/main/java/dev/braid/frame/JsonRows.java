@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -99,6 +100,11 @@ public final class JsonRows {
 
     /** How many of the first rows fit in an {@link #array} of so many bytes. It keeps no text, and stops at the limit. */
     public static int countWithin(Rows rows, int mostBytes) {
+        return widths(rows, mostBytes).length;
+    }
+
+    /** The bytes of each of those rows, with the comma or bracket before it. */
+    public static int[] widths(Rows rows, long mostBytes) {
         var counter = new OutputStream() {
             long bytes;
 
@@ -112,14 +118,19 @@ public final class JsonRows {
                 bytes += length;
             }
         };
+        var widths = new int[rows.size()];
         try (JsonGenerator json = JSON.createGenerator(counter)) {
             json.writeStartArray();
+            long start = 0;
             for (int row = 0; row < rows.size(); row++) {
                 writeObject(rows, row, json);
+                long end = counter.bytes + json.getOutputBuffered();
                 // The closing bracket takes a byte too.
-                if (counter.bytes + json.getOutputBuffered() >= mostBytes) return row;
+                if (end >= mostBytes) return Arrays.copyOf(widths, row);
+                widths[row] = (int) (end - start);
+                start = end;
             }
-            return rows.size();
+            return widths;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -45,7 +45,7 @@ public final class Rows {
     }
 
     /** Leaves only these rows, which are in ascending order. */
-    void keep(int[] rows) {
+    public void keep(int[] rows) {
         for (Column column : columns) {
             for (int to = 0; to < rows.length; to++) {
                 column.nulls[to] = column.nulls[rows[to]];

@@ -4,6 +4,7 @@ import dev.braid.frame.Rows;
 import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.LatestTable;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.LongConsumer;
 
 /** A plan that is ready to run. Any thread may use it. Compiling is slow, and happens when a stage is first used. */
@@ -42,5 +43,10 @@ public interface CompiledQuery {
     /** How many rows a frame of the final stage leaves out because the result was too large. */
     default long moreRows(byte[] frame) {
         return 0;
+    }
+
+    /** Which column of a result says whose each row is. */
+    default OptionalInt tenantIndex() {
+        return OptionalInt.empty();
     }
 }

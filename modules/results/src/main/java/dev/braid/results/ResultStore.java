@@ -3,6 +3,7 @@ package dev.braid.results;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Topology;
 import dev.braid.operators.Result;
+import dev.braid.operators.TenantLayout;
 import dev.braid.platform.Platform;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.FrameEnvelope;
@@ -25,6 +26,9 @@ final class ResultStore {
 
     /** Comes before the number of rows that were cut off, if any were. No JSON starts with it. */
     private static final int MORE_ROWS = 0;
+
+    /** Comes before the layout of a result that has tenants. */
+    private static final int TENANTS = 1;
 
     /** How many windows one search looks at, which is 16 files. */
     private static final int SEARCH_WINDOWS = 4096;
@@ -63,6 +67,7 @@ final class ResultStore {
         WireWriter out = new WireWriter(result.rowsJson().length + 16)
                 .varint(envelope.coverage().totalMissing());
         if (result.moreRows() > 0) out.u8(MORE_ROWS).varint(result.moreRows());
+        if (result.tenants() instanceof TenantLayout layout) out.u8(TENANTS).bytes(layout.bytes());
         return out.raw(result.rowsJson()).toBytes();
     }
 
@@ -139,6 +144,11 @@ final class ResultStore {
             in.skip(1);
             moreRows = in.varint();
         }
+        TenantLayout tenants = null;
+        if (stored[in.position()] == TENANTS) {
+            in.skip(1);
+            tenants = new TenantLayout(in.bytes());
+        }
         return new ResultWindow(
                 window,
                 missingSources,
@@ -148,6 +158,7 @@ final class ResultStore {
                 keptInTables,
                 tablesLackSites,
                 window < wholeFrom,
-                latenessWindows);
+                latenessWindows,
+                tenants);
     }
 }

@@ -1,6 +1,9 @@
 package dev.braid.results;
 
+import dev.braid.operators.Result;
+import dev.braid.operators.TenantLayout;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One window of a query's results, the same at every node. The rows are a JSON array of objects, in UTF-8.
@@ -10,6 +13,7 @@ import java.util.List;
  * @param keptInTables those of the sites left out whose earlier rows may count all the same
  * @param tablesLackSites the sites that count, though tables lack some of their earlier rows
  * @param latenessWindows how much later than usual it was due
+ * @param tenants null unless its version has a tenant column
  */
 public record ResultWindow(
         long window,
@@ -20,8 +24,26 @@ public record ResultWindow(
         List<String> keptInTables,
         List<String> tablesLackSites,
         boolean partial,
-        long latenessWindows) {
+        long latenessWindows,
+        @Nullable TenantLayout tenants) {
     public ResultWindow(long window, int missingSources, List<String> leftOutSites, byte[] rowsJson) {
-        this(window, missingSources, leftOutSites, rowsJson, 0, List.of(), List.of(), false, 0);
+        this(window, missingSources, leftOutSites, rowsJson, 0, List.of(), List.of(), false, 0, null);
+    }
+
+    /** As a tenant sees it. Null if its version doesn't say whose the rows are. */
+    public @Nullable ResultWindow partOf(String tenant) {
+        if (tenants == null) return null;
+        Result own = tenants.slice(rowsJson, tenant);
+        return new ResultWindow(
+                window,
+                missingSources,
+                leftOutSites,
+                own.rowsJson(),
+                own.moreRows(),
+                keptInTables,
+                tablesLackSites,
+                partial,
+                latenessWindows,
+                null);
     }
 }

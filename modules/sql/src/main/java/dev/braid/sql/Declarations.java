@@ -5,6 +5,7 @@ import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.frame.Type;
 import dev.braid.operators.plan.Planner;
+import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.operators.plan.TableChange;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** What the statements so far have declared. */
 final class Declarations {
@@ -106,7 +108,7 @@ final class Declarations {
         if (old.body() instanceof Statement.KeyedTable)
             throw next.at()
                     .refuse("the table " + old.name()
-                            + " exists with other columns; DROP it first, which deletes its rows");
+                            + " exists with other columns or options; DROP it first, which deletes its rows");
         if (!next.replace()) throw next.at().refuse(old.name() + " exists; to change it, write CREATE OR REPLACE");
     }
 
@@ -144,8 +146,9 @@ final class Declarations {
             case Statement.Waits waits -> {
                 return declareStream(statement, waits.applyTo(altered(statement)));
             }
-            case Statement.Query(var options, RankingMode rankingMode, var select) -> {
+            case Statement.Query(var asked, RankingMode rankingMode, var select) -> {
                 Relation query = bind(select);
+                QueryOptions options = asked.withTenantColumn(tenantColumn(asked.tenantColumn(), query, statement));
                 QueryPlan plan = plan(query, Optimizer.optimize(query.rel()), select, rankingMode)
                         .with(options);
                 QueryPlan formerPlan =
@@ -169,9 +172,12 @@ final class Declarations {
             }
             case Statement.Table(var schema, var values) ->
                 names.relations().put(name, QueryBinder.table(schema, values));
-            case Statement.KeyedTable(Schema columns, List<Integer> key) -> {
+            case Statement.KeyedTable(Schema columns, List<Integer> key, var tenantColumn) -> {
+                Relation rows = KeyedTables.withOrder(name, columns, key);
+                QueryOptions options =
+                        QueryOptions.DEFAULT.withTenantColumn(tenantColumn(tenantColumn, rows, statement));
                 var table =
-                        new TableDefinition(name, columns, key, selection(KeyedTables.withOrder(name, columns, key)));
+                        new TableDefinition(name, columns, key, selection(rows).with(options));
                 tables.put(name, table);
                 names.relations().put(name, KeyedTables.relation(name, columns, key));
                 return new Planner.DeclaredTable(name, statement.sql(), table);
@@ -190,6 +196,19 @@ final class Declarations {
             }
         }
         return new Planner.DeclaredName(name, statement.sql(), statement.replace());
+    }
+
+    /** As the relation spells it. */
+    private static @Nullable String tenantColumn(@Nullable String asked, Relation relation, Statement statement) {
+        if (asked == null) return null;
+        for (int column = 0; column < relation.names().size(); column++) {
+            if (!relation.names().get(column).equalsIgnoreCase(asked)) continue;
+            Type type = relation.rel().types().get(column);
+            if (!type.equals(Type.VARCHAR))
+                throw statement.at().refuse("the tenant_column must be text, and " + asked + " is " + type);
+            return relation.names().get(column);
+        }
+        throw statement.at().refuse(statement.name() + " has no column " + asked + " to be its tenant_column");
     }
 
     private TableDefinition tableOf(Statement change) {

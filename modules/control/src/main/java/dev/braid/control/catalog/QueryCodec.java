@@ -102,8 +102,10 @@ public final class QueryCodec {
         }
         // Stored definitions are found by the digest of these bytes, so a plan without the option keeps those it had.
         long retention = plan.options().retentionWindows();
-        if (plan.latenessWindows() > 0 || retention > 0) out.varint(plan.latenessWindows());
-        if (retention > 0) out.varint(retention);
+        if (plan.options().tenantColumn() instanceof String tenantColumn)
+            out.varint(plan.latenessWindows()).varint(retention).text(tenantColumn);
+        else if (retention > 0) out.varint(plan.latenessWindows()).varint(retention);
+        else if (plan.latenessWindows() > 0) out.varint(plan.latenessWindows());
     }
 
     /** The reader must end where the plan does. Fields added since 0.2 follow the base, while bytes remain. */
@@ -117,7 +119,9 @@ public final class QueryCodec {
             stages.add(stage.with(new Stage.Reach(
                     stage.reach().regions(), stage.reach().sites(), Fields.readTexts(in), Fields.readTexts(in))));
         long lateness = in.remaining() == 0 ? 0 : in.varint();
-        var options = new QueryOptions(feeds, leaveOutAfterMillis, lateness, in.remaining() == 0 ? 0 : in.varint());
+        long retention = in.remaining() == 0 ? 0 : in.varint();
+        String tenantColumn = in.remaining() == 0 ? null : in.text();
+        var options = new QueryOptions(feeds, leaveOutAfterMillis, lateness, retention, tenantColumn);
         return new QueryPlan(base.encodingVersion(), base.output(), List.copyOf(stages), options);
     }
 

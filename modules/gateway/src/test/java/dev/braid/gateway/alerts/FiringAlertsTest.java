@@ -211,7 +211,8 @@ class FiringAlertsTest {
                                 List.of(),
                                 List.of(),
                                 false,
-                                0),
+                                0,
+                                null),
                         false);
         assertThat(skipped).isEqualTo(7);
     }
@@ -220,7 +221,9 @@ class FiringAlertsTest {
     void anAlertFromAPartialWindowSaysSo() {
         byte[] rows = "[{\"site\":\"ams\"}]".getBytes(StandardCharsets.UTF_8);
         for (boolean partial : List.of(true, false))
-            assertThat(Alert.of("q", new ResultWindow(FIRST, 0, List.of(), rows, 0, List.of(), List.of(), partial, 0)))
+            assertThat(Alert.of(
+                            "q",
+                            new ResultWindow(FIRST, 0, List.of(), rows, 0, List.of(), List.of(), partial, 0, null)))
                     .singleElement()
                     .matches(alert -> alert.annotations().containsKey("braid_partial") == partial);
     }

@@ -11,6 +11,7 @@ import dev.braid.operators.vector.Table;
 import dev.braid.operators.vector.Vector;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,16 +52,19 @@ public final class FrameReader {
     }
 
     /** See {@link FrameWriter#withMoreRows}. */
-    public static long moreRows(byte[] frame) {
+    public static List<Long> moreRows(byte[] frame) {
         var in = new WireReader(frame);
         in.skip(FrameWriter.HEADER_BYTES);
         return readMoreRows(in);
     }
 
-    private static long readMoreRows(WireReader in) {
-        if (in.remaining() == 0 || in.array()[in.position()] != 0) return 0;
-        in.skip(1);
-        return in.varint();
+    private static List<Long> readMoreRows(WireReader in) {
+        var counts = new ArrayList<Long>();
+        while (in.remaining() > 0 && in.array()[in.position()] == 0) {
+            in.skip(1);
+            counts.add(in.varint());
+        }
+        return counts;
     }
 
     private Chunk readBlock(WireReader in, LaneCoder coder) {

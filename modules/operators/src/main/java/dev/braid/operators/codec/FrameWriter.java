@@ -8,6 +8,7 @@ import dev.braid.operators.vector.Sink;
 import dev.braid.operators.vector.Vector;
 import dev.braid.wire.WireWriter;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Encodes rows: a version, a coding, then blocks, each a row count and its columns. The same chunks give the same bytes,
@@ -55,14 +56,12 @@ public final class FrameWriter implements Sink {
         return piece;
     }
 
-    /** The same frame, saying that it leaves out some rows of a result: an empty first block, then their number. */
-    public static byte[] withMoreRows(byte[] frame, long rows) {
-        return new WireWriter(frame.length + 16)
-                .raw(frame, 0, HEADER_BYTES)
-                .u8(0)
-                .varint(rows)
-                .raw(frame, HEADER_BYTES, frame.length - HEADER_BYTES)
-                .toBytes();
+    /** The same frame, saying that it leaves out some rows of a result. Each number follows an empty block, before the real ones. */
+    public static byte[] withMoreRows(byte[] frame, List<Long> counts) {
+        if (counts.isEmpty()) return frame;
+        WireWriter out = new WireWriter(frame.length + 16).raw(frame, 0, HEADER_BYTES);
+        for (long rows : counts) out.u8(0).varint(rows);
+        return out.raw(frame, HEADER_BYTES, frame.length - HEADER_BYTES).toBytes();
     }
 
     public long bytes() {

@@ -4,12 +4,13 @@ import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Vector;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 
 /**
  * Passes on the first of a result's sorted rows, up to the one that reaches the limit on bytes, and counts the rest. That
  * last row is kept so that cutting each producer's rows first gives the same result.
  */
-public final class ResultLimitNode extends OperatorNode {
+public final class ResultLimitNode extends OperatorNode implements ResultLimit {
     private final int shownColumns;
     private long total;
     private long passed;
@@ -22,12 +23,14 @@ public final class ResultLimitNode extends OperatorNode {
     }
 
     /** Counts rows of the result, whether or not they come this far. */
+    @Override
     public void count(long rows) {
         total += rows;
     }
 
-    public long moreRows() {
-        return total - passed;
+    @Override
+    public List<Long> moreRows() {
+        return total == passed ? List.of() : List.of(total - passed);
     }
 
     @Override
@@ -50,7 +53,7 @@ public final class ResultLimitNode extends OperatorNode {
     }
 
     /** A weight counts a text's characters, and a frame holds its UTF-8. */
-    private static long bytes(Chunk chunk, int row) {
+    static long bytes(Chunk chunk, int row) {
         long bytes = chunk.weight(row, row + 1);
         for (Vector column : chunk.columns())
             if (column.isText()) {

@@ -4,6 +4,7 @@ import dev.braid.frame.Schema;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 
 /** A query as stages, producers first. The last is the final stage. Jackson can write and read it. */
 public record QueryPlan(int encodingVersion, Schema output, List<Stage> stages, QueryOptions options) {
@@ -47,6 +48,13 @@ public record QueryPlan(int encodingVersion, Schema output, List<Stage> stages, 
         return new QueryPlan(encodingVersion, output, List.copyOf(changed), options);
     }
 
+    /** Where the output has the {@link QueryOptions#tenantColumn}. */
+    public OptionalInt tenantIndex() {
+        return options.tenantColumn() instanceof String name
+                ? OptionalInt.of(output.indexOf(name))
+                : OptionalInt.empty();
+    }
+
     /** See {@link QueryOptions#latenessWindows}. */
     public long latenessWindows() {
         return options.latenessWindows();
@@ -74,6 +82,7 @@ public record QueryPlan(int encodingVersion, Schema output, List<Stage> stages, 
                 encodingVersion,
                 output,
                 narrowed,
-                new QueryOptions(QueryOptions.RegionalFeeds.OFF, options.leaveOutAfterMillis(), latenessWindows()));
+                new QueryOptions(QueryOptions.RegionalFeeds.OFF, options.leaveOutAfterMillis(), latenessWindows())
+                        .withTenantColumn(options.tenantColumn()));
     }
 }

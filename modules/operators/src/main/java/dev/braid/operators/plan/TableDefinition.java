@@ -5,6 +5,7 @@ import dev.braid.frame.Schema;
 import dev.braid.frame.Type;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +50,15 @@ public record TableDefinition(String name, Schema columns, List<Integer> key, Qu
     }
 
     public boolean hasShapeOf(TableDefinition other) {
-        return name.equals(other.name) && columns.equals(other.columns) && key.equals(other.key);
+        return name.equals(other.name)
+                && columns.equals(other.columns)
+                && key.equals(other.key)
+                && Objects.equals(tenantColumn(), other.tenantColumn());
+    }
+
+    /** See {@link QueryOptions#tenantColumn}. */
+    public @Nullable String tenantColumn() {
+        return plan.options().tenantColumn();
     }
 
     public Schema changes() {

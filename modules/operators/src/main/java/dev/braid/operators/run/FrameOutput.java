@@ -3,7 +3,7 @@ package dev.braid.operators.run;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameWriter;
 import dev.braid.operators.node.OperatorNode;
-import dev.braid.operators.node.ResultLimitNode;
+import dev.braid.operators.node.ResultLimit;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.Slicer;
 import dev.braid.operators.plan.KeyRange;
@@ -18,12 +18,12 @@ import org.jspecify.annotations.Nullable;
 final class FrameOutput {
     private final FrameWriter writer;
     private final Coding coding;
-    private final @Nullable ResultLimitNode limit;
+    private final @Nullable ResultLimit limit;
     private @Nullable Table kept;
     private int lastKept;
 
     /** The limit is the one that these rows have passed, if they are a result's. */
-    FrameOutput(OperatorNode rows, @Nullable ResultLimitNode limit, Coding coding) {
+    FrameOutput(OperatorNode rows, @Nullable ResultLimit limit, Coding coding) {
         this.limit = limit;
         writer = new FrameWriter(coding);
         this.coding = coding;
@@ -40,7 +40,7 @@ final class FrameOutput {
 
     byte[] take() {
         byte[] frame = writer.take();
-        return limit == null || limit.moreRows() == 0 ? frame : FrameWriter.withMoreRows(frame, limit.moreRows());
+        return limit == null ? frame : FrameWriter.withMoreRows(frame, limit.moreRows());
     }
 
     /** Keeps the next window's rows for {@link #divideKept}, and writes none of them to its frame. */

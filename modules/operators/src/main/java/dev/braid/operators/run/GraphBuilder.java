@@ -24,6 +24,7 @@ import dev.braid.operators.node.RowStep;
 import dev.braid.operators.node.ScanNode;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.StepNode;
+import dev.braid.operators.node.TenantLimitNode;
 import dev.braid.operators.node.TopNode;
 import dev.braid.operators.node.ValuesNode;
 import dev.braid.operators.node.WindowContext;
@@ -38,6 +39,7 @@ import dev.braid.operators.table.DerivedTable;
 import dev.braid.operators.table.LatestNode;
 import dev.braid.operators.table.TableNode;
 import dev.braid.operators.vector.Chunk;
+import dev.braid.operators.vector.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -122,6 +124,18 @@ final class GraphBuilder {
         add(limit, add(TopNode.ofResult(shape, order, shownColumns), rows));
         return new FrameOutput(
                 inFinalStage ? limit : add(TopNode.sorting(shape, List.of()), limit), limit, Coding.DENSE);
+    }
+
+    /** The same in the final stage of a query whose limits apply to each tenant. */
+    FrameOutput tenantsResult(int index, List<SortKey> order, int shownColumns, int tenantColumn) {
+        Shape shape = shapes.get(index);
+        OperatorNode rows = shape.aggregation() != null && order.isEmpty() ? merged(index) : node(index);
+        var limit = new TenantLimitNode(shape, order, shownColumns, tenantColumn);
+        rows.feed(limit::count);
+        var firstOfEach =
+                new Operator.TopN(0, List.of(tenantColumn), order, 0, Limits.RESULT_ROWS, Operator.Ranking.NONE);
+        add(limit, add(new TopNode(shape, firstOfEach), rows));
+        return new FrameOutput(limit, limit, Coding.DENSE);
     }
 
     Set<Integer> optionalEdges() {

@@ -35,6 +35,7 @@ import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -223,7 +224,12 @@ public final class InterpretedQuery implements CompiledQuery {
 
     @Override
     public long moreRows(byte[] frame) {
-        return FrameReader.moreRows(frame);
+        return FrameReader.moreRows(frame).stream().mapToLong(Long::longValue).sum();
+    }
+
+    @Override
+    public OptionalInt tenantIndex() {
+        return plan.tenantIndex();
     }
 
     private static void append(Vector vector, int count, Column column) {
@@ -249,10 +255,15 @@ public final class InterpretedQuery implements CompiledQuery {
         if (stage < prepared.length - 1)
             output = output(
                     builder, Outputs.of(plan, stage, other -> prepare(other).program()));
-        else if (coding == Coding.DENSE)
-            output = builder.result(index, it.program().order(), it.program().shownColumns(), true);
-        else output = builder.output(index, it.program().order(), true, coding);
+        else output = finalOutput(builder, index, it.program());
         return new Pipeline(context, builder, List.of(output), false, coding);
+    }
+
+    private FrameOutput finalOutput(GraphBuilder builder, int index, Program program) {
+        if (coding != Coding.DENSE) return builder.output(index, program.order(), true, coding);
+        if (tenantIndex().isEmpty()) return builder.result(index, program.order(), program.shownColumns(), true);
+        return builder.tenantsResult(
+                index, program.order(), program.shownColumns(), tenantIndex().getAsInt());
     }
 
     /** What a final stage reads must have the bytes that its query's own stage would send. */

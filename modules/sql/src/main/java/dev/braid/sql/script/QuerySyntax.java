@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the options between a query's name and its {@code AS}. */
 final class QuerySyntax {
@@ -22,6 +23,7 @@ final class QuerySyntax {
     private long leaveOutAfterMillis = QueryOptions.DEFAULT.leaveOutAfterMillis();
     private long latenessWindows = QueryOptions.DEFAULT.latenessWindows();
     private long retentionWindows = QueryOptions.DEFAULT.retentionWindows();
+    private @Nullable String tenantColumn;
     private RankingMode ranking = RankingMode.AUTO;
 
     private QuerySyntax(SqlTokens in) {
@@ -32,7 +34,11 @@ final class QuerySyntax {
         var syntax = new QuerySyntax(in);
         if (in.skip("WITH")) in.list(syntax::option);
         var options = new QueryOptions(
-                syntax.regionalFeeds, syntax.leaveOutAfterMillis, syntax.latenessWindows, syntax.retentionWindows);
+                syntax.regionalFeeds,
+                syntax.leaveOutAfterMillis,
+                syntax.latenessWindows,
+                syntax.retentionWindows,
+                syntax.tenantColumn);
         return new Statement.Query(options, syntax.ranking, select.get());
     }
 
@@ -44,6 +50,7 @@ final class QuerySyntax {
         switch (name) {
             case "regional_feeds" -> regionalFeeds = oneOf(RegionalFeeds.values(), "'standby', 'always' or 'off'");
             case "rank_first" -> ranking = oneOf(RankingMode.values(), "'auto', 'always' or 'off'");
+            case "tenant_column" -> tenantColumn = columnName(in);
             case "leave_out_after" -> {
                 leaveOutAfterMillis = StreamSyntax.millis(in);
                 if (leaveOutAfterMillis < LEAST_SILENCE_MILLIS) throw key.at().refuse(name + " must be at least '5 s'");
@@ -63,9 +70,13 @@ final class QuerySyntax {
                 throw key.at()
                         .refuse(
                                 "unknown option " + key.describe()
-                                        + "; there are allowed_lateness, regional_feeds, leave_out_after, rank_first and retention");
+                                        + "; there are allowed_lateness, regional_feeds, leave_out_after, rank_first, retention and tenant_column");
         }
         return name;
+    }
+
+    static String columnName(SqlTokens in) {
+        return in.take(SqlToken.Kind.STRING, "a column's name in single quotes").text();
     }
 
     private <E extends Enum<E>> E oneOf(E[] modes, String choices) {

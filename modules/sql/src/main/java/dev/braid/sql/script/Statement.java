@@ -50,7 +50,8 @@ public record Statement(String name, Position at, String sql, boolean replace, B
     public record Table(Schema schema, Select values) implements Body {}
 
     /** Rows that statements change. */
-    public record KeyedTable(Schema schema, List<Integer> key) implements Body {}
+    public record KeyedTable(
+            Schema schema, List<Integer> key, @Nullable String tenantColumn) implements Body {}
 
     /** Changes the rows of the table with the statement's name. */
     public sealed interface Change extends Body {}

@@ -54,10 +54,12 @@ final class TableSyntax {
         });
 
         if (key.isEmpty()) {
+            if (in.peek().is("WITH")) throw in.peek().at().refuse("only a table with a PRIMARY KEY has options");
             if (in.peek().kind() == SqlToken.Kind.END)
                 throw in.peek().at().refuse("a table needs a PRIMARY KEY, or fixed rows after AS VALUES");
             return new Statement.Table(new Schema(List.copyOf(fields)), values.get());
         }
+        String tenantColumn = in.skip("WITH") ? tenantColumn(in) : null;
         if (in.peek().is("AS")) throw in.peek().at().refuse("a table with a primary key gets its rows by INSERT");
         in.expectEnd();
 
@@ -70,7 +72,18 @@ final class TableSyntax {
         }
         for (Field field : fields)
             if (field.name().startsWith("#")) throw key.getFirst().at().refuse("a column's name can't begin with #");
-        return new Statement.KeyedTable(new Schema(List.copyOf(fields)), List.copyOf(indexes));
+        return new Statement.KeyedTable(new Schema(List.copyOf(fields)), List.copyOf(indexes), tenantColumn);
+    }
+
+    private static String tenantColumn(SqlTokens in) {
+        in.expect("(");
+        SqlToken option = in.take();
+        if (!option.is("TENANT_COLUMN"))
+            throw option.at().refuse("unknown option " + option.describe() + "; a table has only tenant_column");
+        in.expect("=");
+        String column = QuerySyntax.columnName(in);
+        in.expect(")");
+        return column;
     }
 
     private static int indexOf(List<Field> fields, String name, Position at) {
