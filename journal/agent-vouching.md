@@ -38,7 +38,9 @@ right for 5.6 and a lower bound for 5.5. 4,000 simulated runs of both kinds give
 sends the first host's rows in finite time overcounts the second for some N. An option that declares the mode would settle it, but would break every working `-Q` pipeline. So the reader waits eleven intervals, once in a run, and then goes on watching.
 At the second ping it stops with status 2 and the number of wrong rows. It used to guess again at every ping, and to skip refused lines while it went on covering time.
 
-This gives something up: 38dce010 never overcounted while a host answered, at the price of never sending a steady host's rows.
+A file, or a pipe with more lines waiting, needs no guess, so the reader now guesses only when its input runs dry.
+
+For a running fping this gives something up: 38dce010 never overcounted while a host answered, at the price of never sending a steady host's rows.
 
 Debian's fping 5.1 gave the right count in 20 combinations of options and signals, with a target listed twice. But `cumulative` and 5.6 were tested on written lines only.
 

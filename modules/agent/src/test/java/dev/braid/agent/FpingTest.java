@@ -31,8 +31,18 @@ class FpingTest {
     private final List<String> complaints = new ArrayList<>();
     private final List<String> remarks = new ArrayList<>();
 
+    /** As from a running fping, whose next line is never there yet. */
     private void read(String text) throws IOException {
+        read(text, true);
+    }
+
+    private void read(String text, boolean live) throws IOException {
         var sink = new Format.Sink() {
+            @Override
+            public boolean isLive() {
+                return live;
+            }
+
             @Override
             public void row(List<Object> values) {
                 rows.add(values);
@@ -48,7 +58,13 @@ class FpingTest {
                 remarks.add(message);
             }
         };
-        new Fping(new TextValues(null, ZoneOffset.UTC, false)).read(new BufferedReader(new StringReader(text)), sink);
+        var lines = new BufferedReader(new StringReader(text)) {
+            @Override
+            public boolean ready() {
+                return false;
+            }
+        };
+        new Fping(new TextValues(null, ZoneOffset.UTC, false)).read(lines, sink);
     }
 
     private static String header(int second) {
@@ -81,6 +97,28 @@ class FpingTest {
         assertThatThrownBy(() -> read(eachSecond(5 * intervalsAStep, i -> lost(pingsAStep * (1 + i / intervalsAStep)))))
                 .hasMessageEndingWith("give -Q only the seconds");
         assertThat(rows).hasSize(pingsAStep);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {12, 60, 600})
+    void aFileOfCumulativeIntervalsCountsNoPingTwiceHoweverFarApartTheyAre(int intervalsAPing) {
+        assertThatThrownBy(() -> read(eachSecond(5 * intervalsAPing, i -> lost(1 + i / intervalsAPing)), false))
+                .hasMessageEndingWith("give -Q only the seconds");
+        assertThat(rows).hasSize(1);
+    }
+
+    @Test
+    void norDoesOneThatEndsLongAfterItsSecondPing() {
+        assertThatThrownBy(() -> read(eachSecond(100, i -> lost(1 + i / 60)), false))
+                .hasMessageEndingWith("give -Q only the seconds");
+        assertThat(rows).hasSize(1);
+    }
+
+    @Test
+    void aFileOfSteadyReportsCountsThemAll() throws IOException {
+        read(eachSecond(30, _ -> STEADY), false);
+        assertThat(rows).hasSize(30);
+        assertThat(complaints).isEmpty();
     }
 
     /** Until the second ping, these are the very bytes of a steady host's ordinary reports. */

@@ -49,7 +49,10 @@ public final class Fping implements Format {
     public void read(BufferedReader text, Sink sink) throws IOException {
         var reading = new Reading(sink);
         try {
-            Records.lines(text, sink, reading::line);
+            Records.lines(text, sink, line -> {
+                reading.line(line);
+                if (sink.isLive() && !text.ready()) reading.run.inputRunsDry();
+            });
             reading.finish();
         } catch (FpingIntervals.Cumulative e) {
             throw new MalformedException(String.valueOf(e.getMessage()));
@@ -80,6 +83,7 @@ public final class Fping implements Format {
 
         void finish() throws IOException {
             run.reports.close(true);
+            run.inputRunsDry();
             run.check();
             if (anyRemark && !anyReport) sink.bad(new MalformedException("it has no ping; " + NOT_FPING));
         }

@@ -20,6 +20,8 @@ final class FpingIntervals {
     /** One steady ping in each interval reads just like a total between two pings, and can't wait for ever. */
     private static final int MOST_STANDSTILLS = 10;
 
+    private static final int MOST_HELD_LINES = 100_000;
+
     /** A ping at an interval's edge may count on either side of it. */
     private static final int MOST_WOBBLE = 2;
 
@@ -119,7 +121,17 @@ final class FpingIntervals {
             reading = Reading.ASSUMED_ORDINARY;
             growths.clear();
             mostGrowths = 0;
-        } else if (grew || !leaps) return List.of();
+        }
+        if (held.size() > MOST_HELD_LINES) return assume();
+        return grew || !leaps ? List.of() : releaseAssumed();
+    }
+
+    /** Gives up the reports that have long stood still. That is a guess, so it is for when no more input is at hand. */
+    List<FpingSummary> assume() {
+        return standstills > MOST_STANDSTILLS ? releaseAssumed() : List.of();
+    }
+
+    private List<FpingSummary> releaseAssumed() {
         assumedPings += held.stream().mapToLong(FpingSummary::sent).sum();
         return release();
     }

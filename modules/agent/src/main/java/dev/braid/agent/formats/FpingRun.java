@@ -94,6 +94,11 @@ final class FpingRun implements FpingReports.Listener {
             row(target, byLines || times[i].equals("-") ? null : times[i]);
     }
 
+    /** Nothing more can be read just now, so the rows that wait for more evidence may have to go without it. */
+    void inputRunsDry() throws IOException {
+        for (FpingSummary line : intervals.assume()) count(line);
+    }
+
     /** Complains unless the rows are known to be right. */
     void check() {
         long surplus = counted.values().stream()
