@@ -42,6 +42,7 @@
     <!-- One JVM for every eight cores, and at least one. -->
     <test.forks>0.125C</test.forks>
     <errorprone.off>-Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF -Xep:StringSplitter:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:AddressSelection:OFF -Xep:BadInstanceof:OFF</errorprone.off>
+    <kafka.version>4.4.0</kafka.version>
   </properties>
 
   <dependencyManagement>

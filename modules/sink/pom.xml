@@ -9,9 +9,6 @@
   </parent>
   <artifactId>braid-sink</artifactId>
   <description>Delivers results to Kafka and PostgreSQL</description>
-  <properties>
-    <kafka.version>4.4.0</kafka.version>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.braid</groupId>

@@ -3,6 +3,8 @@ package dev.braid.agent;
 import dev.braid.agent.formats.Format;
 import dev.braid.agent.formats.RouteChanges;
 import dev.braid.agent.formats.TextInput;
+import dev.braid.agent.kafka.TopicOptions;
+import dev.braid.agent.kafka.TopicReader;
 import dev.braid.agent.sessions.RouteLog;
 import dev.braid.agent.sessions.RouteTable;
 import dev.braid.client.BatchSender;
@@ -28,6 +30,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -98,9 +101,14 @@ public final class AgentCommand implements Tool {
             description = "Within this time a second node gets a batch that has no receipt. Default: ${DEFAULT-VALUE}.")
     int failoverMillis;
 
+    @ArgGroup(exclusive = false, heading = "From Kafka:%n")
+    @Nullable
+    TopicOptions kafka;
+
     private final SendProgress progress = new SendProgress(this::log);
     private volatile @Nullable RouteLog routes;
     private volatile @Nullable Coverage followedFeed;
+    private volatile @Nullable TopicReader topic;
 
     /** Exits with 1 if some rows were skipped, rejected or late, and so count in no result. */
     @Override
@@ -108,6 +116,10 @@ public final class AgentCommand implements Tool {
         if (!(speed > 0)) throw new MalformedException("--speed must be above 0");
         if (failoverMillis < 1 || failoverMillis > SendSchedule.MOST_FAILOVER_MILLIS)
             throw new MalformedException("--failover-ms must be from 1 to 5000");
+        if (kafka != null && (print || !inputs.equals(List.of(STANDARD_INPUT))))
+            throw new MalformedException("--topic goes with no other input, and without --print");
+        if (kafka != null && !input.hasSeparateRecords())
+            throw new MalformedException("only jsonl and atlas can be read from Kafka");
         if (print) print();
         else send();
         return progress.everyRowCounts() ? 0 : 1;
@@ -201,7 +213,9 @@ public final class AgentCommand implements Tool {
                 if (covering) writer.resume();
                 else writer.pause();
             };
-            follow(name, format, new Coverage(now, claims, changes, this::log));
+            var coverage = new Coverage(now, claims, changes, this::log);
+            if (kafka == null) follow(name, format, coverage);
+            else follow(kafka, format, coverage, writer);
             return;
         }
         var checked = new Rows(layout.schema());
@@ -228,6 +242,15 @@ public final class AgentCommand implements Tool {
                 this::log);
         followedFeed = coverage;
         socket.follow(format, progress.reporting("a message", true, coverage), coverage);
+    }
+
+    private void follow(TopicOptions options, Format format, Coverage coverage, StreamWriter writer)
+            throws IOException, InterruptedException {
+        writer.pause();
+        var reader = new TopicReader(
+                options, writer, new TopicFeed(format, progress.reporting("Kafka", true, coverage), coverage));
+        topic = reader;
+        reader.follow();
     }
 
     private void read(String name, Format format, Format.Sink rows) throws IOException {
@@ -258,7 +281,8 @@ public final class AgentCommand implements Tool {
         try (writer) {
             if (followedFeed instanceof Coverage feed) feed.end();
             finish(writer);
-        } catch (IOException e) {
+            if (topic instanceof TopicReader reader) reader.handOver();
+        } catch (IOException | InterruptedException e) {
             log(String.valueOf(e.getMessage()));
         }
     }

@@ -106,6 +106,11 @@ final class InputOptions {
         };
     }
 
+    /** Whether a record's rows don't depend on the records before it. */
+    boolean hasSeparateRecords() {
+        return format.equals("jsonl") || format.equals("atlas");
+    }
+
     boolean isRouting() {
         return format.equals("ris-live") || format.equals("bgpdump");
     }

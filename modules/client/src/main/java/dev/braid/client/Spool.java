@@ -47,6 +47,7 @@ class Spool implements AutoCloseable {
     private final RandomAccessFile lock;
 
     final Backlog backlog = new Backlog();
+    final Bookmark bookmark;
 
     private final Set<Path> unsynced = ConcurrentHashMap.newKeySet();
     private final AtomicLong bytes = new AtomicLong();
@@ -62,6 +63,7 @@ class Spool implements AutoCloseable {
         }
         try {
             if (lock.getChannel().tryLock() == null) throw inUse();
+            bookmark = new Bookmark(this.directory);
             enqueueLeftovers();
             recordColumns(schema);
         } catch (IOException | RuntimeException e) {
@@ -76,10 +78,12 @@ class Spool implements AutoCloseable {
 
     private void enqueueLeftovers() throws IOException {
         try (Stream<Path> files = Files.list(directory)) {
-            for (Path file : files.filter(
+            List<Path> leftovers = files.filter(
                             file -> Stream.of(SINGLE, JOINED, APART).anyMatch(file.toString()::endsWith))
                     .sorted()
-                    .toList()) {
+                    .toList();
+            bookmark.await(leftovers);
+            for (Path file : leftovers) {
                 if (isUnwritten(file)) {
                     Files.delete(file);
                     continue;
@@ -127,16 +131,26 @@ class Spool implements AutoCloseable {
     /** Keeps the batches of one cut in one file. The writer's own is the last. */
     void add(List<Batch> batches) throws IOException {
         Batch own = batches.getLast();
-        boolean single = batches.size() == 1;
-        Path draft = Files.write(directory.resolve("draft"), single ? own.bytes() : join(batches));
+        Path draft = Files.write(directory.resolve("draft"), bytesOf(batches));
         // Before the file can be sent, so that no later run covers the same time.
         noteCovered(own.until(), own.last());
-        Path file = Files.move(
-                draft,
-                directory.resolve("%016d-%016d%s".formatted(own.from(), own.until(), single ? SINGLE : JOINED)),
-                StandardCopyOption.ATOMIC_MOVE);
+        Path file = Files.move(draft, fileOf(batches), StandardCopyOption.ATOMIC_MOVE);
         unsynced.add(file);
         enqueue(file, own.until());
+    }
+
+    /** The same for a cut that has moved its input's position. It waits for the disk. */
+    void add(List<Batch> batches, String position) throws IOException {
+        Batch own = batches.getLast();
+        noteCovered(own.until(), own.last());
+        bookmark.commit(fileOf(batches), bytesOf(batches), position);
+        enqueue(fileOf(batches), own.until());
+    }
+
+    private Path fileOf(List<Batch> batches) {
+        Batch own = batches.getLast();
+        return directory.resolve(
+                "%016d-%016d%s".formatted(own.from(), own.until(), batches.size() == 1 ? SINGLE : JOINED));
     }
 
     private void noteCovered(long until, boolean last) throws IOException {
@@ -147,7 +161,8 @@ class Spool implements AutoCloseable {
                 .array());
     }
 
-    private static byte[] join(List<Batch> batches) {
+    private static byte[] bytesOf(List<Batch> batches) {
+        if (batches.size() == 1) return batches.getFirst().bytes();
         var joined = ByteBuffer.allocate(batches.stream()
                 .mapToInt(batch -> Integer.BYTES + batch.bytes().length)
                 .sum());
@@ -197,7 +212,7 @@ class Spool implements AutoCloseable {
                 // Its receipt came meanwhile.
             }
         }
-        syncNames();
+        syncNames(directory);
         files.forEach(unsynced::remove);
     }
 
@@ -227,7 +242,7 @@ class Spool implements AutoCloseable {
     }
 
     /** Syncing a file doesn't sync its name. Windows can't open a directory, so there it is left to the file system. */
-    private void syncNames() throws IOException {
+    static void syncNames(Path directory) throws IOException {
         if (!directory.getFileSystem().supportedFileAttributeViews().contains("posix")) return;
         try (var channel = FileChannel.open(directory, StandardOpenOption.READ)) {
             channel.force(true);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,7 @@ public final class StreamWriter implements AutoCloseable {
     private final InstantSource clock;
     private final OpenBatches open;
     private final ExecutorService cutter = Executors.newVirtualThreadPerTaskExecutor();
+    private Supplier<String> position;
     private boolean paused = true;
     private boolean closed;
     private volatile @Nullable IOException spoolFailure;
@@ -67,6 +69,7 @@ public final class StreamWriter implements AutoCloseable {
             throws IOException {
         this.clock = clock;
         this.spool = spool;
+        position = spool.bookmark::spooled;
         open = new OpenBatches(source, schema);
         spoolSender = new SpoolSender(spool, sender, listener, this::wake);
         try {
@@ -119,14 +122,45 @@ public final class StreamWriter implements AutoCloseable {
     public synchronized void addRow(
             List<? extends @Nullable Object> values, @Nullable String source, @Nullable Object key) throws IOException {
         await(() -> !open.needsCut(clock.millis()) || paused || failure() != null || closed, Duration.ofDays(1));
-        if (failure() instanceof IOException known) {
-            thrownByAdd = known;
-            throw known;
-        }
+        throwAnyFailure();
         if (closed) throw new IOException("the writer is closed");
         if (paused) throw new IllegalStateException("the writer is paused");
         if (spool.bytes() > MAX_SPOOL_BYTES) throw new IOException("1 GiB of batches is waiting to be sent");
         open.add(clock.millis(), values, source, key);
+    }
+
+    /**
+     * Keeps with each batch how far the input has been read, for an input that can be read again from there. The position is
+     * asked for under this writer's lock, so add a row and move the position in one {@code synchronized} block.
+     */
+    public synchronized void keepPosition(Supplier<String> position) throws IOException {
+        if (closed) throw new IOException("the writer is closed");
+        this.position = position;
+        if (paused) resume();
+        else cut(Math.max(open.leastUntil(), open.from() + 1), false);
+    }
+
+    /** Where a new run goes on, with no row lost or repeated, or an empty text. */
+    public String spooledPosition() {
+        return spool.bookmark.spooled();
+    }
+
+    /** The position before which every batch is settled, or an empty text. */
+    public String savedPosition() {
+        return spool.bookmark.saved();
+    }
+
+    /** The size of the batches that have no receipt yet. Like {@link #add}, it throws once a batch was refused. */
+    public long unsentBytes() throws IOException {
+        throwAnyFailure();
+        return spool.bytes();
+    }
+
+    private void throwAnyFailure() throws IOException {
+        if (failure() instanceof IOException known) {
+            thrownByAdd = known;
+            throw known;
+        }
     }
 
     /** Stops covering time, as while the rows' origin can't be heard, and tells the site not to wait. */
@@ -225,7 +259,16 @@ public final class StreamWriter implements AutoCloseable {
     }
 
     private synchronized void cut(long until, boolean last) throws IOException {
-        spool.add(open.cut(until, last));
+        // A cut that failed has lost its rows, so the position must not pass them.
+        if (spoolFailure instanceof IOException earlier) throw new IOException(earlier.getMessage(), earlier);
+        try {
+            String reached = position.get();
+            if (reached.equals(spooledPosition())) spool.add(open.cut(until, last));
+            else spool.add(open.cut(until, last), reached);
+        } catch (IOException e) {
+            spoolFailure = e;
+            throw e;
+        }
         notifyAll();
     }
 }

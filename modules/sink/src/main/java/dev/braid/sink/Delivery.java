@@ -6,7 +6,11 @@ import dev.braid.client.WindowReader;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +33,32 @@ final class Delivery {
         this.query = query;
         this.opener = opener;
         earliest = first = from;
+    }
+
+    /** One query's end doesn't hold up the others, but is told again each minute. It throws when the last has ended. */
+    static void runAll(List<Delivery> deliveries) throws InterruptedException {
+        record End(String query, Throwable cause) {}
+        var ends = new LinkedBlockingQueue<End>();
+        for (Delivery each : deliveries)
+            Thread.startVirtualThread(() -> {
+                try {
+                    each.run();
+                } catch (InterruptedException | RuntimeException | Error e) {
+                    ends.add(new End(each.query, e));
+                }
+            });
+        var ended = new ArrayList<End>();
+        while (true) {
+            if (ends.poll(1, TimeUnit.MINUTES) instanceof End end) {
+                if (!(end.cause() instanceof MalformedException refusal))
+                    throw new IllegalStateException("delivering " + end.query() + " failed", end.cause());
+                ended.add(end);
+                if (ended.size() == deliveries.size()) throw refusal;
+            }
+            for (End end : ended)
+                LOG.error(
+                        "No longer delivering {}: {}", end.query(), end.cause().getMessage());
+        }
     }
 
     void run() throws InterruptedException {

@@ -53,6 +53,7 @@ final class PostgresTable implements Destination {
     private static final String HAS_KEY =
             "EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass(?) AND indisunique)";
 
+    private static final int ROWS_PARAMETER = 7;
     private static final String NO_SUCH_TABLE = "42P01";
     private static final String NOT_IN_ENCODING = "22P05";
     private static final ObjectWriter ASCII = new ObjectMapper().writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
@@ -63,9 +64,17 @@ final class PostgresTable implements Destination {
     private final Connection connection;
     private final String table;
     private final String query;
+    private final @Nullable TypedRows typed;
     private OptionalLong last = OptionalLong.empty();
 
     PostgresTable(String url, @Nullable String password, String table, String query) throws IOException {
+        this(url, password, table, query, null);
+    }
+
+    /** With {@code versions}, the rows go to the query's own table, in the statement that writes their window here. */
+    PostgresTable(
+            String url, @Nullable String password, String table, String query, TypedRows.@Nullable Versions versions)
+            throws IOException {
         if (!url.startsWith("jdbc:postgresql:"))
             throw new MalformedException(
                     "--database takes an address such as jdbc:postgresql://host/database?user=braid");
@@ -83,15 +92,21 @@ final class PostgresTable implements Destination {
         } catch (SQLException e) {
             throw failure(e);
         }
+        String schema = this.table.substring(0, this.table.indexOf('.') + 1);
+        typed = versions == null ? null : new TypedRows(connection, schema, query, versions);
     }
 
     @Override
     public OptionalLong resume() throws IOException {
         try (PreparedStatement newest = connection.prepareStatement(
                 "SELECT window_number FROM " + table + " WHERE query = ? ORDER BY 1 DESC LIMIT 1")) {
-            if (!exists()) create();
-            if (!holds(HAS_KEY))
-                throw new IOException("PostgreSQL: " + table + " has no primary key, as while it is being restored");
+            createIfAbsent(table, COLUMNS);
+            demandKey(table);
+            if (typed != null) {
+                createIfAbsent(typed.table, TypedRows.OWN_COLUMNS);
+                typed.resume();
+                demandKey(typed.table);
+            }
             newest.setString(1, query);
             try (ResultSet found = newest.executeQuery()) {
                 last = found.next() ? OptionalLong.of(found.getLong(1)) : OptionalLong.empty();
@@ -102,26 +117,32 @@ final class PostgresTable implements Destination {
         }
     }
 
-    /** Even CREATE TABLE IF NOT EXISTS needs the right to create. */
-    private boolean exists() throws SQLException {
-        return holds("to_regclass(?) IS NOT NULL");
+    private void demandKey(String name) throws SQLException, IOException {
+        if (!holds(HAS_KEY, name))
+            throw new IOException("PostgreSQL: " + name + " has no primary key, as while it is being restored");
     }
 
-    private boolean holds(String ofTable) throws SQLException {
+    private boolean exists(String name) throws SQLException {
+        return holds("to_regclass(?) IS NOT NULL", name);
+    }
+
+    private boolean holds(String ofTable, String name) throws SQLException {
         try (PreparedStatement find = connection.prepareStatement("SELECT 1 WHERE " + ofTable)) {
-            find.setString(1, table);
+            find.setString(1, name);
             try (ResultSet found = find.executeQuery()) {
                 return found.next();
             }
         }
     }
 
-    private void create() throws SQLException {
+    /** Even CREATE TABLE IF NOT EXISTS needs the right to create. */
+    private void createIfAbsent(String name, String columns) throws SQLException {
+        if (exists(name)) return;
         try (Statement create = connection.createStatement()) {
-            create.execute("CREATE TABLE " + table + " (" + COLUMNS + ")");
+            create.execute("CREATE TABLE " + name + " (" + columns + ")");
         } catch (SQLException e) {
             // Another sink may have made it meanwhile.
-            if (!exists()) throw e;
+            if (!exists(name)) throw e;
         }
     }
 
@@ -132,13 +153,21 @@ final class PostgresTable implements Destination {
                 .filter(column -> window.event().has(column.name()))
                 .toList();
         for (Rare column : rare) addIfAbsent(column);
-        try (PreparedStatement insert = connection.prepareStatement("INSERT INTO " + table
+        TypedRows apart = window.rows().isEmpty() ? null : typed;
+        try {
+            if (apart != null) apart.fit(window);
+        } catch (SQLException e) {
+            throw failure(e);
+        }
+        try (PreparedStatement insert = connection.prepareStatement("WITH written AS (INSERT INTO " + table
                 + " (query, window_number, window_start, missing_sources, left_out_sites, more_rows, rows"
                 + rare.stream().map(column -> ", " + column.name()).collect(Collectors.joining()) + ")"
                 + " SELECT ?, ?, to_timestamp(?), ?, ?::json, ?, ?::json"
                 + rare.stream().map(column -> ", ?::" + column.type()).collect(Collectors.joining())
                 + " WHERE " + HAS_KEY + " AND " + (last.isEmpty() ? "NOT " : "") + "EXISTS (SELECT FROM " + table
-                + " WHERE query = ? AND window_number BETWEEN ? AND ?) ON CONFLICT DO NOTHING")) {
+                + " WHERE query = ? AND window_number BETWEEN ? AND ?) ON CONFLICT DO NOTHING RETURNING window_start)"
+                + (apart == null ? "" : ", typed AS (" + apart.insert(window, "written") + ")")
+                + " SELECT FROM written")) {
             insert.setString(1, query);
             insert.setLong(2, window.window());
             insert.setLong(3, window.window());
@@ -151,8 +180,12 @@ final class PostgresTable implements Destination {
             insert.setString(next++, table);
             insert.setString(next++, query);
             insert.setLong(next++, last.orElse(Long.MIN_VALUE));
-            insert.setLong(next, last.orElse(Long.MAX_VALUE));
-            if (withRows(insert, window.rows()) > 0) last = OptionalLong.of(window.window());
+            insert.setLong(next++, last.orElse(Long.MAX_VALUE));
+            insert.setString(ROWS_PARAMETER, "null");
+            boolean written = apart == null
+                    ? withRows(insert, window.rows())
+                    : inTime(insert, next, TypedRows.values(window).toString());
+            if (written) last = OptionalLong.of(window.window());
             // Otherwise another sink may have been first.
             else if (resume().orElse(Long.MIN_VALUE) < window.window())
                 throw new IOException("PostgreSQL: the table has lost its newest windows");
@@ -161,22 +194,22 @@ final class PostgresTable implements Destination {
         }
     }
 
-    private int withRows(PreparedStatement insert, JsonNode rows) throws SQLException, IOException {
+    private boolean withRows(PreparedStatement insert, JsonNode rows) throws SQLException, IOException {
         try {
-            return inTime(insert, rows.toString());
+            return inTime(insert, ROWS_PARAMETER, rows.toString());
         } catch (SQLException e) {
             if (!NOT_IN_ENCODING.equals(e.getSQLState())) throw e;
-            return inTime(insert, ASCII.writeValueAsString(rows));
+            return inTime(insert, ROWS_PARAMETER, ASCII.writeValueAsString(rows));
         }
     }
 
     /** The socket's timeout covers only reading. An interrupt closes a virtual thread's socket, even under TLS. */
-    private int inTime(PreparedStatement insert, String rows) throws SQLException, IOException {
-        insert.setString(7, rows);
+    private boolean inTime(PreparedStatement insert, int parameter, String rows) throws SQLException, IOException {
+        insert.setString(parameter, rows);
         long millis = connection.getNetworkTimeout() * (1L + rows.length() / CHARS_FOR_EACH_TIMEOUT);
         try (var thread = Executors.newVirtualThreadPerTaskExecutor()) {
             return thread.invokeAny(
-                    List.<Callable<Integer>>of(insert::executeUpdate),
+                    List.<Callable<Boolean>>of(() -> insert.executeQuery().next()),
                     millis > 0 ? millis : Long.MAX_VALUE,
                     TimeUnit.MILLISECONDS);
         } catch (ExecutionException e) {

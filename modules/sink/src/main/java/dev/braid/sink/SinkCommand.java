@@ -1,16 +1,19 @@
 package dev.braid.sink;
 
 import dev.braid.client.Nodes;
+import dev.braid.client.QueryColumns;
 import dev.braid.client.WindowReader;
+import dev.braid.platform.PropertiesFile;
 import dev.braid.platform.Tool;
+import dev.braid.wire.MalformedException;
 import java.io.IOException;
-import java.io.StringReader;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -18,10 +21,12 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code braid sink}. */
-@Command(name = "sink", description = "Delivers a query's windows to Kafka or PostgreSQL, in order and once each.")
+@Command(name = "sink", description = "Delivers queries' windows to Kafka or PostgreSQL, in order and once each.")
 public final class SinkCommand implements Tool {
-    @Parameters(paramLabel = "QUERY")
-    String query;
+    private static final String QUERY_NAME = "{query}";
+
+    @Parameters(paramLabel = "QUERY", arity = "1..*")
+    Set<String> queries;
 
     @Option(
             names = "--nodes",
@@ -63,7 +68,11 @@ public final class SinkCommand implements Tool {
         @Option(names = "--brokers", required = true, paramLabel = "HOST:PORT,...")
         String brokers;
 
-        @Option(names = "--topic", required = true, description = "A topic for this query alone. It is made if absent.")
+        @Option(
+                names = "--topic",
+                required = true,
+                description =
+                        "A topic for each query alone, in which {query} stands for its name. It is made if absent.")
         String topic;
 
         @Option(names = "--kafka-settings", paramLabel = "FILE", description = "Client properties, such as for TLS.")
@@ -81,26 +90,34 @@ public final class SinkCommand implements Tool {
 
         @Option(names = "--table", description = "It is made if absent. Default: braid_windows.")
         String table = "braid_windows";
+
+        @Option(names = "--typed", description = "Writes each query's rows to a table of its name, with typed columns.")
+        boolean typed;
     }
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         Nodes cluster = Nodes.fromOptions(nodes, tokenFile, authority);
-        new Delivery(cluster, query, Objects.requireNonNullElse(from, WindowReader.NEWEST), opener()).run();
+        if (target.kafka != null && queries.size() > 1 && !target.kafka.topic.contains(QUERY_NAME))
+            throw new MalformedException("each query needs a topic of its own, as with --topic 'braid.{query}'");
+        var deliveries = new ArrayList<Delivery>();
+        for (String query : queries)
+            deliveries.add(new Delivery(
+                    cluster, query, Objects.requireNonNullElse(from, WindowReader.NEWEST), opener(cluster, query)));
+        Delivery.runAll(deliveries);
         return 0;
     }
 
-    private Destination.Opener opener() throws IOException {
+    private Destination.Opener opener(Nodes cluster, String query) throws IOException {
         Postgres postgres = target.postgres;
-        if (postgres != null)
-            return () -> new PostgresTable(postgres.url, System.getenv("PGPASSWORD"), postgres.table, query);
+        if (postgres != null) {
+            TypedRows.Versions versions = postgres.typed ? new QueryColumns(cluster, query)::newest : null;
+            return () -> new PostgresTable(postgres.url, System.getenv("PGPASSWORD"), postgres.table, query, versions);
+        }
         Kafka kafka = Objects.requireNonNull(target.kafka);
-        var settings = new Properties();
-        // A byte-order mark would become a part of the first setting's name.
-        if (kafka.settings != null)
-            settings.load(new StringReader(Files.readString(kafka.settings).replace("\uFEFF", "")));
+        Properties settings = PropertiesFile.read(kafka.settings);
         settings.setProperty("bootstrap.servers", kafka.brokers);
         var tenure = new KafkaTopic.Tenure();
-        return () -> new KafkaTopic(settings, kafka.topic, query, from != null, tenure);
+        return () -> new KafkaTopic(settings, kafka.topic.replace(QUERY_NAME, query), query, from != null, tenure);
     }
 }

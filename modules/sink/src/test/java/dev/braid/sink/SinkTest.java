@@ -8,7 +8,10 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.braid.client.ExactJson;
+import dev.braid.client.QueryColumns;
 import dev.braid.client.WindowReader;
+import dev.braid.frame.Type;
 import dev.braid.platform.FreePorts;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
@@ -23,6 +26,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -128,6 +132,7 @@ class SinkTest {
                 }
                 assertARestoreInSeveralStepsIsAwaited(url, statement);
                 assertTheManualsViewReadsAnyText(url, statement);
+                assertTypedColumnsKeepEveryValueAndFollowTheQuery(url, statement);
                 assertNoStatementIsLeftInAPoolersSession(url, statement);
                 assertADatabaseInLatin1TakesAnyText(url, statement);
                 assertAWriteIntoABlackHoleEnds(url, port);
@@ -157,6 +162,55 @@ class SinkTest {
             admin.execute("INSERT INTO restored TABLE dump");
             assertThatThrownBy(() -> table.write(window(5))).as("a gap").isInstanceOf(IOException.class);
         }
+    }
+
+    private static void assertTypedColumnsKeepEveryValueAndFollowTheQuery(String url, Statement admin)
+            throws Exception {
+        var columns = new LinkedHashMap<String, Type.Kind>();
+        for (Type.Kind kind : Type.Kind.values()) columns.put(kind.name(), kind);
+        TypedRows.Versions versions = () -> new QueryColumns.Version(2, columns);
+        admin.execute("SET TIME ZONE 'UTC'");
+        try (var table = new PostgresTable(url, null, "braid_windows", "typed \"?", versions)) {
+            table.resume();
+            table.write(withRows(1, "[{\"replaced\": 1.50}]"));
+            table.write(withRows(2, """
+                    [{"BIGINT": 9007199254740993, "DECIMAL": 0.10, "DOUBLE": 4.9E-324, "BOOLEAN": true, "VARCHAR": "it's \\u0000",
+                      "TIMESTAMP": 253402300799999, "INET": "2001:db8::1", "CIDR": "192.0.2.0/24"},
+                     {"TIMESTAMP": -1}, {"TIMESTAMP": 9223372036854775807}, {"TIMESTAMP": 9000000000000001}]"""));
+            table.write(withRows(3, "[]"));
+            columns.put("window_start", Type.Kind.VARCHAR);
+            table.write(withRows(4, "[{\"window_start\": \"new\"}]"));
+            columns.put("BIGINT", Type.Kind.TIMESTAMP);
+            assertThatThrownBy(() -> table.write(withRows(5, "[{\"BIGINT\": 1}]")))
+                    .isInstanceOf(MalformedException.class)
+                    .hasMessageContaining("rename that column");
+            assertThatThrownBy(() -> table.write(withRows(5, "[{\"INET\": \"none\"}]")));
+            assertThat(table.resume())
+                    .as("a window comes with its rows or not at all")
+                    .hasValue(4);
+        }
+        var rows = new ArrayList<String>();
+        var found = admin.executeQuery("""
+                SELECT concat_ws('|', extract(epoch FROM window_time)::int, window_row, replaced, "BIGINT", "DECIMAL", "DOUBLE",
+                    "BOOLEAN", "VARCHAR", "TIMESTAMP", family("INET"), masklen("CIDR"), window_start)
+                FROM "typed ""?" ORDER BY window_time, window_row""");
+        while (found.next()) rows.add(found.getString(1));
+        assertThat(rows)
+                .containsExactly(
+                        "1|1|1.50",
+                        "2|1|9007199254740993|0.10|5e-324|t|it's \uFFFD|9999-12-31 23:59:59.999+00|6|24",
+                        "2|2|1969-12-31 23:59:59.999+00",
+                        "2|3|infinity",
+                        "2|4|287168-08-24 16:00:00.001+00",
+                        "4|1|new");
+        try (var table = new PostgresTable(url, null, "braid_windows", "anomalies", versions)) {
+            assertThatThrownBy(table::resume).as("the manual's view").hasMessageContaining("rename it");
+        }
+    }
+
+    private static WindowReader.Window withRows(long number, String rows) throws IOException {
+        return new WindowReader.Window(
+                number, false, ExactJson.mapper().build().readTree(rows), JsonNodeFactory.instance.objectNode());
     }
 
     private static void assertNoStatementIsLeftInAPoolersSession(String url, Statement admin) throws Exception {

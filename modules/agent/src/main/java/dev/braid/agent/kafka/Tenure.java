@@ -1,0 +1,108 @@
+package dev.braid.agent.kafka;
+
+import dev.braid.agent.kafka.Group.Committed;
+import dev.braid.agent.kafka.Group.State;
+import dev.braid.agent.kafka.Position.Place;
+import dev.braid.client.StreamWriter;
+import dev.braid.wire.MalformedException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+
+/** One run's hold on a topic: where it goes on, and that no other agent reads for the same group. See journal/neighbours.md. */
+final class Tenure {
+    private final Admin admin;
+    private final TopicOptions options;
+    private final StreamWriter writer;
+    private final Group group;
+
+    Tenure(Admin admin, TopicOptions options, StreamWriter writer) {
+        this.admin = admin;
+        this.options = options;
+        this.writer = writer;
+        group = new Group(admin, options.group, options.topic);
+    }
+
+    /** Returns where to go on, which the writer keeps with its batches from now on. Change it only under the writer's lock. */
+    Position begin() throws IOException, ExecutionException, InterruptedException {
+        TopicDescription topic = describe();
+        String id = topic.topicId().toString();
+        Position position = Position.parse(writer.spooledPosition())
+                .filter(kept -> kept.topicId().equals(id) && kept.group().equals(options.group))
+                .orElse(new Position(id, options.group, UUID.randomUUID().toString(), new TreeMap<>()));
+        Map<Integer, Committed> offsets = group.read();
+        for (Map.Entry<Integer, Committed> entry : offsets.entrySet()) {
+            Committed committed = entry.getValue();
+            Place own = position.partitions().get(entry.getKey());
+            boolean spoolKnowsMore =
+                    committed.reader().equals(position.reader()) && own != null && !own.isBefore(committed.place());
+            if (committed.state() == State.READING
+                    && !spoolKnowsMore
+                    && !committed.reader().equals(options.takenOver))
+                throw new MalformedException("an agent with another spool reads for the group " + options.group
+                        + ", or didn't stop cleanly. Use that spool. If it is lost, give --take-over "
+                        + committed.reader() + ", and its last records may count twice");
+            if (own == null || own.isBefore(committed.place()) || committed.state() == State.SET)
+                position.partitions().put(entry.getKey(), committed.place());
+        }
+        // A partition that was added since the last run has only new records.
+        boolean skipsThePast = position.partitions().isEmpty() && !options.fromBeginning;
+        for (int partition = 0; partition < topic.partitions().size(); partition++)
+            if (!position.partitions().containsKey(partition))
+                position.partitions()
+                        .put(partition, place(partition, skipsThePast ? OffsetSpec.latest() : OffsetSpec.earliest()));
+        // The spool first, or a crash would leave the group held by a reader that no spool knows.
+        writer.keepPosition(position::text);
+        var saved = new TreeMap<>(position.partitions());
+        offsets.forEach((partition, committed) -> saved.put(partition, committed.place()));
+        group.commit(new Position(id, options.group, position.reader(), saved), State.READING);
+        return position;
+    }
+
+    /** Commits what has been saved, and returns how many partitions the topic has. */
+    int renew(Position position) throws IOException, ExecutionException, InterruptedException {
+        TopicDescription topic = describe();
+        if (!topic.topicId().toString().equals(position.topicId()))
+            throw new MalformedException(options.topic + " was deleted and made again; start with --from-beginning");
+        commitSaved(position, State.READING);
+        return topic.partitions().size();
+    }
+
+    /** Comes after the writer is closed. */
+    void end(Position position) throws IOException, ExecutionException, InterruptedException {
+        commitSaved(position, writer.savedPosition().equals(writer.spooledPosition()) ? State.STOPPED : State.READING);
+    }
+
+    private void commitSaved(Position position, State state)
+            throws IOException, ExecutionException, InterruptedException {
+        if (group.read().values().stream()
+                .anyMatch(committed -> !committed.reader().equals(position.reader())))
+            throw new MalformedException("another agent or program has moved the offsets of " + options.group);
+        Position saved = Position.parse(writer.savedPosition()).orElse(null);
+        if (saved != null && saved.reader().equals(position.reader())) group.commit(saved, state);
+    }
+
+    private TopicDescription describe() throws ExecutionException, InterruptedException {
+        return admin.describeTopics(List.of(options.topic))
+                .allTopicNames()
+                .get()
+                .values()
+                .iterator()
+                .next();
+    }
+
+    private Place place(int number, OffsetSpec end) throws ExecutionException, InterruptedException {
+        var partition = new TopicPartition(options.topic, number);
+        var found = admin.listOffsets(Map.of(partition, end), new ListOffsetsOptions(IsolationLevel.READ_COMMITTED));
+        return new Place(found.partitionResult(partition).get().offset(), 0, null);
+    }
+}

@@ -1,0 +1,212 @@
+package dev.braid.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.braid.platform.FreePorts;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each row of a topic is saved once. The broker, the agents and the nodes are real, and each is killed. */
+@Timeout(900)
+class KafkaInputTest {
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    private final String broker = "127.0.0.1:" + FreePorts.one();
+    private final List<Process> started = new ArrayList<>();
+    private final long[] ends = new long[3];
+    private RealCluster site;
+    private Admin admin;
+    private KafkaProducer<String, String> producer;
+    private int rows;
+
+    @AfterEach
+    void stopAll() {
+        started.forEach(KafkaInputTest::kill);
+    }
+
+    @Test
+    void eachRowIsSavedOnceThroughCrashesAndAMove() throws Exception {
+        formatBroker();
+        Process kafka = java("kafka.Kafka", "broker.properties");
+        Map<String, Object> settings = Map.of("bootstrap.servers", broker);
+        try (var _ = site = new RealCluster(directory, "");
+                var _ = admin = Admin.create(settings);
+                var _ = producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+            site.startAll();
+            Files.writeString(directory.resolve("token"), site.token("ingest"));
+            admin.createTopics(List.of(new NewTopic("pings", 2, (short) 1)))
+                    .all()
+                    .get();
+            long first = System.currentTimeMillis() / 1000;
+
+            produce(0, 5);
+            send(1, "{\"target\": ");
+            send(1, null);
+            var random = new Random(39);
+            for (int run = 0; run < 4; run++) {
+                Process agent = agent("here", "--from-beginning");
+                awaitSaved(agent);
+                if (run == 1) site.kill(0);
+                // With no receipts, the next run finds batches in the spool.
+                if (run == 2) site.signal(1, "STOP");
+                // One key takes a millisecond for each row, so batches end within these records.
+                for (int record = 0; record < 4; record++) produce(record % 2, 300);
+                Thread.sleep(300 + random.nextInt(500));
+                kill(agent);
+                if (run == 2) site.signal(1, "CONT");
+                produce(0, 1);
+            }
+            assertThat(directory.resolve("here.log")).content().contains("pings-1, offset 0");
+
+            Process agent = agent("here");
+            awaitSaved(agent);
+            assertThat(agent("there").waitFor()).isEqualTo(2);
+            assertThat(directory.resolve("there.log")).content().contains("another spool");
+            kill(kafka);
+            java("kafka.Kafka", "broker.properties");
+            admin.createPartitions(Map.of("pings", NewPartitions.increaseTo(3)))
+                    .all()
+                    .get();
+            produce(2, 7);
+            awaitSaved(agent);
+
+            produce(0, 1000);
+            Thread.sleep(400);
+            agent.destroy();
+            agent.waitFor();
+            send(1, "{\"target\": \"192.0.2.7\", \"rtt_us\": 0}");
+            admin.deleteRecords(Map.of(new TopicPartition("pings", 1), RecordsToDelete.beforeOffset(ends[1])))
+                    .all()
+                    .get();
+            produce(1, 3);
+            awaitSaved(agent("there"));
+            assertThat(directory.resolve("there.log")).content().contains("expired unread");
+
+            assertThat(savedSince(first))
+                    .isEqualTo(IntStream.rangeClosed(1, rows).boxed().toList());
+        }
+    }
+
+    private List<Integer> savedSince(long first) throws Exception {
+        long last = System.currentTimeMillis() / 1000 + 1;
+        Thread.sleep(3000);
+        site.outputOf("export", "measurements", "all.jsonl", "--from=" + first, "--to=" + last);
+        var saved = new ArrayList<JsonNode>();
+        for (String line : Files.readAllLines(directory.resolve("all.jsonl")))
+            new ObjectMapper().readTree(line).findValues("rtt_us", saved);
+        return saved.stream().map(JsonNode::asInt).sorted().toList();
+    }
+
+    private void produce(int partition, int count) throws Exception {
+        send(
+                partition,
+                Stream.generate(() -> "{\"target\": \"192.0.2.7\", \"rtt_us\": " + ++rows + "}")
+                        .limit(count)
+                        .collect(Collectors.joining("\n")));
+    }
+
+    private void send(int partition, String value) throws Exception {
+        ends[partition] = producer.send(new ProducerRecord<>("pings", partition, null, value))
+                        .get()
+                        .offset()
+                + 1;
+    }
+
+    private void awaitSaved(Process agent) throws Exception {
+        while (true) {
+            var committed = new long[ends.length];
+            admin.listConsumerGroupOffsets("braid")
+                    .partitionsToOffsetAndMetadata()
+                    .get()
+                    .forEach((partition, offset) -> committed[partition.partition()] = offset.offset());
+            if (Arrays.equals(committed, ends)) return;
+            assertThat(agent.isAlive()).as("see the logs in " + directory).isTrue();
+            Thread.sleep(100);
+        }
+    }
+
+    private Process agent(String name, String... more) throws Exception {
+        ProcessBuilder agent = site.braid(
+                "agent",
+                "--format=jsonl",
+                "--key=target",
+                "--token-file=token",
+                "--to=" + site.url(0) + "," + site.url(1) + "," + site.url(2),
+                "--source=" + name,
+                "--spool=" + name,
+                "--brokers=" + broker,
+                "--topic=pings",
+                "--group=braid");
+        agent.command().addAll(List.of(more));
+        return start(agent, name);
+    }
+
+    private void formatBroker() throws Exception {
+        Files.writeString(directory.resolve("broker.properties"), """
+                process.roles=broker,controller
+                node.id=1
+                listeners=PLAINTEXT://%s,CONTROLLER://127.0.0.1:%d
+                controller.quorum.voters=1@127.0.0.1:%<d
+                controller.listener.names=CONTROLLER
+                log.dirs=kafka
+                log.cleaner.dedupe.buffer.size=4194304
+                offsets.topic.num.partitions=1
+                offsets.topic.replication.factor=1
+                """.formatted(broker, FreePorts.one()));
+        assertThat(java(
+                                "kafka.tools.StorageTool",
+                                "format",
+                                "--cluster-id=" + Uuid.randomUuid(),
+                                "-c",
+                                "broker.properties")
+                        .waitFor())
+                .isZero();
+    }
+
+    private Process java(String... command) throws Exception {
+        var java = new ProcessBuilder(
+                System.getProperty("java.home") + "/bin/java",
+                "-Xmx512m",
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"));
+        java.command().addAll(List.of(command));
+        return start(java.directory(directory.toFile()), "kafka");
+    }
+
+    private Process start(ProcessBuilder builder, String name) throws Exception {
+        var log = ProcessBuilder.Redirect.appendTo(
+                directory.resolve(name + ".log").toFile());
+        started.add(builder.redirectErrorStream(true).redirectOutput(log).start());
+        return started.getLast();
+    }
+
+    private static void kill(Process process) {
+        process.destroyForcibly().onExit().join();
+    }
+}
