@@ -29,7 +29,9 @@ public class HistorySpeed {
     public static void main(String[] arguments) throws Exception {
         Path directory = Files.createDirectories(Path.of(arguments[0], "raw")).getParent();
         Statement duck = DriverManager.getConnection("jdbc:duckdb:").createStatement();
-        Archive archive = new Archives(directory.resolve("a")).of("pings");
+        var archives = new Archives(Files.createDirectories(directory.resolve("a")));
+        archives.belongTo(1);
+        Archive archive = archives.of("pings");
         if (archive.pieces().isEmpty())
             for (long from = FROM; from < TO; from += DAY / 2) {
                 Path raw = directory.resolve("raw/" + from + ".parquet"), link = directory.resolve("link");
@@ -39,7 +41,7 @@ public class HistorySpeed {
             }
         duck.execute("CREATE VIEW pings AS FROM '" + directory + "/raw/*.parquet' WHERE window_time >= to_timestamp(" + (FROM + 840) + ")");
         try (var cluster = new TestCluster(directory, TestCluster.version(1, COLUMNS, FROM, 30 * DAY))) {
-            cluster.caps = new Caps(2L << 30, Integer.parseInt(arguments[1]), Duration.ofSeconds(60));
+            cluster.caps = new Caps(2L << 30, Integer.parseInt(arguments[1]), Duration.ofSeconds(60), Duration.ZERO);
             // The spool is as full as it gets, with rows that change no answer.
             cluster.rows = _ -> "[" + String.join(",", Collections.nCopies(20,
                     "{\"region\":\"r\",\"prefix\":\"1.1.1.0/24\",\"score\":0,\"sent\":9,\"lost\":0,\"rtt_us\":123456,\"base_rtt_us\":123456,\"route_changes\":0}")) + "]";

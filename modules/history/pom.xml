@@ -23,7 +23,6 @@
       <!-- Only the engine's process loads it, so it is optional to keep it off a node's class path. -->
       <groupId>org.duckdb</groupId>
       <artifactId>duckdb_jdbc</artifactId>
-      <scope>runtime</scope>
       <optional>true</optional>
     </dependency>
     <dependency>

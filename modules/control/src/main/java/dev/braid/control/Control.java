@@ -37,6 +37,11 @@ public interface Control {
     @Nullable
     Catalog catalog();
 
+    /** Drawn at random when the cluster formed. Call it only once there is a catalog. */
+    default long clusterId() {
+        return 0;
+    }
+
     /** False from a start until other nodes have shown that the catalog here is not an old one. */
     default boolean isCurrent() {
         return true;

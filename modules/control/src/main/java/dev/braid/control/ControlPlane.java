@@ -195,7 +195,8 @@ public final class ControlPlane implements Control {
     }
 
     /** Call only once there is a catalog. */
-    long clusterId() {
+    @Override
+    public long clusterId() {
         return Objects.requireNonNull(store.encoded()).clusterId();
     }
 

@@ -37,7 +37,7 @@ public final class Gateway implements HttpServer.Handler {
         intake = new BatchIntake(backend, metrics);
         exports = new ExportEndpoint(backend, doorkeeper);
         eventStreams = new EventStreams(backend, doorkeeper, metrics);
-        selects = new SelectEndpoint(questions, doorkeeper, loop);
+        selects = new SelectEndpoint(questions, backend.control(), doorkeeper, loop);
         metricsPage = new MetricsPage(backend, metrics);
         consoleFiles = new ConsoleFiles(backend.loop());
     }

@@ -7,10 +7,12 @@ import static dev.braid.history.TestCluster.version;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.history.ask.Asker;
 import dev.braid.history.ask.Question;
 import dev.braid.history.ask.Questions;
 import dev.braid.history.job.Caps;
 import dev.braid.history.job.Unanswered;
+import dev.braid.operators.plan.QueryOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -99,6 +101,22 @@ class AskingTest {
     }
 
     @Test
+    void aTenantSeesNoOthersRowsEvenInAnError() {
+        cluster.start("a");
+        var seven = new Asker("c'7");
+        assertThatThrownBy(() -> cluster.ask("a", "FROM pings", seven))
+                .hasMessage("there is no query or table named pings");
+        assertThat(cluster.ask("a", "SELECT relname FROM pg_class", seven)).isEmpty();
+
+        cluster.versions(
+                version(2, "customer VARCHAR, note VARCHAR", START, QueryOptions.DEFAULT.withTenantColumn("customer")));
+        cluster.rows = _ -> "[{\"customer\":\"c8\",\"note\":\"secret\"},{\"customer\":\"c'7\",\"note\":\"5\"}]";
+        assertThat(cluster.ask("a", "SELECT count(*) FROM pings WHERE note::INT = 5", seven))
+                .containsExactly("4");
+        assertThat(cluster.ask("a", "SELECT count(*) FROM pings")).containsExactly("8");
+    }
+
+    @Test
     void aQuestionOverItsMemoryIsRefusedAndTheNextIsAnswered() {
         cluster.start("a");
         for (String sql : List.of(
@@ -112,16 +130,17 @@ class AskingTest {
 
     @Test
     void aLongQuestionEndsAtItsTimeLimit() {
-        cluster.caps = new Caps(256 << 20, 1, Duration.ofSeconds(1));
+        cluster.caps = new Caps(256 << 20, 1, Duration.ofSeconds(1), Duration.ZERO);
         cluster.start("a");
         assertThatThrownBy(() -> cluster.ask("a", ENDLESS)).hasMessageContaining("over 1 s");
     }
 
     @Test
     void theLineIsBoundedAndCancellingEmptiesIt() throws Exception {
-        cluster.caps = new Caps(256 << 20, 1, Duration.ofHours(1));
+        cluster.caps = new Caps(256 << 20, 1, Duration.ofHours(1), Duration.ZERO);
         History history = cluster.start("a");
-        List<Question> line = Stream.generate(() -> history.questions().ask(ENDLESS, Questions.Wanted.ROWS))
+        List<Question> line = Stream.generate(
+                        () -> history.questions().ask(ENDLESS, Questions.Wanted.ROWS, Asker.STAFF))
                 .limit(66)
                 .toList();
         await(() -> ProcessHandle.current().children().count() >= 2);

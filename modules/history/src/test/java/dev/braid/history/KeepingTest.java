@@ -9,6 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.catalog.Query;
+import dev.braid.history.ask.Asker;
+import dev.braid.history.ask.Question;
+import dev.braid.history.ask.Questions;
+import dev.braid.history.job.Caps;
 import dev.braid.history.store.Piece;
 import dev.braid.history.store.Scratch;
 import dev.braid.history.store.Span;
@@ -16,6 +20,7 @@ import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -178,15 +183,52 @@ class KeepingTest {
     void aNodeThatHasFallenBehindSaysFromWhenItHasNothing() {
         try (var cluster = new TestCluster(directory, FIRST)) {
             cluster.next = START + 30;
-            cluster.clockAhead = 12;
+            cluster.clockAhead = 1;
+            cluster.caps = new Caps(256 << 20, 2, Duration.ofSeconds(60), Duration.ofSeconds(1));
             cluster.start("a");
-            assertHasEachWindowOnce(cluster, "a", START);
-            cluster.clockAhead = 16;
             String before = "window_time < '2027-01-01T22:00:30Z'";
             assertThatThrownBy(() -> cluster.ask("a", "SELECT count(*) FROM pings"))
                     .hasMessageContaining(before);
             assertThat(cluster.ask("a", "SELECT count(*) FROM pings WHERE " + before))
                     .containsExactly("60");
+        }
+    }
+
+    @Test
+    void aQuestionWaitsForTheWindowsThatHadEndedWhenItCame() throws Exception {
+        try (var cluster = new TestCluster(directory, FIRST)) {
+            cluster.next = START + 30;
+            History history = cluster.start("a");
+            assertHasEachWindowOnce(cluster, "a", START);
+            cluster.clockAhead = 3;
+            Question question = history.questions()
+                    .ask("SELECT DISTINCT window_time FROM pings", Questions.Wanted.ROWS, Asker.STAFF);
+            assertThat(cluster.ask("a", "SELECT count(*) FROM pings WHERE window_time < now() - INTERVAL '3 s'"))
+                    .containsExactly("60");
+            assertThat(question.answer).isNotDone();
+            cluster.next += 3;
+            assertThat(question.answer.get().rowCount()).isEqualTo(33);
+        }
+    }
+
+    @Test
+    void aNewClusterLeavesAnEarlierOnesFilesWhole() throws Exception {
+        try (var cluster = new TestCluster(directory, FIRST)) {
+            cluster.next = START + 120;
+            cluster.start("a");
+            awaitFiles("a", span(0, 120));
+            cluster.stop("a");
+            Path old = files("a").getFirst().getFileName();
+
+            cluster.clusterId++;
+            cluster.versions(version(1, COLUMNS, START + 600, MONTH));
+            cluster.readableFrom = START + 600;
+            cluster.next = START + 660;
+            cluster.start("a");
+            awaitFiles("a", span(600, 660));
+            assertHasEachWindowOnce(cluster, "a", START + 600);
+            assertThat(walk(directory.resolve("a").toFile()))
+                    .anyMatch(file -> file.toString().contains("/former-") && file.endsWith(old));
         }
     }
 

@@ -8,8 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.braid.history.ask.Asker;
+import dev.braid.history.ask.Question;
+import dev.braid.history.ask.Questions;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.postgres.PostgresServer;
+import dev.braid.history.postgres.Visit;
 import dev.braid.platform.FreePorts;
 import java.math.BigDecimal;
 import java.net.InetSocketAddress;
@@ -41,13 +45,29 @@ class PostgresTest {
         cluster = new TestCluster(directory, version(1, COLUMNS, START, MONTH));
         cluster.next = START + 100;
         server = new PostgresServer(new InetSocketAddress("127.0.0.1", PORT));
-        server.serve(
-                cluster.start("a").questions(),
-                token -> {
-                    if (!token.startsWith("good") || token.equals(revoked))
-                        throw new Unanswered(Unanswered.Cause.NOT_ADMITTED, "a bad token");
-                },
-                null);
+        Questions questions = cluster.start("a").questions();
+        server.serve(token -> new Guest(questions, token).checked(), null);
+    }
+
+    private record Guest(Questions questions, String token) implements Visit {
+        Guest checked() {
+            if (!token.startsWith("good") || token.equals(revoked))
+                throw new Unanswered(Unanswered.Cause.NOT_ADMITTED, "a bad token");
+            return this;
+        }
+
+        @Override
+        public Question ask(String sql, Questions.Wanted wanted) {
+            return checked().questions.ask(sql, wanted, Asker.STAFF);
+        }
+
+        @Override
+        public long change(String script) {
+            throw new Unanswered(Unanswered.Cause.BAD_SQL, "no such table");
+        }
+
+        @Override
+        public void close() {}
     }
 
     @AfterAll

@@ -7,6 +7,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.frame.Schema;
+import dev.braid.history.ask.Asker;
 import dev.braid.history.ask.Questions;
 import dev.braid.history.ask.Tables;
 import dev.braid.history.job.Answer;
@@ -62,7 +63,9 @@ final class TestCluster implements AutoCloseable {
     volatile long clockAhead;
     volatile LongFunction<String> rows = window ->
             "[{\"prefix\":\"10.0.%d.0/24\",\"n\":%d},{\"prefix\":null,\"n\":0}]".formatted(window % 7, window);
-    Caps caps = new Caps(256 << 20, 2, Duration.ofSeconds(60));
+    Caps caps = new Caps(256 << 20, 2, Duration.ofSeconds(60), Duration.ofSeconds(60));
+
+    long clusterId = 1;
 
     private final Path directory;
     private final ExecutorService loop = Executors.newSingleThreadExecutor();
@@ -76,7 +79,10 @@ final class TestCluster implements AutoCloseable {
     }
 
     static Query version(long id, String columns, long firstWindow, long retention) {
-        var options = new QueryOptions(QueryOptions.RegionalFeeds.OFF, 0, 0, retention);
+        return version(id, columns, firstWindow, new QueryOptions(QueryOptions.RegionalFeeds.OFF, 0, 0, retention));
+    }
+
+    static Query version(long id, String columns, long firstWindow, QueryOptions options) {
         var plan = new QueryPlan(1, Schema.parse(columns), List.of(), options);
         return new Query(
                 id, "pings", "", plan, firstWindow, Query.OPEN, null, Query.OPEN, firstWindow, List.of(), List.of());
@@ -96,7 +102,7 @@ final class TestCluster implements AutoCloseable {
                 new Link(self),
                 caps,
                 Duration.ofMillis(20));
-        history.catalog(catalog);
+        history.catalog(clusterId, catalog);
         nodes.put(name, history);
         return history;
     }
@@ -108,11 +114,15 @@ final class TestCluster implements AutoCloseable {
 
     /** Each row's values, between bars. */
     List<String> ask(String node, String sql) {
+        return ask(node, sql, Asker.STAFF);
+    }
+
+    List<String> ask(String node, String sql, Asker asker) {
         Answer answer;
         try {
             answer = nodes.get(node)
                     .questions()
-                    .ask(sql, Questions.Wanted.ROWS)
+                    .ask(sql, Questions.Wanted.ROWS, asker)
                     .answer
                     .join();
         } catch (CompletionException e) {

@@ -138,8 +138,7 @@ public final class RunningNode implements AutoCloseable {
         History past = startHistory(member);
         var gateway = new Gateway(backend, cluster.secrets(), metrics, past.questions(), loop::execute);
         server.serveWith(gateway);
-        if (postgres != null)
-            postgres.serve(past.questions(), gateway.admission(), certificate == null ? null : certificate::context);
+        if (postgres != null) postgres.serve(gateway.admission(), certificate == null ? null : certificate::context);
         warmUp.start(loop);
         if (cluster.alertmanager() != null)
             alerts = new Alerts(loop, loop::execute, member.results(), cluster.alertmanager(), metrics);
@@ -187,7 +186,7 @@ public final class RunningNode implements AutoCloseable {
         });
         var started = new History(
                 data.resolve("history"), live, tables, member.messenger(), Caps.forThisMachine(), History.PAUSE);
-        control.watch(started::catalog);
+        control.watch(catalog -> started.catalog(control.clusterId(), catalog));
         history = started;
         return started;
     }

@@ -1,32 +1,28 @@
 package dev.braid.history.ask;
 
 import dev.braid.history.job.Answer;
-import dev.braid.history.job.Engine;
-import dev.braid.history.job.Unanswered;
+import dev.braid.history.job.Effort;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** A question that is under way. Any thread may use it. */
 public final class Question {
     /** It fails only with {@link Unanswered}. */
     public final CompletableFuture<Answer> answer = new CompletableFuture<>();
 
-    private @Nullable Engine engine;
+    final Effort effort = new Effort();
 
     /** Does nothing once it is answered. */
     public void cancel() {
-        var cause = new Unanswered(Unanswered.Cause.CANCELLED, "the question was cancelled");
-        if (!answer.completeExceptionally(cause)) return;
-        synchronized (this) {
-            if (engine != null) engine.kill(cause);
-        }
+        if (answer.completeExceptionally(Effort.cancelled())) effort.cancel();
     }
 
-    synchronized void runsOn(@Nullable Engine busy) {
-        engine = busy;
+    /** How long this node's engines have worked on it. */
+    public long workNanos() {
+        return effort.workNanos();
     }
 
-    void stopIfCancelled() {
-        if (answer.isDone()) throw new Unanswered(Unanswered.Cause.CANCELLED, "the question was cancelled");
+    /** The share of the work that is done, from 0 to 1. It never falls. */
+    public double progress() {
+        return effort.progress();
     }
 }

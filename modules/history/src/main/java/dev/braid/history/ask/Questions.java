@@ -1,31 +1,26 @@
 package dev.braid.history.ask;
 
-import dev.braid.history.job.Answer;
 import dev.braid.history.job.Caps;
-import dev.braid.history.job.Engine;
 import dev.braid.history.job.Engines;
 import dev.braid.history.job.Job;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
-import dev.braid.history.store.Archives;
-import dev.braid.history.store.Scratch;
-import dev.braid.wire.WireReader;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 
 /** The line of questions at a node. Every protocol comes through {@link #ask}. */
 public final class Questions implements AutoCloseable {
     public static final int MOST_SQL_BYTES = 256 << 10;
+    public static final int AT_ONCE = 2;
 
-    private static final int AT_ONCE = 2;
     private static final int MOST_WAITING = 64;
-    private static final Duration IDLE_TIME = Duration.ofMinutes(10);
+    private static final Duration TENANT_TIME = Duration.ofSeconds(5);
 
     /** What is wanted of a statement. */
     public enum Wanted {
@@ -34,86 +29,74 @@ public final class Questions implements AutoCloseable {
     }
 
     private final Relations relations;
-    private final Archives archives;
-    private final Caps caps;
     private final Engines engines;
-    private final ThreadPoolExecutor workers = new ThreadPoolExecutor(
-            AT_ONCE,
-            AT_ONCE,
-            1,
-            TimeUnit.MINUTES,
-            new ArrayBlockingQueue<>(MOST_WAITING),
+    private final Caps caps;
+    private final Map<Question, Asker> open = new HashMap<>();
+
+    /** Tenants together get half of the engines and of the line, so that they can't keep the staff out. */
+    private final Semaphore tenantEngines = new Semaphore(AT_ONCE / 2, true);
+
+    /** Each tenant has one question in that line, so they take turns. */
+    private final Map<Asker, Semaphore> tenantTurns = new HashMap<>();
+
+    private final ExecutorService workers = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("question").factory());
 
-    public Questions(Relations relations, Archives archives, Caps caps) {
+    public Questions(Relations relations, Engines engines, Caps caps) {
         this.relations = relations;
-        this.archives = archives;
+        this.engines = engines;
         this.caps = caps;
-        engines = new Engines(AT_ONCE, caps, IDLE_TIME);
-        workers.allowCoreThreadTimeOut(true);
     }
 
     /** Returns at once. Any thread may call it. */
-    public Question ask(String sql, Wanted wanted) {
+    public synchronized Question ask(String sql, Wanted wanted, Asker asker) {
         var question = new Question();
-        long askedNanos = System.nanoTime();
-        Runnable task = () -> {
-            if (System.nanoTime() - askedNanos > caps.time().toNanos()) question.answer.completeExceptionally(busy());
-            if (!question.answer.isDone()) settle(question, sql, wanted);
-        };
-        // One that is cancelled gives up its place at once.
-        question.answer.whenComplete((_, _) -> workers.remove(task));
-        try {
-            workers.execute(task);
-        } catch (RejectedExecutionException _) {
-            question.answer.completeExceptionally(busy());
+        if (!hasRoomFor(asker)) {
+            question.answer.completeExceptionally(Engines.busy());
+            return question;
         }
+        open.put(question, asker);
+        Seat seat = asker.isTenant()
+                ? new Seat(
+                        engines,
+                        List.of(tenantTurns.computeIfAbsent(asker, _ -> new Semaphore(1, true)), tenantEngines),
+                        question.effort,
+                        TENANT_TIME)
+                : new Seat(engines, List.of(), question.effort, caps.time());
+        // One that is cancelled gives up its place at once.
+        question.answer.whenComplete((_, _) -> forget(question));
+        var text = new Job.Text(sql, relations.live().wallMillis().getAsLong());
+        workers.execute(() -> settle(question, seat, text, wanted, asker));
         return question;
     }
 
     @Override
     public void close() {
-        engines.close();
-        workers.shutdownNow();
+        synchronized (this) {
+            workers.shutdownNow();
+        }
         workers.close();
     }
 
-    private void settle(Question question, String sql, Wanted wanted) {
-        try {
-            relations.requireReady();
-            Answer answer;
-            try (Engines.Turn turn = engines.take()) {
-                question.runsOn(turn.engine);
-                try {
-                    answer = answer(question, turn.engine, sql, wanted);
-                } finally {
-                    question.runsOn(null);
-                }
-            }
-            question.answer.complete(answer);
+    private boolean hasRoomFor(Asker asker) {
+        if (workers.isShutdown() || open.size() >= AT_ONCE + MOST_WAITING) return false;
+        return !asker.isTenant()
+                || open.values().stream().filter(Asker::isTenant).count() < MOST_WAITING / 2;
+    }
+
+    private synchronized void forget(Question question) {
+        open.remove(question);
+        tenantTurns.keySet().retainAll(open.values());
+    }
+
+    private void settle(Question question, Seat seat, Job.Text text, Wanted wanted, Asker asker) {
+        try (seat) {
+            question.answer.complete(new Inquiry(relations, seat, question.effort, asker, caps).answer(text, wanted));
         } catch (Unanswered refusal) {
             question.answer.completeExceptionally(refusal);
         } catch (IOException | InterruptedException | RuntimeException e) {
-            question.answer.completeExceptionally(
-                    new Unanswered(Cause.UNAVAILABLE, "this node can't read its history: " + e));
+            question.answer.completeExceptionally(new Unanswered(
+                    Cause.UNAVAILABLE, "this node can't read its history" + (asker.isTenant() ? "" : ": " + e)));
         }
-    }
-
-    private Answer answer(Question question, Engine engine, String sql, Wanted wanted)
-            throws IOException, InterruptedException {
-        question.stopIfCancelled();
-        Answer checked = engine.run(new Job.Check(sql), caps.time());
-        var names = new ArrayList<String>();
-        for (var in = new WireReader(checked.values()); names.size() < checked.rowCount(); )
-            names.add(String.valueOf(Answer.readValue(in)));
-        try (Scratch scratch = archives.newScratch()) {
-            List<Job.Relation> read = relations.gather(names, wanted, scratch, question);
-            var job = new Job.Select(sql, scratch.directory() + "/", read, wanted == Wanted.COLUMNS);
-            return engine.run(job, caps.time());
-        }
-    }
-
-    private static Unanswered busy() {
-        return new Unanswered(Cause.BUSY, "this node is busy with other questions; ask again, or at another node");
     }
 }

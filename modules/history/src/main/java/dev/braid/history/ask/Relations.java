@@ -2,12 +2,15 @@ package dev.braid.history.ask;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.KeyedTable;
+import dev.braid.history.job.Effort;
 import dev.braid.history.job.Job;
+import dev.braid.history.job.Outline;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
 import dev.braid.history.keep.LiveResults;
 import dev.braid.history.keep.Past;
 import dev.braid.history.keep.Spooler;
+import dev.braid.history.store.Archive;
 import dev.braid.history.store.Archives;
 import dev.braid.history.store.Piece;
 import dev.braid.history.store.Scratch;
@@ -15,8 +18,10 @@ import dev.braid.history.store.Span;
 import dev.braid.history.store.StoredColumn;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -33,42 +38,60 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
     /** Of windows that aren't in the archive: the newest, and any that found the disk full. */
     private static final long MOST_COPIED_BYTES = 256 << 20;
 
+    /** What a question that came at some time wants. */
+    record Wish(Outline outline, long nowMillis, Questions.Wanted wanted, Asker asker) {}
+
     void requireReady() throws IOException, InterruptedException {
         requireReady(live.view(_ -> false));
     }
 
-    List<Job.Relation> gather(List<String> names, Questions.Wanted wanted, Scratch scratch, Question question)
+    /** Whether the question could read a window that has yet to come, and may well come soon. */
+    boolean awaitsWindows(Outline outline, long nowMillis, Asker asker, Duration patience)
             throws IOException, InterruptedException {
-        Set<String> named = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-        named.addAll(names);
-        boolean listsAll = named.remove(Job.Check.EVERY_NAME);
-        LiveResults.View view = live.view(query -> listsAll || named.contains(query.name()));
+        for (Past past : live.view(query -> outline.find(query.name()) != null && asker.sees(query.tenantColumn()))
+                .pasts()
+                .values()) {
+            boolean mayCome =
+                    !past.ended() && past.awaited().to() - past.awaited().from() <= patience.toSeconds();
+            if (mayCome
+                    && awaitedAt(nowMillis, past)
+                            .overlaps(Objects.requireNonNull(outline.find(past.name()))
+                                    .byWindowTime())) return true;
+        }
+        return false;
+    }
+
+    List<Job.Relation> gather(Wish wish, Scratch scratch, Effort effort) throws IOException, InterruptedException {
+        Outline outline = wish.outline;
+        Asker asker = wish.asker;
+        LiveResults.View view = live.view(query ->
+                (outline.listsAll() || outline.find(query.name()) != null) && asker.sees(query.tenantColumn()));
         requireReady(view);
         List<Past> pasts =
                 view.pasts().values().stream().filter(past -> !past.isDropped()).toList();
         Catalog catalog = Objects.requireNonNull(view.catalog());
-        for (String name : named) {
+        List<KeyedTable> keyed = catalog.keyedTables().stream()
+                .filter(table -> asker.sees(table.tenantColumn()))
+                .toList();
+        for (Outline.Read read : outline.reads()) {
             long matches = Stream.concat(
-                            pasts.stream().map(Past::name),
-                            catalog.keyedTables().stream().map(KeyedTable::name))
-                    .filter(name::equalsIgnoreCase)
+                            pasts.stream().map(Past::name), keyed.stream().map(KeyedTable::name))
+                    .filter(read.name()::equalsIgnoreCase)
                     .count();
-            if (matches == 0) throw unknown(name, catalog);
-            if (matches > 1) throw new Unanswered(Cause.UNSUPPORTED, "several queries or tables are named " + name);
+            if (matches == 0) throw unknown(read.name(), asker, catalog);
+            if (matches > 1) throw new Unanswered(Cause.UNSUPPORTED, "several relations are named " + read.name());
         }
         var relations = new ArrayList<Job.Relation>();
         for (Past past : pasts) {
-            if (!named.contains(past.name())) relations.add(relation(past, List.of(), past.kept(), List.of()));
-            else {
-                var own = new Scratch(Files.createDirectory(scratch.file(Integer.toString(relations.size()))));
-                relations.add(withRows(past, view, wanted, own, question));
-            }
+            if (outline.find(past.name()) instanceof Outline.Read read)
+                relations.add(withRows(past, view, wish, read.byWindowTime(), scratch.inner(relations.size()), effort));
+            else relations.add(relation(past, wish, List.of(), past.kept(), List.of()));
         }
-        for (KeyedTable table : catalog.keyedTables()) {
-            if (named.contains(table.name()) && wanted == Questions.Wanted.ROWS)
-                relations.add(tables.withRows(
-                        table, new Scratch(Files.createDirectory(scratch.file(Integer.toString(relations.size()))))));
-            else if (named.contains(table.name()) || listsAll) relations.add(Tables.withoutRows(table));
+        for (KeyedTable table : keyed) {
+            boolean named = outline.find(table.name()) != null;
+            if (named && wish.wanted == Questions.Wanted.ROWS)
+                relations.add(tables.withRows(table, asker, scratch.inner(relations.size())));
+            else if (named || outline.listsAll()) relations.add(Tables.withoutRows(table, asker));
         }
         // A list of all shows one of those that differ only in capitals.
         Set<String> seen = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
@@ -77,53 +100,67 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
     }
 
     private Job.Relation withRows(
-            Past past, LiveResults.View view, Questions.Wanted wanted, Scratch scratch, Question question)
+            Past past, LiveResults.View view, Wish wish, Span bounds, Scratch scratch, Effort effort)
             throws IOException, InterruptedException {
         var spooler = new Spooler(live, archives);
         if (!past.hasRetention()) {
             saving.run();
             spooler.save(past, view.keepWindows());
         }
-        var pieces = new ArrayList<>(archives.of(past.name())
-                .linkInto(
-                        scratch.directory(),
-                        piece -> past.isValid(piece) && piece.span().overlaps(past.kept())));
+        Span reach = wish.wanted == Questions.Wanted.ROWS ? past.kept().within(bounds) : Span.NEVER;
+        Archive archive = archives.of(past.name());
+        // One piece of each shape, since earlier versions' columns can be named whatever the time.
+        var shapes = new HashSet<Integer>();
+        var pieces = new ArrayList<>(archive.linkInto(
+                scratch.directory(),
+                piece -> past.isValid(piece)
+                        && piece.span().overlaps(past.kept())
+                        && (shapes.add(piece.shape()) || piece.span().overlaps(reach))));
         long bytes = 0;
-        if (wanted == Questions.Wanted.ROWS)
-            for (Span lacking : gapsOf(past.kept(), pieces).reversed())
-                for (long from = Math.max(lacking.from(), past.readableFrom());
-                        from < lacking.to() && bytes < MOST_COPIED_BYTES; ) {
-                    question.stopIfCancelled();
-                    Piece piece = spooler.copy(past, new Span(from, lacking.to()), scratch);
-                    if (piece == null) break;
-                    pieces.add(piece);
-                    bytes += Files.size(scratch.file(piece.name()));
-                    from = piece.span().to();
-                }
+        for (Span lacking : gapsOf(reach, pieces).reversed())
+            for (long from = Math.max(lacking.from(), past.readableFrom());
+                    from < lacking.to() && bytes < MOST_COPIED_BYTES; ) {
+                effort.stopIfCancelled();
+                Piece piece = spooler.copy(past, new Span(from, lacking.to()), scratch);
+                if (piece == null) break;
+                pieces.add(piece);
+                bytes += Files.size(scratch.file(piece.name()));
+                from = piece.span().to();
+            }
         pieces.sort(Comparator.comparingLong(piece -> piece.span().from()));
         List<String> files = pieces.stream()
                 .map(piece -> scratch.file(piece.name()).toString())
                 .toList();
-        var gaps = new ArrayList<>(gapsOf(past.kept(), pieces));
-        if (past.overdue().hasWindows()) gaps.add(past.overdue());
-        return relation(past, files, past.kept(), gaps);
+        // A refusal names the whole of a gap.
+        List<Span> lost = archive.lacking(past.kept().within(new Span(0, past.readableFrom())));
+        List<Span> gaps = gapsOf(reach, pieces).stream()
+                .map(gap -> lost.stream().filter(gap::overlaps).reduce(gap, Span::around))
+                .toList();
+        return relation(past, wish, files, reach, gaps);
+    }
+
+    private static Span awaitedAt(long nowMillis, Past past) {
+        return new Span(past.awaited().from(), past.newest().plan().windowAt(nowMillis));
     }
 
     private static List<Span> gapsOf(Span kept, List<Piece> pieces) {
         return kept.without(pieces.stream().map(Piece::span).toList());
     }
 
-    private static Job.Relation relation(Past past, List<String> files, Span span, List<Span> gaps) {
+    private static Job.Relation relation(Past past, Wish wish, List<String> files, Span span, List<Span> gaps) {
         return new Job.Relation(
                 Job.Kind.RESULTS,
                 past.name(),
                 StoredColumn.of(past.newest().plan().output()),
                 files,
                 span,
-                gaps);
+                gaps,
+                awaitedAt(wish.nowMillis, past),
+                wish.asker.asOwner(past.newest().tenantColumn()));
     }
 
-    private static Unanswered unknown(String name, Catalog catalog) {
+    private static Unanswered unknown(String name, Asker asker, Catalog catalog) {
+        if (asker.isTenant()) return new Unanswered(Cause.NOT_VISIBLE, "there is no query or table named " + name);
         return catalog.streams().stream().anyMatch(stream -> stream.name().equalsIgnoreCase(name))
                 ? new Unanswered(
                         Cause.UNSUPPORTED,

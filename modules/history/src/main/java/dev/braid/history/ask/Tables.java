@@ -32,17 +32,20 @@ public record Tables(Function<String, CompletableFuture<byte[]>> page) {
     private static final Span ONE_WINDOW = new Span(0, 1);
     private static final long WAIT_SECONDS = 45;
 
-    static Job.Relation withoutRows(KeyedTable table) {
-        return relation(table, List.of());
+    static Job.Relation withoutRows(KeyedTable table, Asker asker) {
+        return relation(table, asker, List.of());
     }
 
-    Job.Relation withRows(KeyedTable table, Scratch scratch) throws IOException, InterruptedException {
+    Job.Relation withRows(KeyedTable table, Asker asker, Scratch scratch) throws IOException, InterruptedException {
         Schema columns = table.definition().columns();
         Path file = scratch.file(new Piece(ONE_WINDOW, 0, SpoolWriter.shapeOf(columns), 0, Piece.Format.JSONL).name());
         try (var out = new SpoolWriter(file, columns)) {
             out.write(new ResultWindow(ONE_WINDOW.from(), 0, List.of(), rowsOf(table)));
+        } catch (Unanswered refusal) {
+            // The reason may name nodes.
+            throw asker.isTenant() ? unavailable(table, "ask again later") : refusal;
         }
-        return relation(table, List.of(file.toString()));
+        return relation(table, asker, List.of(file.toString()));
     }
 
     private byte[] rowsOf(KeyedTable table) throws IOException, InterruptedException {
@@ -67,9 +70,17 @@ public record Tables(Function<String, CompletableFuture<byte[]>> page) {
         throw unavailable(table, "its page has no rows");
     }
 
-    private static Job.Relation relation(KeyedTable table, List<String> files) {
+    private static Job.Relation relation(KeyedTable table, Asker asker, List<String> files) {
         List<StoredColumn> columns = StoredColumn.of(table.definition().columns());
-        return new Job.Relation(Job.Kind.TABLE, table.name(), columns, files, ONE_WINDOW, List.of());
+        return new Job.Relation(
+                Job.Kind.TABLE,
+                table.name(),
+                columns,
+                files,
+                ONE_WINDOW,
+                List.of(),
+                Span.NEVER,
+                asker.asOwner(table.tenantColumn()));
     }
 
     private static Unanswered unavailable(KeyedTable table, String reason) {

@@ -1,17 +1,26 @@
 package dev.braid.history.engine;
 
+import dev.braid.history.job.Job;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Properties;
+import java.util.regex.Pattern;
+import org.duckdb.DuckDBPreparedStatement;
+import org.duckdb.QueryProgress;
 import org.jspecify.annotations.Nullable;
 
 /** An empty DuckDB in memory, which reads SQL as PostgreSQL does wherever it has a setting for that. */
 final class Database implements AutoCloseable {
+    private static final Pattern CLOCK =
+            Pattern.compile("now|today|ago|current_|transaction_timestamp", Pattern.CASE_INSENSITIVE);
+
     private final Connection connection;
+    private volatile @Nullable PreparedStatement watched;
 
     Database(long memoryBytes, int threads) throws SQLException {
         var settings = new Properties();
@@ -28,6 +37,9 @@ final class Database implements AutoCloseable {
                 SET default_null_order = 'nulls_last_on_asc_first_on_desc';
                 SET parquet_metadata_cache = true;
                 SET enable_external_file_cache = false;
+                SET enable_progress_bar = true;
+                SET enable_progress_bar_print = false;
+                SET progress_bar_time = 0;
                 CREATE SCHEMA public;
                 USE public""");
     }
@@ -44,6 +56,40 @@ final class Database implements AutoCloseable {
     void confineTo(@Nullable String directory) throws SQLException {
         if (directory != null) execute("SET allowed_directories = [" + text(directory) + "]");
         execute("SET enable_external_access = false; SET lock_configuration = true");
+    }
+
+    /** Gives {@code now()} and its like the statement's own time. */
+    void stopClock(Job.Text text) throws SQLException {
+        if (!CLOCK.matcher(text.sql()).find()) return;
+        String now = "make_timestamptz(" + text.nowMillis() * 1000 + ")";
+        for (String function : List.of("now", "get_current_timestamp", "transaction_timestamp"))
+            execute("CREATE OR REPLACE TEMP MACRO " + function + "() AS " + now);
+        for (String function : List.of("today", "current_date"))
+            execute("CREATE OR REPLACE TEMP MACRO " + name(function) + "() AS " + now + "::DATE");
+    }
+
+    /** Runs the statement whose {@link #progress} is the job's. */
+    void executeWatched(PreparedStatement statement) throws SQLException {
+        watched = statement;
+        try {
+            statement.execute();
+        } finally {
+            synchronized (this) {
+                watched = null;
+            }
+        }
+    }
+
+    /** From 0 to 1. Any thread may call it. */
+    synchronized double progress() {
+        try {
+            return watched instanceof DuckDBPreparedStatement statement
+                            && statement.getQueryProgress() instanceof QueryProgress done
+                    ? Math.clamp(done.getPercentage() / 100, 0, 1)
+                    : 0;
+        } catch (SQLException _) {
+            return 0;
+        }
     }
 
     void execute(String sql) throws SQLException {

@@ -1,12 +1,13 @@
 package dev.braid.history.engine;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.braid.history.job.Answer;
 import dev.braid.history.job.Engine;
 import dev.braid.history.job.Job;
+import dev.braid.history.job.Outline;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
 import dev.braid.history.store.Scratch;
+import dev.braid.history.store.Span;
 import dev.braid.wire.WireWriter;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 
@@ -29,12 +31,15 @@ public final class EngineMain {
     private static final long OVERHEAD_BYTES = 400 << 20;
 
     private static final long WATCH_MILLIS = 20;
+    private static final long PROGRESS_MILLIS = 250;
 
     private final long memoryBytes;
     private final int threads;
     private final Database parser;
     private final BlockingQueue<byte[]> jobs = new ArrayBlockingQueue<>(1);
-    private Database next;
+    private final DataOutputStream replies =
+            new DataOutputStream(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out)));
+    private volatile Database next;
     private volatile boolean working;
 
     private EngineMain(long memoryBytes, int threads, Path unpacked) throws IOException, SQLException {
@@ -53,47 +58,85 @@ public final class EngineMain {
     }
 
     private void serve() throws IOException, SQLException, InterruptedException {
-        var replies = new DataOutputStream(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out)));
+        Thread.ofPlatform().daemon().start(this::reportProgress);
         Thread.ofPlatform().daemon().start(this::readJobs);
         if (Files.exists(OWN_STATUS)) {
             // If the machine runs out of memory, the kernel picks this process before the node.
             Files.writeString(OWN_STATUS.resolveSibling("oom_score_adj"), "1000");
             Thread.ofPlatform().daemon().start(this::watchMemory);
         }
+        send(reply(Engine.Reply.STARTED));
         while (true) {
             Job job = JSON.readValue(jobs.take(), Job.class);
             working = true;
             WireWriter reply = attempt(job);
             working = false;
-            replies.writeInt(reply.size());
-            replies.write(reply.array(), 0, reply.size());
-            replies.flush();
+            send(reply);
             if (job instanceof Job.Check) continue;
             next.close();
             next = new Database(memoryBytes, threads);
         }
     }
 
+    private static WireWriter reply(Engine.Reply kind) {
+        return new WireWriter().u8(kind.ordinal());
+    }
+
+    private synchronized void send(WireWriter reply) throws IOException {
+        replies.writeInt(reply.size());
+        replies.write(reply.array(), 0, reply.size());
+        replies.flush();
+    }
+
     private WireWriter attempt(Job job) throws IOException {
         Unanswered refusal;
         try {
-            var reply = new WireWriter();
-            run(job).writeTo(reply.bool(true));
-            return reply;
+            WireWriter result = reply(Engine.Reply.RESULT);
+            run(job, result);
+            return result;
         } catch (SQLException e) {
             refusal = refusalOf(e, job);
         } catch (Unanswered e) {
             refusal = e;
         }
-        return new WireWriter().bool(false).u8(refusal.why().ordinal()).text(refusal.reason());
+        return reply(Engine.Reply.REFUSAL).u8(refusal.why().ordinal()).text(refusal.reason());
     }
 
-    private Answer run(Job job) throws SQLException, IOException {
-        return switch (job) {
-            case Job.Check(String sql) -> Answer.ofTexts("name", new Syntax(parser, sql).names());
-            case Job.Select select -> new Selection(next, new Syntax(parser, select.sql()), select).answer();
-            case Job.Pack pack -> Packer.pack(next, pack);
-        };
+    private void run(Job job, WireWriter result) throws SQLException, IOException {
+        switch (job) {
+            case Job.Check(Job.Text text) -> result.bytes(JSON.writeValueAsBytes(outline(text)));
+            case Job.Select select ->
+                new Selection(next, new Syntax(parser, select.text().sql()), select)
+                        .answer()
+                        .writeTo(result);
+            case Job.Pack pack -> Packer.pack(next, pack).writeTo(result);
+        }
+    }
+
+    private Outline outline(Job.Text text) throws SQLException, IOException {
+        var syntax = new Syntax(parser, text.sql());
+        parser.stopClock(text);
+        var reads = new TreeMap<String, Span>(String.CASE_INSENSITIVE_ORDER);
+        for (Reading reading : Reading.allIn(syntax))
+            reads.merge(reading.name(), TimeBounds.of(parser, reading, Scans.TIME), Span::around);
+        return new Outline(
+                reads.entrySet().stream()
+                        .map(read -> new Outline.Read(read.getKey(), read.getValue()))
+                        .toList(),
+                !syntax.catalogNames().isEmpty());
+    }
+
+    private void reportProgress() {
+        try {
+            while (true) {
+                Thread.sleep(PROGRESS_MILLIS);
+                synchronized (this) {
+                    if (working) send(reply(Engine.Reply.PROGRESS).i64(Double.doubleToLongBits(next.progress())));
+                }
+            }
+        } catch (IOException | InterruptedException _) {
+            Runtime.getRuntime().halt(1);
+        }
     }
 
     private Unanswered refusalOf(SQLException failure, Job job) {

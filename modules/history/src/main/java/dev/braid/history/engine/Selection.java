@@ -24,14 +24,16 @@ record Selection(Database database, Syntax syntax, Job.Select job) {
     Answer answer() throws SQLException, IOException {
         for (Job.Relation relation : job.relations()) new View(database, relation).create();
         Catalogs.create(database, syntax, job.relations());
-        database.confineTo(job.directory());
-        // So that now() is the same in the check and in the question.
+        database.stopClock(job.text());
+        // A tenant's rows have been copied out of the files, which hold others' too.
+        database.confineTo(
+                job.relations().stream().anyMatch(relation -> relation.owner() != null) ? null : job.directory());
         database.execute("BEGIN TRANSACTION READ ONLY");
-        try (PreparedStatement statement = database.prepare(job.sql())) {
+        try (PreparedStatement statement = database.prepare(job.text().sql())) {
             if (job.describeOnly()) return new Answer(columnsOf(statement.getMetaData()), 0, new byte[0]);
-            if (job.relations().stream().anyMatch(relation -> !relation.gaps().isEmpty()))
-                new GapCheck(database, job.relations()).check(syntax.tree);
-            try (ResultSet rows = statement.executeQuery()) {
+            new GapCheck(database, job.relations()).check(syntax);
+            database.executeWatched(statement);
+            try (ResultSet rows = statement.getResultSet()) {
                 return read(rows);
             }
         }

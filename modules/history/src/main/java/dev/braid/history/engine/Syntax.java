@@ -3,16 +3,16 @@ package dev.braid.history.engine;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.braid.history.job.Job;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.List;
+import java.util.IdentityHashMap;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -35,7 +35,7 @@ final class Syntax {
 
     final JsonNode tree;
 
-    private final Set<String> names = new LinkedHashSet<>();
+    private final Set<JsonNode> relations = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Set<String> catalogNames = new HashSet<>();
     private final Set<String> functions = new HashSet<>();
 
@@ -56,11 +56,27 @@ final class Syntax {
         }
     }
 
-    /** What it reads, apart from its own WITH clauses and the catalog. */
-    List<String> names() {
-        var all = new ArrayList<>(names);
-        if (!catalogNames.isEmpty()) all.add(Job.Check.EVERY_NAME);
-        return all;
+    /** Whether a node of the tree names a relation, and not a WITH clause or the catalog. */
+    boolean isRelation(JsonNode table) {
+        return relations.contains(table);
+    }
+
+    /** The text of a parsed query. */
+    static String sqlOfQuery(Database database, JsonNode query) throws SQLException {
+        ObjectNode tree = JSON.createObjectNode().put("error", false);
+        tree.putArray("statements").addObject().set("node", query);
+        return Objects.requireNonNull(
+                database.value("SELECT json_deserialize_sql(" + Database.text(tree.toString()) + ")"));
+    }
+
+    /** The text of a parsed expression, in parentheses. */
+    static String sqlOf(Database database, JsonNode expression) throws SQLException {
+        ObjectNode query =
+                JSON.createObjectNode().put("type", "SELECT_NODE").put("aggregate_handling", "STANDARD_HANDLING");
+        query.putObject("cte_map").putArray("map");
+        query.putArray("select_list").add(((ObjectNode) expression).deepCopy().put("alias", ""));
+        query.putObject("from_table").put("type", "EMPTY");
+        return "(" + sqlOfQuery(database, query).substring("SELECT ".length()) + ")";
     }
 
     /** PostgreSQL names a column that is a bare call after its function. Null for any other. */
@@ -128,12 +144,11 @@ final class Syntax {
         String schema = path.size() > 1 ? lowerCase(path.get(path.size() - 2)) : "";
         if (schema.isEmpty() && local.contains(name)) return;
         if (Catalogs.has(schema, name)) catalogNames.add(name);
-        else if (schema.isEmpty() || schema.equals("public"))
-            names.add(table.path("table_name").asText());
+        else if (schema.isEmpty() || schema.equals("public")) relations.add(table);
         else throw new Unanswered(Cause.UNKNOWN_NAME, "there is no " + schema + "." + name);
     }
 
-    private static String functionOf(JsonNode node) {
+    static String functionOf(JsonNode node) {
         return lowerCase(node.path("function_name"));
     }
 

@@ -44,8 +44,12 @@ final class View {
             case RESULTS -> "*";
             case TABLE -> "* EXCLUDE (" + Scans.TIME + ")";
         };
-        database.execute(
-                "CREATE VIEW " + name(relation.name()) + " AS SELECT " + shown + " FROM (" + Scans.union(parts) + ")");
+        String named = name(relation.name()) + " AS SELECT " + shown + " FROM (" + Scans.union(parts) + ")";
+        // In a view, the optimiser could try the question's expressions on others' rows, and an error would show them.
+        if (relation.owner() instanceof Job.Owner(String column, String tenant))
+            database.execute("CREATE TABLE " + named + " WHERE " + name(Scans.storedName(column)) + " = "
+                    + Database.text(tenant));
+        else database.execute("CREATE VIEW " + named);
     }
 
     private String renamed(String rows) throws SQLException {

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One process that runs DuckDB, for one job at a time. A job is stopped by killing the process, which can't fail. */
@@ -22,13 +23,23 @@ public final class Engine {
     /** The status with which the process ends when it finds itself over its memory. */
     public static final int OUT_OF_MEMORY = 3;
 
+    /** What a message from the process is. */
+    public enum Reply {
+        STARTED,
+        PROGRESS,
+        RESULT,
+        REFUSAL
+    }
+
     private static final int KILLED = 137;
+    private static final Duration MOST_START_TIME = Duration.ofSeconds(60);
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private final Process process;
     private final DataOutputStream jobs;
     private final DataInputStream replies;
     private volatile @Nullable Unanswered killedFor;
+    private boolean started;
 
     Engine(Caps caps) throws IOException {
         Path unpacked = Files.createTempDirectory("braid-engine");
@@ -85,23 +96,65 @@ public final class Engine {
         }
     }
 
-    public Answer run(Job job, Duration time) {
-        var done = new CompletableFuture<Boolean>().completeOnTimeout(false, time.toMillis(), TimeUnit.MILLISECONDS);
-        done.thenAccept(inTime -> {
-            if (!inTime)
-                kill(new Unanswered(
-                        Cause.TOO_COSTLY, "it took over " + time.toSeconds() + " s; ask about less at a time"));
-        });
-        try {
+    /** @param progress is told now and then what share of the job is done */
+    public Answer run(Job job, Duration time, DoubleConsumer progress) {
+        return Answer.readFrom(exchange(job, time, progress));
+    }
+
+    public <T> T report(Job job, Duration time, Class<T> type) throws IOException {
+        return JSON.readValue(exchange(job, time, _ -> {}).bytes(), type);
+    }
+
+    Engine awaitStart() {
+        if (!started)
+            within(
+                    MOST_START_TIME,
+                    new Unanswered(Cause.BUSY, "this node has no CPU to spare for questions"),
+                    this::nextReply);
+        started = true;
+        return this;
+    }
+
+    private WireReader exchange(Job job, Duration time, DoubleConsumer progress) {
+        awaitStart();
+        var tooLong =
+                new Unanswered(Cause.TOO_COSTLY, "it took over " + time.toSeconds() + " s; ask about less at a time");
+        return within(time, tooLong, () -> {
             byte[] request = JSON.writerFor(Job.class).writeValueAsBytes(job);
             jobs.writeInt(request.length);
             jobs.write(request);
             jobs.flush();
-            byte[] reply = new byte[replies.readInt()];
-            replies.readFully(reply);
-            var in = new WireReader(reply);
-            if (in.bool()) return Answer.readFrom(in);
-            throw new Unanswered(in.oneOf(Cause.values()), in.text());
+            while (true) {
+                WireReader in = nextReply();
+                switch (in.oneOf(Reply.values())) {
+                    case STARTED -> throw new IOException("the engine started twice");
+                    case PROGRESS -> progress.accept(Double.longBitsToDouble(in.i64()));
+                    case REFUSAL -> throw new Unanswered(in.oneOf(Cause.values()), in.text());
+                    case RESULT -> {
+                        return in;
+                    }
+                }
+            }
+        });
+    }
+
+    private WireReader nextReply() throws IOException {
+        byte[] reply = new byte[replies.readInt()];
+        replies.readFully(reply);
+        return new WireReader(reply);
+    }
+
+    private interface Talk {
+        WireReader reply() throws IOException;
+    }
+
+    private WireReader within(Duration time, Unanswered otherwise, Talk talk) {
+        var done = new CompletableFuture<Boolean>().completeOnTimeout(false, time.toMillis(), TimeUnit.MILLISECONDS);
+        done.thenAccept(inTime -> {
+            if (!inTime) kill(otherwise);
+        });
+        try {
+            return talk.reply();
         } catch (IOException _) {
             throw causeOfDeath();
         } finally {

@@ -4,7 +4,9 @@ import dev.braid.history.job.Unanswered.Cause;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -33,14 +35,17 @@ public final class Engines implements AutoCloseable {
     public final class Turn implements AutoCloseable {
         public final Engine engine;
 
-        private Turn(Engine engine) {
+        private final List<Semaphore> permits;
+
+        private Turn(Engine engine, List<Semaphore> permits) {
             this.engine = engine;
+            this.permits = permits;
         }
 
         @Override
         public void close() {
             rest(engine);
-            turns.release();
+            permits.forEach(Semaphore::release);
         }
     }
 
@@ -50,15 +55,30 @@ public final class Engines implements AutoCloseable {
         turns = new Semaphore(most, true);
     }
 
+    public static Unanswered busy() {
+        return new Unanswered(Cause.BUSY, "this node is busy with other questions; ask again, or at another node");
+    }
+
     /** Waits in line for as long as a question may run. */
     public Turn take() throws IOException, InterruptedException {
-        if (!turns.tryAcquire(caps.time().toMillis(), TimeUnit.MILLISECONDS))
-            throw new Unanswered(Cause.BUSY, "this node is busy with other questions; ask again, or at another node");
+        return take(List.of());
+    }
+
+    /** The same, but first for a permit of each of these, which the turn holds too. */
+    public Turn take(List<Semaphore> shares) throws IOException, InterruptedException {
+        var lines = new ArrayList<>(shares);
+        lines.add(turns);
+        var held = new ArrayList<Semaphore>();
         try {
-            return new Turn(wake());
-        } catch (IOException | RuntimeException e) {
-            turns.release();
-            throw e;
+            for (Semaphore line : lines) {
+                if (!line.tryAcquire(caps.time().toMillis(), TimeUnit.MILLISECONDS)) throw busy();
+                held.add(line);
+            }
+            var turn = new Turn(wake(), List.copyOf(held));
+            held.clear();
+            return turn;
+        } finally {
+            held.forEach(Semaphore::release);
         }
     }
 

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.braid.history.store.Span;
 import dev.braid.history.store.StoredColumn;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Work for an engine. Files are named by their paths, which end in their pieces' names. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -14,11 +15,11 @@ import java.util.List;
     @JsonSubTypes.Type(Job.Pack.class)
 })
 public sealed interface Job {
-    /** Refuses what no question may do, and lists the names that this one reads, as it spells them. */
-    record Check(String sql) implements Job {
-        /** Among the names if it reads the list of all relations. */
-        public static final String EVERY_NAME = "";
-    }
+    /** Refuses what no question may do, and reports an {@link Outline} of this one. */
+    record Check(Text text) implements Job {}
+
+    /** A statement, and the time that {@code now()} stands for wherever a part of it runs. */
+    record Text(String sql, long nowMillis) {}
 
     /** What a name in {@code FROM} stands for. */
     enum Kind {
@@ -31,10 +32,21 @@ public sealed interface Job {
      *
      * @param columns those of its newest version
      * @param span the files' other rows don't count
-     * @param gaps the parts of the span that no file has, and what is overdue after it
+     * @param gaps the parts of the span that no file has
+     * @param awaited the windows after the span that have ended, and that other nodes may have
      */
     record Relation(
-            Kind kind, String name, List<StoredColumn> columns, List<String> files, Span span, List<Span> gaps) {}
+            Kind kind,
+            String name,
+            List<StoredColumn> columns,
+            List<String> files,
+            Span span,
+            List<Span> gaps,
+            Span awaited,
+            @Nullable Owner owner) {}
+
+    /** Only the rows with this tenant in this column can be seen. */
+    record Owner(String column, String tenant) {}
 
     /**
      * Answers a question.
@@ -42,7 +54,7 @@ public sealed interface Job {
      * @param directory holds the files, and all else is out of reach
      * @param describeOnly asks for the answer's columns alone
      */
-    record Select(String sql, String directory, List<Relation> relations, boolean describeOnly) implements Job {}
+    record Select(Text text, String directory, List<Relation> relations, boolean describeOnly) implements Job {}
 
     /**
      * Writes the rows that some files have in a span as one Parquet file.

@@ -11,6 +11,8 @@ public final class Unanswered extends RuntimeException {
         UNSUPPORTED(400, "0A000"),
         NOT_ADMITTED(401, "28P01"),
         FORBIDDEN(403, "42501"),
+        /** To a tenant, whether the name exists or not. */
+        NOT_VISIBLE(404, "42P01"),
         NO_CONSOLES(404, "55000"),
         TOO_COSTLY(422, "54000"),
         CANCELLED(422, "57014"),

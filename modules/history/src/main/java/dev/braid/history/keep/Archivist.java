@@ -52,7 +52,7 @@ public final class Archivist implements AutoCloseable {
         this.live = live;
         this.archives = archives;
         this.pause = pause;
-        packers = new Engines(2, new Caps(caps.memoryBytes(), 1, caps.time()), PACKER_IDLE_TIME);
+        packers = new Engines(2, new Caps(caps.memoryBytes(), 1, caps.time(), caps.patience()), PACKER_IDLE_TIME);
         peers = new Peers(live.loop(), messenger, archives);
         packing = new Packing(archives, packers);
         refill = new Refill(archives, peers, packing);
@@ -130,6 +130,7 @@ public final class Archivist implements AutoCloseable {
     private boolean pass(String code, String advice, Duty duty) throws InterruptedException {
         LiveResults.View view;
         try {
+            if (!archives.knowsItsCluster()) return true;
             Set<String> stored = archives.names();
             view = live.view(query -> query.plan().options().retentionWindows() > 0 || stored.contains(query.name()));
             if (view.current()) for (String name : stored) if (!view.names().contains(name)) archives.delete(name);

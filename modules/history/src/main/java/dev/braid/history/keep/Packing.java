@@ -47,7 +47,7 @@ record Packing(Archives archives, Engines engines) {
         Path target = scratch.file("packed");
         try (Engines.Turn turn = engines.take()) {
             long spill = Math.max(archives.spareBytes() / 2, 0);
-            turn.engine.run(new Job.Pack(files, span, keysOf(past), target.toString(), spill), MOST_TIME);
+            turn.engine.run(new Job.Pack(files, span, keysOf(past), target.toString(), spill), MOST_TIME, _ -> {});
         } catch (Unanswered failure) {
             throw new IOException("packing failed: " + failure.reason(), failure);
         }

@@ -14,15 +14,12 @@ import java.util.List;
  * @param firstVersion files of earlier versions belong to a dropped query of the same name
  * @param kept the windows that can be asked about
  * @param readableFrom consoles can read the windows from this one on
- * @param overdue the windows after those that should have come by now. Other nodes may have them.
+ * @param awaited the windows after those that have ended. Other nodes may have them.
  * @param ended whether no more windows will come unless its text is replaced
  */
-public record Past(List<Query> versions, long firstVersion, Span kept, long readableFrom, Span overdue, boolean ended) {
+public record Past(List<Query> versions, long firstVersion, Span kept, long readableFrom, Span awaited, boolean ended) {
     /** A node may hear late that a retention has grown. */
     private static final long EXPIRY_SLACK_WINDOWS = 30;
-
-    /** A source that dies may hold results up for 10 s, which should fail no question. */
-    private static final long MOST_LAG_WINDOWS = 15;
 
     /** @param named every version with the name, oldest first */
     public static Past of(List<Query> named, ResultFeed feed, long nowMillis) {
@@ -43,8 +40,8 @@ public record Past(List<Query> versions, long firstVersion, Span kept, long read
         long first = firstVersion;
         List<Query> versions =
                 named.stream().filter(version -> version.id() >= first).toList();
-        var overdue = new Span(Math.max(from, next), byClock - next > MOST_LAG_WINDOWS ? byClock : next);
-        return new Past(versions, first, new Span(from, next), readableFrom, overdue, ended);
+        var awaited = new Span(Math.max(from, next), byClock);
+        return new Past(versions, first, new Span(from, next), readableFrom, awaited, ended);
     }
 
     public Query newest() {

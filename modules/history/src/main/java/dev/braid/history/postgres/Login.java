@@ -20,7 +20,7 @@ sealed interface Login {
     int MOST_BYTES = 10_000;
     int SILENCE_MILLIS = 30_000;
 
-    record Admitted(Wire wire, String token) implements Login {}
+    record Admitted(Wire wire, Visit visit) implements Login {}
 
     record Cancel(long key) implements Login {}
 
@@ -54,9 +54,9 @@ sealed interface Login {
                     out.writeInt(0);
                 });
             String token = askPassword(wire);
-            admission.admit(token);
+
             socket.setSoTimeout(0);
-            return new Admitted(wire, token);
+            return new Admitted(wire, admission.admit(token));
         } catch (Unanswered refusal) {
             wire.fatal(refusal);
             return new Refused();

@@ -1,6 +1,5 @@
 package dev.braid.history.postgres;
 
-import dev.braid.history.ask.Questions;
 import dev.braid.history.job.Unanswered;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -54,13 +53,13 @@ public final class PostgresServer implements AutoCloseable {
     }
 
     /** @param tls if there is one, every client must use it */
-    public void serve(Questions questions, Admission admission, @Nullable Supplier<SSLContext> tls) {
+    public void serve(Admission admission, @Nullable Supplier<SSLContext> tls) {
         Thread.ofVirtual().name("postgres").start(() -> {
             while (!listener.isClosed()) {
                 try {
                     Socket socket = listener.accept();
                     meet(socket);
-                    Thread.startVirtualThread(() -> converse(socket, questions, admission, tls));
+                    Thread.startVirtualThread(() -> converse(socket, admission, tls));
                 } catch (IOException _) {
                     // It is closed, or out of file descriptors for now.
                     LockSupport.parkNanos(ACCEPT_PAUSE.toNanos());
@@ -75,7 +74,7 @@ public final class PostgresServer implements AutoCloseable {
         for (Session session : sessions.values()) session.cancel();
     }
 
-    private void converse(Socket socket, Questions questions, Admission admission, @Nullable Supplier<SSLContext> tls) {
+    private void converse(Socket socket, Admission admission, @Nullable Supplier<SSLContext> tls) {
         try (socket) {
             socket.setTcpNoDelay(true);
             socket.setKeepAlive(true);
@@ -83,9 +82,11 @@ public final class PostgresServer implements AutoCloseable {
                 case Login.Cancel(long key) -> {
                     if (sessions.get(key) instanceof Session session) session.cancel();
                 }
-                case Login.Admitted(Wire wire, String token) -> {
-                    know(socket);
-                    run(wire, new Session(wire, questions, () -> admission.admit(token), memory));
+                case Login.Admitted(Wire wire, Visit visit) -> {
+                    try (visit) {
+                        know(socket);
+                        run(wire, new Session(wire, visit, memory));
+                    }
                 }
                 case Login.Refused _ -> {}
             }

@@ -33,17 +33,15 @@ final class Session {
     }
 
     private final Wire wire;
-    private final Questions questions;
-    private final Runnable admit;
+    private final Visit visit;
     private final Held<Prepared> statements;
     private final Held<Bound> portals;
     private volatile @Nullable Question running;
     private boolean inTransaction;
 
-    Session(Wire wire, Questions questions, Runnable admit, Semaphore memory) {
+    Session(Wire wire, Visit visit, Semaphore memory) {
         this.wire = wire;
-        this.questions = questions;
-        this.admit = admit;
+        this.visit = visit;
         statements = new Held<>("prepared statement", memory);
         portals = new Held<>("portal", memory);
     }
@@ -247,8 +245,7 @@ final class Session {
     }
 
     private Answer ask(String sql, Questions.Wanted wanted) {
-        admit.run();
-        Question question = questions.ask(sql, wanted);
+        Question question = visit.ask(sql, wanted);
         running = question;
         try {
             return question.answer.join();

@@ -175,7 +175,7 @@ public final class Archive {
         return Objects.requireNonNull(path.getParent());
     }
 
-    private static void sync(Path path) throws IOException {
+    static void sync(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
             channel.force(true);
         }

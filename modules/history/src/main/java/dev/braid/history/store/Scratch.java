@@ -11,6 +11,11 @@ public record Scratch(Path directory) implements AutoCloseable {
         return directory.resolve(name);
     }
 
+    /** A new directory within it. */
+    public Scratch inner(int number) throws IOException {
+        return new Scratch(Files.createDirectory(file(Integer.toString(number))));
+    }
+
     @Override
     public void close() throws IOException {
         deleteTree(directory);

@@ -5,6 +5,11 @@ import java.util.List;
 
 /** The windows from {@code from} up to, but without, {@code to}. */
 public record Span(long from, long to) {
+    /** Wider than any time that a row can have. */
+    public static final Span ALWAYS = new Span(0, 999_999_999_999L);
+
+    public static final Span NEVER = new Span(0, 0);
+
     public boolean hasWindows() {
         return from < to;
     }
@@ -19,6 +24,12 @@ public record Span(long from, long to) {
 
     public Span within(Span other) {
         return new Span(Math.max(from, other.from), Math.min(to, other.to));
+    }
+
+    /** The least span that has both. */
+    public Span around(Span other) {
+        if (!hasWindows()) return other;
+        return other.hasWindows() ? new Span(Math.min(from, other.from), Math.max(to, other.to)) : this;
     }
 
     /** What is left of it without some spans, which are in order. */
