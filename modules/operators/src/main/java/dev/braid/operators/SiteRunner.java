@@ -14,6 +14,21 @@ public interface SiteRunner {
     /** What {@link CompiledQuery#slice} would make of that frame, with no more encoded than those ranges. */
     List<byte[]> run(long window, List<Batch> batches, List<KeyRange> ranges);
 
+    /** Whether several runners can share a window's batches, and give the very frame that one would. */
+    default boolean isDivisible() {
+        return false;
+    }
+
+    /** Takes in a share of a window's batches. One of the runners then absorbs the others, and runs with no further batches. */
+    default void scan(long window, List<Batch> share) {
+        throw new UnsupportedOperationException("this stage can't be divided");
+    }
+
+    /** Takes over what another runner of the stage has scanned, which leaves that one ready for any window. */
+    default void absorb(SiteRunner other) {
+        throw new UnsupportedOperationException("this stage can't be divided");
+    }
+
     /** For tables: a frame for each window that has late rows, in order, as it would have been with those rows alone. */
     default List<byte[]> runLate(List<LateRows> arrivals) {
         throw new UnsupportedOperationException("this stage feeds no table");

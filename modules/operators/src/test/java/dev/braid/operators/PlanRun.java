@@ -22,6 +22,8 @@ final class PlanRun {
         NONE,
         /** Rows, batches and frames come in another order. */
         SHUFFLED,
+        /** Several runners share a site's batches. */
+        DIVIDED,
         /** Runners are often replaced from their snapshots. */
         RESTORED,
         /** Runners are often replaced by new ones that replay only the history that their stage declares. */
@@ -72,9 +74,17 @@ final class PlanRun {
     }
 
     private void runSite(int stage, String site, List<Map<String, List<Batch>>> input) {
-        SiteRunner runner = query.siteRunner(stage, TestRows.regionOf(site), site);
+        var runners = new ArrayList<SiteRunner>();
+        while (runners.size() < (twist == Twist.DIVIDED ? 3 : 1))
+            runners.add(query.siteRunner(stage, TestRows.regionOf(site), site));
         for (int window : inSomeOrder(IntStream.range(0, input.size()).boxed().toList())) {
             List<Batch> batches = input.get(window).get(site);
+            Collections.shuffle(runners, random);
+            SiteRunner runner = runners.getFirst();
+            if (twist == Twist.DIVIDED && runner.isDivisible()) {
+                scanInShares(window, TestRows.recut(batches, random), runners);
+                batches = List.of();
+            }
             if (twist != Twist.SHUFFLED) {
                 frames.get(stage).get(window).add(runner.run(window, batches));
                 continue;
@@ -88,6 +98,16 @@ final class PlanRun {
                     .containsExactly(parts.get(1));
             frames.get(stage).get(window).add(frame);
         }
+    }
+
+    private void scanInShares(int window, List<Batch> batches, List<SiteRunner> runners) {
+        int from = 0;
+        for (SiteRunner runner : runners) {
+            int until = runner.equals(runners.getLast()) ? batches.size() : random.nextInt(from, batches.size() + 1);
+            runner.scan(window, batches.subList(from, until));
+            from = until;
+        }
+        runners.subList(1, runners.size()).forEach(runners.getFirst()::absorb);
     }
 
     private void runStage(int stage, int slice, int windows) {

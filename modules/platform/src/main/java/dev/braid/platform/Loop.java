@@ -77,6 +77,11 @@ public interface Loop {
     /** How much of the CPU that this node may use was in use lately, by anyone, from 0 to 1. */
     double load();
 
+    /** Among how many threads to divide work that takes so long. Dividing costs CPU, so short work stays whole. */
+    default int threadsFor(long cpuNanos) {
+        return 1;
+    }
+
     /** How many processors {@link #load()} is a share of. */
     default int cores() {
         return 1;

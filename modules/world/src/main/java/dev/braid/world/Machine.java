@@ -29,6 +29,9 @@ public final class Machine {
     /** What each offloaded task takes on top of that. */
     public long extraWorkNanos;
 
+    /** Among how many tasks it divides any work that can be divided, however short. */
+    public int threads = 1;
+
     /** What its loop is charged. Unless that is nothing, the machine has one core, which the loop and offloaded work share. */
     public CpuCosts costs = CpuCosts.FREE;
 

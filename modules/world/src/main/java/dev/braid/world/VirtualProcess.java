@@ -193,6 +193,11 @@ final class VirtualProcess implements Loop, Network, Connections {
     }
 
     @Override
+    public int threadsFor(long cpuNanos) {
+        return machine.threads;
+    }
+
+    @Override
     public double load() {
         return Math.min(1, machine.load + measuredLoad);
     }

@@ -38,6 +38,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     /** How often the scheduler hears from the loop while there are tasks. */
     private static final long TICK_NANOS = 10_000_000;
 
+    private static final long LEAST_SHARE_NANOS = 50_000_000;
     private static final double FULL_LOOP_SHARE = 0.6;
 
     private final Thread thread = new FastThreadLocalThread(this::run, "loop");
@@ -164,6 +165,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
     @Override
     public double load() {
         return load;
+    }
+
+    @Override
+    public int threadsFor(long cpuNanos) {
+        return Math.clamp(cpuNanos / LEAST_SHARE_NANOS, 1, Math.max(1, cores() - 1));
     }
 
     @Override

@@ -3,6 +3,8 @@ package dev.braid.operators.aggregate;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Prefetch;
 import dev.braid.operators.vector.Vector;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
 
 /** One part of the state of many groups. All are exact, so neither the order nor the grouping of merges matters. */
 abstract sealed class Accumulator permits Sum, Extreme, Best, Tally {
@@ -26,6 +28,17 @@ abstract sealed class Accumulator permits Sum, Extreme, Best, Tally {
     }
 
     abstract void merge(int[] groups, Chunk states, int at);
+
+    /** See {@link States#absorb}. */
+    void absorb(Accumulator other, int[] groups, IntConsumer progress) {
+        Vector[] states = stateColumns();
+        for (int from = 0; from < groups.length; from += Chunk.ROWS) {
+            int count = Math.min(Chunk.ROWS, groups.length - from);
+            other.fetchRange(from, count, states, 0);
+            merge(Arrays.copyOfRange(groups, from, from + count), new Chunk(states, count), 0);
+            progress.accept(count);
+        }
+    }
 
     void prefetch(Prefetch prefetch, int groups) {}
 

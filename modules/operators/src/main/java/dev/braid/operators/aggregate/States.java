@@ -3,6 +3,7 @@ package dev.braid.operators.aggregate;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Prefetch;
 import dev.braid.operators.vector.Vector;
+import java.util.function.IntConsumer;
 
 /** An aggregation's state for groups that are numbered from 0. Chunks hold its columns from column {@code at} on. */
 public final class States {
@@ -36,6 +37,11 @@ public final class States {
 
     public void merge(int[] ids, Chunk states, int at) {
         for (int i = 0; i < parts.length; i++) accumulators[i].merge(ids, states, at + parts[i].stateAt());
+    }
+
+    /** Merges each of another's groups into the one that {@code ids} has in its place. */
+    public void absorb(States other, int[] ids, IntConsumer progress) {
+        for (int i = 0; i < parts.length; i++) accumulators[i].absorb(other.accumulators[i], ids, progress);
     }
 
     /** Undoes a merge for the parts that allow it. The others need {@link #forget()} and {@link #remerge}. */

@@ -9,6 +9,7 @@ import dev.braid.operators.vector.Sorter;
 import dev.braid.operators.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A weight for each value in each group. Counting values gives exact distinct counts and percentiles. */
@@ -94,6 +95,26 @@ sealed class Tally extends Accumulator permits ExactSum {
     @Override
     final void merge(int[] groups, Chunk states, int at) {
         mergeLists(groups, states.column(at), states.size(), 1);
+    }
+
+    /** Entries whose weights have cancelled out come along, since they count against the limit on a table's size. */
+    @Override
+    final void absorb(Accumulator same, int[] groups, IntConsumer progress) {
+        ((Tally) same).sendAll((theirs, value, weight, count) -> {
+            long[] owner = owners.reset(count).values(), their = theirs.values();
+            for (int i = 0; i < count; i++) owner[i] = groups[(int) their[i]];
+            weigh(owners, value, weight, count, 1);
+            progress.accept(count);
+        });
+    }
+
+    private void sendAll(FewValues.Entries sink) {
+        if (few != null) few.sendAll(sink);
+        for (int from = 0; from < entries.size(); from += Chunk.ROWS) {
+            int count = Math.min(Chunk.ROWS, entries.size() - from);
+            Chunk pairs = entries.fetchRange(from, count);
+            sink.add(pairs.column(0), pairs.column(1), Arrays.copyOfRange(weights, from, from + count), count);
+        }
     }
 
     @Override

@@ -89,6 +89,12 @@ public final class Matcher {
         pairsThisWindow = 0;
     }
 
+    /** Counts another's pairs of this window as its own. */
+    void absorb(Matcher other) {
+        pairsThisWindow += other.pairsThisWindow;
+        Limits.checkJoin(pairsThisWindow);
+    }
+
     /** Gives 1 for each left row that has a match, and 0 for the others. */
     public long[] match(Chunk left, Pairs pairs) {
         int size = left.size();

@@ -12,6 +12,7 @@ abstract class ProbeNode extends OperatorNode {
     final Matcher matcher;
     private final Table waiting;
     private final Selector selector = new Selector();
+    private long absorbedWeight;
 
     ProbeNode(Shape left, Matcher matcher) {
         this.matcher = matcher;
@@ -26,13 +27,21 @@ abstract class ProbeNode extends OperatorNode {
         if (matcher.ready()) probe(chunk);
         else {
             waiting.append(chunk);
-            Limits.checkTable(waiting.weight(), "the left side of a join");
+            checkWeight();
         }
     }
 
     @Override
     public void finish() {
         selector.send(waiting.rows(), Chunk.everyRow(waiting.size()), waiting.size(), this::probe);
+    }
+
+    @Override
+    public final void absorb(OperatorNode same) {
+        var other = (ProbeNode) same;
+        absorbedWeight += other.waiting.weight();
+        checkWeight();
+        matcher.absorb(other.matcher);
     }
 
     @Override
@@ -43,11 +52,16 @@ abstract class ProbeNode extends OperatorNode {
     @Override
     public void advance() {
         waiting.clear();
+        absorbedWeight = 0;
         matcher.advance();
     }
 
     @Override
     public long workingBytes() {
         return waiting.bytes();
+    }
+
+    private void checkWeight() {
+        Limits.checkTable(waiting.weight() + absorbedWeight, "the left side of a join");
     }
 }

@@ -59,7 +59,16 @@ public final class GroupNode extends OperatorNode {
         groups.locate(rows.pick(keyColumns), ids);
         if (inputs == null) groups.states.merge(ids, rows, statesAt);
         else groups.states.add(ids, rows, statesAt);
-        Limits.checkTable(groups.weight(), "one window's groups");
+        checkWeight();
+    }
+
+    @Override
+    public void absorb(OperatorNode same) {
+        var other = (GroupNode) same;
+        if (other.size() == 0) return;
+        if (stale) refresh();
+        groups.absorb(other.groups, emitted);
+        checkWeight();
     }
 
     @Override
@@ -96,6 +105,10 @@ public final class GroupNode extends OperatorNode {
     @Override
     public long workingBytes() {
         return groups.bytes();
+    }
+
+    private void checkWeight() {
+        Limits.checkTable(groups.weight(), "one window's groups");
     }
 
     /** Keeps the last window's memory, unless a burst has passed. Clearing it only now brings it into the cache. */

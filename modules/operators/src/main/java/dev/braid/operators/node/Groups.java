@@ -8,6 +8,7 @@ import dev.braid.operators.vector.Sink;
 import dev.braid.operators.vector.Sorter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /** Keys, each with an aggregation's state. */
 public final class Groups {
@@ -25,6 +26,20 @@ public final class Groups {
     public void locate(Chunk keyColumns, int[] ids) {
         keys.insert(keyColumns, ids);
         states.extendTo(keys.size());
+    }
+
+    /** Merges all of another's groups into these, and says after each chunk how many rows that was. */
+    void absorb(Groups other, IntConsumer progress) {
+        int size = other.keys.size();
+        var own = new int[size];
+        var ids = new int[Chunk.ROWS];
+        for (int from = 0; from < size; from += Chunk.ROWS) {
+            int count = Math.min(Chunk.ROWS, size - from);
+            locate(other.keys.fetchRange(from, count), ids);
+            System.arraycopy(ids, 0, own, from, count);
+            progress.accept(count);
+        }
+        states.absorb(other.states, own, progress);
     }
 
     /** Up to a chunk's worth of partial rows. */

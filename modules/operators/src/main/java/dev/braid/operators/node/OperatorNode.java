@@ -48,6 +48,9 @@ public abstract class OperatorNode implements Sink {
     /** Emits what it has held back. Its inputs have finished. */
     public void finish() {}
 
+    /** Takes over what the same node of another pipeline has gathered, and what that counts against the limits. */
+    public void absorb(OperatorNode same) {}
+
     /** Whether the rows so far make it need its optional sources in this window. More rows never undo that. */
     public boolean needsOptionalSources() {
         return false;

@@ -48,6 +48,11 @@ public final class ResultLimitNode extends OperatorNode implements ResultLimit {
     }
 
     @Override
+    public void absorb(OperatorNode same) {
+        total += ((ResultLimitNode) same).total;
+    }
+
+    @Override
     public void advance() {
         total = passed = weight = sortedBytes = 0;
     }

@@ -71,6 +71,15 @@ public final class TopNode extends OperatorNode {
     }
 
     @Override
+    public void absorb(OperatorNode same) {
+        var other = (TopNode) same;
+        other.selector.send(other.rows.rows(), Chunk.everyRow(other.rows.size()), other.rows.size(), chunk -> {
+            push(chunk);
+            emitted.accept(chunk.size());
+        });
+    }
+
+    @Override
     public long workingBytes() {
         return rows.bytes();
     }

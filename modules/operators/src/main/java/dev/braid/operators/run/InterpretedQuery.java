@@ -82,74 +82,7 @@ public final class InterpretedQuery implements CompiledQuery {
         for (Operator it : prepare(stage).program().operators())
             if (it instanceof Operator.Slide || it instanceof Operator.Latest)
                 throw new IllegalArgumentException("a site stage can't keep rows between windows");
-        var context = new WindowContext(region, site);
-        return new SiteRunner() {
-            private @Nullable Pipeline idle = pipeline(stage, context);
-            private @Nullable LongConsumer meter;
-
-            @Override
-            public void meter(LongConsumer given) {
-                meter = given;
-                idle().meter(given);
-            }
-
-            @Override
-            public byte[] run(long window, List<Batch> batches) {
-                // A pipeline that throws is left half way through a window, so it is not used again.
-                Pipeline pipeline = idle();
-                idle = null;
-                context.window = window;
-                context.batches = batches;
-                byte[] frame = pipeline.finish();
-                pipeline.advance();
-                context.batches = List.of();
-                idle = pipeline;
-                return frame;
-            }
-
-            @Override
-            public List<byte[]> run(long window, List<Batch> batches, List<KeyRange> ranges) {
-                if (ranges.contains(KeyRange.ALL)) return withWhole(run(window, batches), ranges);
-                Prepared it = prepare(stage);
-                List<FrameOutput> outputs = idle().outputs;
-                for (int i = 0; i < outputs.size(); i++) outputs.get(i).keepRows(it.section(i));
-                run(window, batches);
-                List<byte[]> parts = it.joined(IntStream.range(0, outputs.size())
-                        .mapToObj(i -> outputs.get(i).divideKept(it.program().sliceKey(i), ranges))
-                        .toList());
-                for (byte[] part : parts) Limits.checkFrame(part.length);
-                return parts;
-            }
-
-            @Override
-            public List<byte[]> runLate(List<LateRows> arrivals) {
-                Schema schema = prepare(stage).program().operators().stream()
-                        .filter(Operator.Scan.class::isInstance)
-                        .map(scan -> ((Operator.Scan) scan).schema())
-                        .findFirst()
-                        .orElseThrow();
-                // A backlog is not to stop a query. The ingest rate bounds it.
-                return Limits.lifted(() -> LateRows.byWindow(arrivals, schema).entrySet().stream()
-                        .map(own -> run(own.getKey(), own.getValue()))
-                        .toList());
-            }
-
-            private List<byte[]> withWhole(byte[] frame, List<KeyRange> ranges) {
-                var others = new ArrayList<>(ranges);
-                others.remove(KeyRange.ALL);
-                var parts = new ArrayList<byte[]>(others.isEmpty() ? List.of() : slice(stage, frame, others));
-                parts.add(ranges.indexOf(KeyRange.ALL), frame);
-                return parts;
-            }
-
-            private Pipeline idle() {
-                if (idle == null) {
-                    idle = pipeline(stage, context);
-                    if (meter != null) idle.meter(meter);
-                }
-                return idle;
-            }
-        };
+        return new AtSite(stage, new WindowContext(region, site));
     }
 
     @Override
@@ -299,5 +232,100 @@ public final class InterpretedQuery implements CompiledQuery {
                         stage,
                         other -> other == stage ? program : prepare(other).program()));
         return known;
+    }
+
+    private final class AtSite implements SiteRunner {
+        private final int stage;
+        private final WindowContext context;
+        private @Nullable Pipeline idle;
+        private @Nullable LongConsumer meter;
+
+        AtSite(int stage, WindowContext context) {
+            this.stage = stage;
+            this.context = context;
+            idle = pipeline(stage, context);
+        }
+
+        @Override
+        public void meter(LongConsumer given) {
+            meter = given;
+            idle().meter(given);
+        }
+
+        @Override
+        public byte[] run(long window, List<Batch> batches) {
+            // A pipeline that throws is left half way through a window, so it is not used again.
+            Pipeline pipeline = idle();
+            idle = null;
+            context.window = window;
+            context.batches = batches;
+            byte[] frame = pipeline.finish();
+            pipeline.advance();
+            context.batches = List.of();
+            idle = pipeline;
+            return frame;
+        }
+
+        @Override
+        public List<byte[]> run(long window, List<Batch> batches, List<KeyRange> ranges) {
+            if (ranges.contains(KeyRange.ALL)) return withWhole(run(window, batches), ranges);
+            Prepared it = prepare(stage);
+            List<FrameOutput> outputs = idle().outputs;
+            for (int i = 0; i < outputs.size(); i++) outputs.get(i).keepRows(it.section(i));
+            run(window, batches);
+            List<byte[]> parts = it.joined(IntStream.range(0, outputs.size())
+                    .mapToObj(i -> outputs.get(i).divideKept(it.program().sliceKey(i), ranges))
+                    .toList());
+            for (byte[] part : parts) Limits.checkFrame(part.length);
+            return parts;
+        }
+
+        @Override
+        public boolean isDivisible() {
+            return coding == Coding.DENSE
+                    && Divisibility.isDivisible(prepare(stage).program().operators());
+        }
+
+        @Override
+        public void scan(long window, List<Batch> share) {
+            context.window = window;
+            context.batches = share;
+            idle().scan();
+            context.batches = List.of();
+        }
+
+        @Override
+        public void absorb(SiteRunner other) {
+            idle().absorb(((AtSite) other).idle());
+        }
+
+        @Override
+        public List<byte[]> runLate(List<LateRows> arrivals) {
+            Schema schema = prepare(stage).program().operators().stream()
+                    .filter(Operator.Scan.class::isInstance)
+                    .map(scan -> ((Operator.Scan) scan).schema())
+                    .findFirst()
+                    .orElseThrow();
+            // A backlog is not to stop a query. The ingest rate bounds it.
+            return Limits.lifted(() -> LateRows.byWindow(arrivals, schema).entrySet().stream()
+                    .map(own -> run(own.getKey(), own.getValue()))
+                    .toList());
+        }
+
+        private List<byte[]> withWhole(byte[] frame, List<KeyRange> ranges) {
+            var others = new ArrayList<>(ranges);
+            others.remove(KeyRange.ALL);
+            var parts = new ArrayList<byte[]>(others.isEmpty() ? List.of() : slice(stage, frame, others));
+            parts.add(ranges.indexOf(KeyRange.ALL), frame);
+            return parts;
+        }
+
+        private Pipeline idle() {
+            if (idle == null) {
+                idle = pipeline(stage, context);
+                if (meter != null) idle.meter(meter);
+            }
+            return idle;
+        }
     }
 }

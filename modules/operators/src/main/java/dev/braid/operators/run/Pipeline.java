@@ -5,8 +5,12 @@ import dev.braid.operators.StageRunner;
 import dev.braid.operators.codec.Bundles;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameReader;
+import dev.braid.operators.node.GroupNode;
 import dev.braid.operators.node.InputNode;
 import dev.braid.operators.node.OperatorNode;
+import dev.braid.operators.node.ScanNode;
+import dev.braid.operators.node.TopNode;
+import dev.braid.operators.node.ValuesNode;
 import dev.braid.operators.node.WindowContext;
 import dev.braid.operators.table.LatestNode;
 import dev.braid.operators.vector.Chunk;
@@ -113,9 +117,7 @@ final class Pipeline implements StageRunner {
     public void complete(int input) {
         for (InputNode completed : inputs.getOrDefault(input, List.of())) completed.drained = true;
         for (OperatorNode node : nodes) {
-            boolean fed = node.sources.length > 0;
-            for (OperatorNode source : node.sources) fed &= source.drained;
-            if (fed && !node.leadsToProbe) drain(node);
+            if (isFed(node) && !node.leadsToProbe) drain(node);
             node.anticipate();
         }
     }
@@ -138,6 +140,34 @@ final class Pipeline implements StageRunner {
     @Override
     public void advance() {
         finish();
+        clear();
+    }
+
+    /** Takes the context's batches as far as the nodes that gather rows. The stage must be {@linkplain Divisibility divisible}. */
+    void scan() {
+        for (OperatorNode node : nodes) {
+            boolean isDue = switch (node) {
+                case ScanNode _, ValuesNode _ -> true;
+                case GroupNode _, TopNode _ -> false;
+                default -> isFed(node);
+            };
+            if (!isDue) continue;
+            drain(node);
+            node.finished = true;
+        }
+    }
+
+    void absorb(Pipeline other) {
+        for (int i = 0; i < nodes.size(); i++) nodes.get(i).absorb(other.nodes.get(i));
+        other.clear();
+    }
+
+    private static boolean isFed(OperatorNode node) {
+        for (OperatorNode source : node.sources) if (!source.drained) return false;
+        return node.sources.length > 0;
+    }
+
+    private void clear() {
         for (OperatorNode node : nodes) {
             node.advance();
             node.finished = node.drained = false;

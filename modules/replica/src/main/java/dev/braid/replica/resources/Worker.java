@@ -36,6 +36,7 @@ public final class Worker {
     private long windowNanos;
     private long meanNanos;
     private long leastNanos;
+    private int threads = 1;
     private boolean measured;
     private volatile boolean stopped;
 
@@ -66,6 +67,12 @@ public final class Worker {
             meter.afterWork.run();
             conclude(outcome, window, done);
         });
+    }
+
+    /** Grants so many threads for a window, unless the stage would be too slow even then, and would only crowd the background. */
+    public int divideAmong(int wanted) {
+        threads = code.isProtected() || meanNanos < AFFORDABLE_NANOS * wanted ? wanted : 1;
+        return threads;
     }
 
     public boolean isStopped() {
@@ -103,7 +110,7 @@ public final class Worker {
     private Loop.Priority priority(boolean awaited) {
         // A protected stage may come to wait for its own catch-up, which must therefore not be starved.
         if (code.isProtected()) return awaited ? Loop.Priority.PROTECTED_QUERY : Loop.Priority.QUERY;
-        if (!awaited || !measured || meanNanos >= AFFORDABLE_NANOS) return Loop.Priority.BACKGROUND;
+        if (!awaited || !measured || meanNanos >= AFFORDABLE_NANOS * threads) return Loop.Priority.BACKGROUND;
         return meanNanos < CHEAP_NANOS ? Loop.Priority.QUERY : Loop.Priority.COSTLY_QUERY;
     }
 

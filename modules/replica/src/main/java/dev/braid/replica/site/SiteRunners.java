@@ -5,24 +5,27 @@ import dev.braid.cluster.Site;
 import dev.braid.operators.SiteRunner;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.resources.MemoryBudget;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Computes a site stage's windows on worker threads. A runner keeps its tables between windows, and they are most of a stage's
- * memory. So live and old windows share one, and a second exists only while both are being computed.
+ * memory. So live and old windows use the same ones, one for each share, and more exist only while both are being computed.
  */
 final class SiteRunners {
-    private record Metered(SiteRunner runner, MemoryBudget.Account account) {}
+    record Metered(SiteRunner runner, MemoryBudget.Account account) {}
 
     private final QueryCode code;
     private final Partition partition;
     private final Site site;
     private final MemoryBudget memory;
     private final List<MemoryBudget.Account> accounts = new ArrayList<>();
-    private @Nullable Metered idle;
+    private final Deque<Metered> idle = new ArrayDeque<>();
+    private int mostIdle = 1;
     private boolean closed;
 
     SiteRunners(QueryCode code, Partition partition, Site site, MemoryBudget memory) {
@@ -32,10 +35,8 @@ final class SiteRunners {
         this.memory = memory;
     }
 
-    /** Compiles the stage before its first window. */
-    SiteRunners prepare() {
-        giveBack(take());
-        return this;
+    synchronized void keep(int count) {
+        mostIdle = count;
     }
 
     <T> T use(Function<SiteRunner, T> work) {
@@ -48,11 +49,11 @@ final class SiteRunners {
     /** Ends the work under way too, when that next reports its memory. */
     synchronized void close() {
         closed = true;
-        idle = null;
+        idle.clear();
         accounts.forEach(MemoryBudget.Account::close);
     }
 
-    private Metered take() {
+    Metered take() {
         Metered kept = takeIdle();
         if (kept != null) return kept;
         var fresh = new Metered(code.get().siteRunner(partition.stage(), site.region(), site.name()), openAccount());
@@ -61,9 +62,7 @@ final class SiteRunners {
     }
 
     private synchronized @Nullable Metered takeIdle() {
-        Metered kept = idle;
-        idle = null;
-        return kept;
+        return idle.pollLast();
     }
 
     private synchronized MemoryBudget.Account openAccount() {
@@ -73,12 +72,12 @@ final class SiteRunners {
         return account;
     }
 
-    private synchronized void giveBack(Metered metered) {
-        if (idle == null) {
-            idle = metered;
-        } else {
-            metered.account().close();
-            accounts.remove(metered.account());
+    synchronized void giveBack(Metered metered) {
+        idle.add(metered);
+        while (idle.size() > mostIdle) {
+            MemoryBudget.Account spare = idle.remove().account();
+            spare.close();
+            accounts.remove(spare);
         }
     }
 }

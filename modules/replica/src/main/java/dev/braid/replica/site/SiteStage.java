@@ -3,7 +3,9 @@ package dev.braid.replica.site;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Site;
+import dev.braid.frame.Batch;
 import dev.braid.ingest.SealedLog;
+import dev.braid.operators.SiteRunner;
 import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.Stage;
 import dev.braid.overlay.FrameStreams;
@@ -44,7 +46,7 @@ final class SiteStage {
 
     private final Partition partition;
     private final QueryCode code;
-    private final SiteRunners runners;
+    private final SiteWork work;
     private final Worker worker;
     private final Outlets outlets;
     private final Metrics.Counter replays;
@@ -89,7 +91,7 @@ final class SiteStage {
                 .metrics()
                 .counter("braid_site_windows_replayed_total", "Old windows that site stages computed from the log");
         firstNeeded = Horizons.firstNeeded(query, partition.stage());
-        runners = new SiteRunners(code, partition, site, context.memory());
+        work = new SiteWork(loop, worker, new SiteRunners(code, partition, site, context.memory()));
         live = new Track();
         old = new Track();
         live.prepare();
@@ -153,7 +155,7 @@ final class SiteStage {
 
     void close() {
         worker.stop();
-        runners.close();
+        work.close();
         live.letGo();
         old.letGo();
         outlets.close();
@@ -194,11 +196,16 @@ final class SiteStage {
             release = released;
             if (equals(old)) replays.add(1);
             List<KeyRange> ranges = outlets.ranges();
-            worker.run(urgent, sealed.window(), () -> frameOf(sealed, ranges), frame -> {
-                outlets.publish(frame);
-                worker.endWindow();
-                finish();
-            });
+            work.run(
+                    urgent,
+                    sealed.window(),
+                    sealed.batches(),
+                    (runner, unscanned) -> frameOf(runner, sealed, unscanned, ranges),
+                    frame -> {
+                        outlets.publish(frame);
+                        worker.endWindow();
+                        finish();
+                    });
         }
 
         void gone() {
@@ -208,14 +215,14 @@ final class SiteStage {
 
         private void prepare() {
             busy = true;
-            worker.run(true, runners::prepare, _ -> finish());
+            work.prepare(this::finish);
         }
 
-        private Frame frameOf(SealedLog.SealedWindow sealed, List<KeyRange> ranges) {
-            List<byte[]> rows = runners.use(runner -> runner.run(sealed.window(), sealed.batches(), ranges));
-            List<byte[]> late = feedsTable && !sealed.arrivals().isEmpty()
-                    ? runners.use(runner -> runner.runLate(sealed.arrivals()))
-                    : List.of();
+        private Frame frameOf(
+                SiteRunner runner, SealedLog.SealedWindow sealed, List<Batch> unscanned, List<KeyRange> ranges) {
+            List<byte[]> rows = runner.run(sealed.window(), unscanned, ranges);
+            List<byte[]> late =
+                    feedsTable && !sealed.arrivals().isEmpty() ? runner.runLate(sealed.arrivals()) : List.of();
             List<List<byte[]>> lateParts = late.stream()
                     .map(frame -> code.get().slice(partition.stage(), frame, ranges))
                     .toList();

@@ -32,6 +32,7 @@ public final class SimulatedCluster {
     private static final Duration CLIENT_DELAY = Duration.ofNanos(200_000);
     private static final List<Duration> RESENDS = List.of(Duration.ofMillis(200), Duration.ofMillis(400));
     private static final long BRIEF_MILLIS = 500;
+    private static final int MOST_THREADS = 3;
 
     private record BriefCut(List<NodeId> nodes, long sinceMillis) {}
 
@@ -90,6 +91,8 @@ public final class SimulatedCluster {
     private Machine install(Node node, ClusterFile itsFile) {
         sitesByMachine.put(node.id().name(), itsFile.topology().site(node.site()));
         return world.add(node.id().name(), node.peer(), bare -> {
+            // Members have different numbers of cores, and another after each restart.
+            machine(node.id()).threads = 1 + Math.floorMod(node.id().code() + world.millis(), MOST_THREADS);
             var metrics = new WatchedMetrics(census);
             var platform = new Platform(bare.loop(), bare.network(), bare.disk(), metrics);
             Member member = Member.start(platform, itsFile, node.id(), planner, heapBytes);

@@ -1,0 +1,93 @@
+package dev.braid.replica.site;
+
+import dev.braid.frame.Batch;
+import dev.braid.operators.SiteRunner;
+import dev.braid.platform.Loop;
+import dev.braid.replica.resources.Worker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/** Runs a site stage's windows on workers: in one task each, or in one for each share of the batches and one that merges those. */
+final class SiteWork {
+    private record Scanned(SiteRunners.Metered holder, long nanos) {}
+
+    private record Merged<T>(T result, long scanNanos, long mergeNanos) {}
+
+    private final Loop loop;
+    private final Worker worker;
+    private final SiteRunners runners;
+    private final Division division;
+    private boolean divisible;
+
+    SiteWork(Loop loop, Worker worker, SiteRunners runners) {
+        this.loop = loop;
+        this.worker = worker;
+        this.runners = runners;
+        division = new Division(loop);
+    }
+
+    /** Compiles the stage before its first window. */
+    void prepare(Runnable done) {
+        worker.run(true, () -> runners.use(SiteRunner::isDivisible), found -> {
+            divisible = found;
+            done.run();
+        });
+    }
+
+    /** @param finish gets a runner, on a worker, with those of the batches that it has yet to scan */
+    <T> void run(
+            boolean urgent,
+            long window,
+            List<Batch> batches,
+            BiFunction<SiteRunner, List<Batch>, T> finish,
+            Consumer<T> done) {
+        if (!divisible) {
+            worker.run(urgent, window, () -> runners.use(runner -> finish.apply(runner, batches)), done);
+            return;
+        }
+        int shares = worker.divideAmong(division.shares());
+        runners.keep(shares);
+        Consumer<Merged<T>> measure = merged -> {
+            division.measured(shares, merged.scanNanos, merged.mergeNanos);
+            done.accept(merged.result);
+        };
+        if (shares == 1) {
+            worker.run(urgent, window, () -> merge(List.of(scan(window, batches)), finish), measure);
+            return;
+        }
+        var scanned = new ArrayList<Scanned>();
+        for (int i = 0; i < shares; i++) {
+            int index = i;
+            worker.run(urgent, window, () -> scan(window, Division.share(batches, index, shares)), share -> {
+                scanned.add(share);
+                if (scanned.size() == shares) worker.run(urgent, window, () -> merge(scanned, finish), measure);
+            });
+        }
+    }
+
+    void close() {
+        runners.close();
+    }
+
+    private Scanned scan(long window, List<Batch> share) {
+        SiteRunners.Metered holder = runners.take();
+        long startNanos = loop.threadCpuNanos();
+        holder.runner().scan(window, share);
+        return new Scanned(holder, loop.threadCpuNanos() - startNanos);
+    }
+
+    private <T> Merged<T> merge(List<Scanned> shares, BiFunction<SiteRunner, List<Batch>, T> finish) {
+        SiteRunners.Metered first = shares.getFirst().holder;
+        long startNanos = loop.threadCpuNanos();
+        for (Scanned other : shares.subList(1, shares.size())) {
+            first.runner().absorb(other.holder.runner());
+            runners.giveBack(other.holder);
+        }
+        long mergeNanos = loop.threadCpuNanos() - startNanos;
+        T result = finish.apply(first.runner(), List.of());
+        runners.giveBack(first);
+        return new Merged<>(result, shares.stream().mapToLong(Scanned::nanos).sum(), mergeNanos);
+    }
+}
