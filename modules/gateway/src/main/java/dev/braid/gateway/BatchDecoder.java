@@ -39,10 +39,10 @@ final class BatchDecoder {
         record Bad(Refusal refusal) implements Outcome {}
     }
 
-    BatchDecoder(Backend backend) {
+    BatchDecoder(NodeView backend) {
         loop = backend.loop();
         startNonce = loop.random().nextLong();
-        backend.control().watch(_ -> idleParsers.clear());
+        backend.watch(_ -> idleParsers.clear());
     }
 
     void decode(

@@ -8,6 +8,8 @@ import dev.braid.gateway.http.Body;
 import dev.braid.gateway.http.Exchange;
 import dev.braid.gateway.http.Json;
 import dev.braid.gateway.http.Refusal;
+import dev.braid.gateway.inlet.Inlet;
+import dev.braid.ingest.IngestCondition;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
@@ -37,7 +39,8 @@ final class BatchIntake {
     private static final long MOST_EXPANDED_BYTES = 8 << 20;
 
     private final Map<String, Schema> matchingColumns = new HashMap<>();
-    private final Backend backend;
+    private final NodeView backend;
+    private final Inlet inlet;
     private final Loop loop;
     private final BatchDecoder decoder;
     private final BatchQueue queue;
@@ -48,21 +51,20 @@ final class BatchIntake {
     /** By how much the batches that await a receipt are larger than their bodies, which is all that the bodies' budget counts. */
     private long expandedBytes;
 
-    BatchIntake(Backend backend, Metrics metrics) {
+    BatchIntake(NodeView backend, Inlet inlet, Metrics metrics) {
         this.backend = backend;
+        this.inlet = inlet;
         loop = backend.loop();
         decoder = new BatchDecoder(backend);
         Runtime runtime = Runtime.getRuntime();
         queue = new BatchQueue(
-                loop, runtime.availableProcessors(), runtime.maxMemory(), backend.ingest()::isStartingTogether);
-        backend.ingest().parsesFrom(queue::oldestNanos);
+                loop,
+                runtime.availableProcessors(),
+                runtime.maxMemory(),
+                () -> inlet.condition().isStartingTogether());
         receiptTiming = metrics.timing("braid_http_receipt_seconds", "From a batch's last byte to its receipt");
         repeatedBodies = metrics.counter(
                 "braid_http_repeated_bodies_total", "Bodies that were recognised, and not parsed again");
-        metrics.gauge(
-                "braid_http_queue_seconds",
-                "How long the oldest unparsed batch has waited",
-                () -> (double) (loop.nanos() - queue.oldestNanos()) / 1e9);
         savedRows = metrics.counter("braid_http_saved_rows_total", "Rows in receipts, repeats included");
         rejectedRows = metrics.counter("braid_http_rejected_rows_total", "Bad rows that receipts listed");
     }
@@ -71,7 +73,7 @@ final class BatchIntake {
         StreamDefinition stream = IngestTarget.findStream(backend, headers.stream());
         boolean binary = headers.binary();
         if (binary) checkColumns(headers.columns(), stream);
-        var sender = new Sender(backend, stream.name(), binary);
+        var sender = new Sender(loop, inlet, stream.name(), binary);
         exchange.onBodyLost(sender::noteRefused, sender::noteBrokenOff);
         // A source that declares nothing may upload a refused batch again at once, so it hears only when that is of
         // use.
@@ -80,12 +82,11 @@ final class BatchIntake {
                 sender.noteAnswered();
                 exchange.refuse(tooManyBatches());
             }));
-        exchange.readBody(MOST_BODY_BYTES, body -> {
-            var upload = new Upload(sender, exchange, pass, stream, headers, body);
-            long window = BodyPreview.firstWindow(body.head(), binary);
-            if (isBacklog(stream, body, binary, window)) queue.addBacklog(upload.weight, upload);
-            else queue.add(upload.weight, turnOf(window), upload);
-        });
+        exchange.readBody(MOST_BODY_BYTES, body -> enqueue(new Upload(sender, exchange, pass, stream, headers, body)));
+    }
+
+    long oldestUntakenNanos() {
+        return queue.oldestNanos();
     }
 
     /** A body's size, or the number of its values if that is a large one's. A column that a row leaves out still takes memory. */
@@ -100,7 +101,7 @@ final class BatchIntake {
     /** Follows a request that the server has refused before it came here. */
     void turnedAway(Exchange exchange, String streamName) {
         String stream = IngestTarget.findStream(backend, streamName).name();
-        new Sender(backend, stream, BatchHeaders.isBinary(exchange.request())).noteRefused(exchange.skipBody());
+        new Sender(loop, inlet, stream, BatchHeaders.isBinary(exchange.request())).noteRefused(exchange.skipBody());
     }
 
     private static Refusal tooManyBatches() {
@@ -108,16 +109,26 @@ final class BatchIntake {
     }
 
     /** Only an old body is looked at twice. */
-    private boolean isBacklog(StreamDefinition stream, Body body, boolean binary, long window) {
-        return window != BodyPreview.UNKNOWN_WINDOW
-                && window < Windows.of(loop.wallMillis()) - 1
-                && BodyPreview.source(body.head(), binary) instanceof String source
-                && backend.ingest().isCatchingUp(stream.name(), source);
+    private void enqueue(Upload upload) {
+        byte[] head = upload.body.head();
+        long window = BodyPreview.firstWindow(head, upload.binary);
+        boolean isOld = window != BodyPreview.UNKNOWN_WINDOW && window < Windows.of(loop.wallMillis()) - 1;
+        if (isOld && BodyPreview.source(head, upload.binary) instanceof String source)
+            inlet.ask(
+                    ingest -> ingest.isCatchingUp(upload.stream.name(), source),
+                    isBacklog -> enqueue(upload, window, isBacklog));
+        else enqueue(upload, window, false);
+    }
+
+    private void enqueue(Upload upload, long window, boolean isBacklog) {
+        upload.isBacklog = isBacklog;
+        if (isBacklog) queue.addBacklog(upload.weight, upload);
+        else queue.add(upload.weight, turnOf(window), upload);
     }
 
     /** A new source may be a little behind, and awaited. A backfill gets in line with the newest. */
     private long turnOf(long window) {
-        return window >= backend.ingest().oldestOpenWindow() - CATCH_UP_WINDOWS
+        return window >= inlet.condition().oldestOpenWindow() - CATCH_UP_WINDOWS
                 ? window
                 : Windows.of(loop.wallMillis());
     }
@@ -149,6 +160,7 @@ final class BatchIntake {
         private final int weight;
         private final String ownSite = backend.site().name();
         private final long startNanos = loop.nanos();
+        private boolean isBacklog;
 
         Upload(
                 Sender sender,
@@ -171,8 +183,9 @@ final class BatchIntake {
 
         @Override
         public void run(boolean offLoop, Runnable done) {
+            IngestCondition condition = inlet.condition();
             // A pause leaves thousands of these, whose sources have long since gone to other members.
-            if (exchange.abandoned() && backend.ingest().hasJustWoken()) {
+            if (exchange.abandoned() && condition.hasJustWoken()) {
                 exchange.refuse(new Refusal(503, "the client left while this node stood still"));
                 done.run();
                 return;
@@ -182,11 +195,22 @@ final class BatchIntake {
                 done.run();
                 return;
             }
-            boolean isWorthIt =
-                    body.size() >= LEAST_LOOKED_UP_BYTES || backend.ingest().isBeingHedged();
-            Digest fingerprint = !binary && isWorthIt ? body.digest() : null;
+            Runnable handedOver = isBacklog ? () -> inlet.whenBacklogHasRoom(done) : () -> inlet.whenTaken(done);
+            // A question would cost the node's loop more than a small parse costs a client loop, and delays any
+            // receipt.
+            boolean isWorthNoting =
+                    body.size() >= LEAST_LOOKED_UP_BYTES || (inlet.isDirect() && condition.isBeingHedged());
+            Digest fingerprint = !binary && isWorthNoting ? body.digest() : null;
             String site = siteInAddress != null ? siteInAddress : ownSite;
-            Batch known = fingerprint == null ? null : backend.ingest().findParsed(site, stream.name(), fingerprint);
+            if (fingerprint != null && (inlet.isDirect() || condition.isBeingHedged()))
+                inlet.<@Nullable Batch>ask(
+                        ingest -> ingest.findParsed(site, stream.name(), fingerprint),
+                        known -> take(known, site, fingerprint, offLoop, handedOver));
+            else take(null, site, fingerprint, offLoop, handedOver);
+        }
+
+        private void take(
+                @Nullable Batch known, String site, @Nullable Digest fingerprint, boolean offLoop, Runnable done) {
             if (known != null) {
                 repeatedBodies.add(1);
                 body.release();
@@ -198,7 +222,7 @@ final class BatchIntake {
                 switch (outcome) {
                     case BatchDecoder.Outcome.Good(var parsed) -> {
                         if (fingerprint != null && parsed.isJustItsBatch())
-                            backend.ingest().noteParsed(site, stream.name(), fingerprint, parsed.batch());
+                            inlet.tell(ingest -> ingest.noteParsed(site, stream.name(), fingerprint, parsed.batch()));
                         save(parsed);
                     }
                     case BatchDecoder.Outcome.Bad(var refusal) -> exchange.refuse(refusal);
@@ -228,6 +252,7 @@ final class BatchIntake {
                         target,
                         parsed,
                         headers.failoverMillis(),
+                        isBacklog,
                         answerer(exchange, parsed, bodyBytes, ownTrio, startNanos));
             } catch (Refusal refusal) {
                 exchange.refuse(refusal);
@@ -249,22 +274,29 @@ final class BatchIntake {
     }
 
     /** The rows with times go first, since only they can be refused for good. */
-    private void saveParts(IngestTarget target, ParsedBatch parsed, int failoverMillis, Consumer<SaveOutcome> reply) {
+    private void saveParts(
+            IngestTarget target,
+            ParsedBatch parsed,
+            int failoverMillis,
+            boolean isBacklog,
+            Consumer<SaveOutcome> reply) {
         String stream = target.stream().name();
         Batch untimed = parsed.untimed();
-        backend.ingest().save(target.site(), stream, parsed.batch(), failoverMillis, first -> {
+        Consumer<SaveOutcome> goOn = first -> {
             if (untimed == null || !(first instanceof SaveOutcome.Saved saved)) reply.accept(first);
             else
-                loop.defer(() -> backend.ingest()
-                        .save(
-                                target.site(),
-                                stream,
-                                untimed,
-                                second -> reply.accept(
-                                        second instanceof SaveOutcome.Saved alsoSaved
-                                                ? joined(parsed, saved, alsoSaved)
-                                                : second)));
-        });
+                loop.defer(() -> inlet.save(
+                        target.site(),
+                        stream,
+                        untimed,
+                        0,
+                        second -> reply.accept(
+                                second instanceof SaveOutcome.Saved alsoSaved
+                                        ? joined(parsed, saved, alsoSaved)
+                                        : second)));
+        };
+        if (isBacklog) inlet.saveBacklog(target.site(), stream, parsed.batch(), failoverMillis, goOn);
+        else inlet.save(target.site(), stream, parsed.batch(), failoverMillis, goOn);
     }
 
     private static SaveOutcome joined(ParsedBatch parsed, SaveOutcome.Saved timed, SaveOutcome.Saved untimed) {

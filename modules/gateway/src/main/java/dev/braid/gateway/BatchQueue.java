@@ -33,6 +33,9 @@ final class BatchQueue {
     /** Enough to keep the workers busy for a pass, and too few to hold up a window's operators behind them. */
     private static final int MEDIUM_PARSES_PER_PROCESSOR = 8;
 
+    /** On a client loop, a body keeps its place until the node's loop has taken its batch. This many take that about 3 ms. */
+    private static final int SMALL_PLACES = 1024;
+
     private static final long LEAST_SLICE_NANOS = 4_000_000, MOST_SLICE_NANOS = 40_000_000;
 
     /** A receipt takes about five passes, each of which also carries the copies and receipts of as many batches. */
@@ -51,7 +54,7 @@ final class BatchQueue {
 
     /** One request. Exactly one of its methods is called. */
     interface Job {
-        /** Parses the body, hands it to ingest and calls {@code done}: before returning, unless {@code offLoop}. */
+        /** Parses the body, hands it to ingest and calls {@code done} once that has it. */
         void run(boolean offLoop, Runnable done);
 
         void refuse();
@@ -97,7 +100,7 @@ final class BatchQueue {
 
     private final Loop loop;
     private final BooleanSupplier held;
-    private final SizeClass small = new SizeClass(1);
+    private final SizeClass small = new SizeClass(SMALL_PLACES);
     private final SizeClass medium;
     private final SizeClass large;
     private final List<SizeClass> classes;

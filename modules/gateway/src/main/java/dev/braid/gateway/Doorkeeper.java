@@ -47,15 +47,15 @@ final class Doorkeeper {
         }
     }
 
-    private final Backend backend;
+    private final NodeView backend;
     private final Map<String, Pass> verified = new HashMap<>();
     private Tokens tokens;
     private Set<String> revoked = Set.of();
 
-    Doorkeeper(Backend backend, List<byte[]> secrets) {
+    Doorkeeper(NodeView backend, List<byte[]> secrets) {
         this.backend = backend;
         tokens = new Tokens(secrets);
-        backend.control().watch(catalog -> revoked = new HashSet<>(catalog.revokedTokens()));
+        backend.watch(catalog -> revoked = new HashSet<>(catalog.revokedTokens()));
     }
 
     void secrets(List<byte[]> secrets) {
@@ -113,7 +113,7 @@ final class Doorkeeper {
         if (revoked.contains(token.id()) || revoked.contains(token.name()))
             throw new Refusal(401, "the token has been revoked");
         // The operator's commands hold the secret itself, and are needed most when a node is alone.
-        if (!backend.control().isCurrent() && !token.name().equals(TokenNames.COMMAND_LINE)) throw backend.notReady();
+        if (!backend.isCurrent() && !token.name().equals(TokenNames.COMMAND_LINE)) throw backend.notReady();
         return pass;
     }
 

@@ -6,7 +6,9 @@ import dev.braid.gateway.http.Exchange;
 import dev.braid.gateway.http.HttpServer;
 import dev.braid.gateway.http.Json;
 import dev.braid.gateway.http.Refusal;
-import dev.braid.gateway.http.Request;
+import dev.braid.gateway.inlet.Inlet;
+import dev.braid.gateway.inlet.Inlets;
+import dev.braid.gateway.inlet.Moves;
 import dev.braid.gateway.metrics.NodeMetrics;
 import dev.braid.history.ask.Questions;
 import dev.braid.history.postgres.Admission;
@@ -14,7 +16,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Executor;
 
 /** A node's HTTP interface: sends each request to the part that serves it, once its token allows that. */
 public final class Gateway implements HttpServer.Handler {
@@ -23,21 +24,28 @@ public final class Gateway implements HttpServer.Handler {
     private final Backend backend;
     private final Doorkeeper doorkeeper;
     private final Sessions sessions;
-    private final BatchIntake intake;
+    private final BatchEndpoint batches;
+    private final ClientGateways clientGateways;
     private final ExportEndpoint exports;
     private final EventStreams eventStreams;
     private final SelectEndpoint selects;
     private final MetricsPage metricsPage;
     private final ConsoleFiles consoleFiles;
 
-    public Gateway(Backend backend, List<byte[]> secrets, NodeMetrics metrics, Questions questions, Executor loop) {
+    public Gateway(Backend backend, List<byte[]> secrets, NodeMetrics metrics, Questions questions, Moves moves) {
         this.backend = backend;
         doorkeeper = new Doorkeeper(backend, secrets);
         sessions = new Sessions(backend, doorkeeper);
-        intake = new BatchIntake(backend, metrics);
+        batches = new BatchEndpoint(backend, Inlet.direct(backend.ingest()), doorkeeper, metrics);
+        var inlets = new Inlets(backend.loop(), backend.ingest(), batches::oldestUntakenNanos, moves);
+        metrics.gauge(
+                "braid_http_queue_seconds",
+                "How long the oldest batch has waited for ingest",
+                () -> (double) Math.max(0, backend.loop().nanos() - inlets.oldestUntakenNanos()) / 1e9);
+        clientGateways = new ClientGateways(backend, inlets, secrets, metrics);
         exports = new ExportEndpoint(backend, doorkeeper);
         eventStreams = new EventStreams(backend, doorkeeper, metrics);
-        selects = new SelectEndpoint(questions, backend.control(), doorkeeper, loop);
+        selects = new SelectEndpoint(questions, backend.control(), doorkeeper, backend.loop()::execute);
         metricsPage = new MetricsPage(backend, metrics);
         consoleFiles = new ConsoleFiles(backend.loop());
     }
@@ -45,6 +53,11 @@ public final class Gateway implements HttpServer.Handler {
     /** Tokens and streams that none of these secrets signed stop working. */
     public void secrets(List<byte[]> secrets) {
         doorkeeper.secrets(secrets);
+        clientGateways.secrets(secrets);
+    }
+
+    public ClientGateways clientGateways() {
+        return clientGateways;
     }
 
     /** The rule of {@code POST /v1/select}, for clients of another protocol. */
@@ -63,8 +76,7 @@ public final class Gateway implements HttpServer.Handler {
         List<String> path = exchange.request().path();
         if (exchange.request().method().equals("POST")
                 && !path.isEmpty()
-                && matches(path.subList(1, path.size()), "streams", "batches"))
-            intake.turnedAway(exchange, path.get(2));
+                && matches(path.subList(1, path.size()), "streams", "batches")) batches.turnedAway(exchange);
     }
 
     @Override
@@ -86,6 +98,12 @@ public final class Gateway implements HttpServer.Handler {
         return new Refusal(405, "this address takes only " + allowed);
     }
 
+    /** Any page may call with a token of its own. Browsers never let this wildcard cover a cookie. */
+    static void allowAnyOrigin(Exchange exchange) {
+        if (exchange.request().header(HttpHeaderNames.ORIGIN) != null)
+            exchange.header(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
+    }
+
     private void serveReady(Exchange exchange) {
         if (!backend.ready().getAsBoolean()) throw backend.notReady();
         exchange.reply(200, Json.CONTENT_TYPE, Json.object(out -> out.writeBooleanField("ready", true)));
@@ -93,9 +111,7 @@ public final class Gateway implements HttpServer.Handler {
 
     private void serveApi(Exchange exchange, List<String> path) {
         String method = exchange.request().method();
-        // Any page may call with a token of its own. Browsers never let this wildcard cover a cookie.
-        if (exchange.request().header(HttpHeaderNames.ORIGIN) != null)
-            exchange.header(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
+        allowAnyOrigin(exchange);
         if (method.equals("OPTIONS")) {
             answerPreflight(exchange);
         } else if (matches(path, "streams", "batches")) {
@@ -122,21 +138,12 @@ public final class Gateway implements HttpServer.Handler {
     private void serveBatches(Exchange exchange, String stream) {
         Doorkeeper.Pass pass = doorkeeper.admit(exchange);
         switch (exchange.request().method()) {
-            case "POST" -> serveBatch(exchange, pass.require(Role.INGEST), stream);
+            case "POST" -> batches.serve(exchange);
             case String _
             when exchange.request().asksForWebSocket() -> share(exchange, pass.require(Role.INGEST), stream);
             case "GET" -> exports.serve(exchange, pass.require(Role.READ), stream);
             default -> throw onlyMethods(exchange, "GET, POST");
         }
-    }
-
-    /** Of a request that is repeated, only what may have changed since is checked again. */
-    private void serveBatch(Exchange exchange, Doorkeeper.Pass pass, String stream) {
-        Request request = exchange.request();
-        BatchHeaders headers = BatchHeaders.of(request, stream);
-        if (request.header(HttpHeaderNames.ORIGIN) == null)
-            request.routeRepeatsTo(repeat -> intake.serve(repeat, doorkeeper.admitAgain(repeat, pass), headers));
-        intake.serve(exchange, pass, headers);
     }
 
     private void share(Exchange exchange, Doorkeeper.Pass pass, String stream) {

@@ -20,7 +20,7 @@ record IngestTarget(String site, List<Trio> trios, StreamDefinition stream) {
     /** Keeps a reply's headers within what proxies take. */
     private static final int MOST_NAMED_NODES = 48;
 
-    static StreamDefinition findStream(Backend backend, String name) {
+    static StreamDefinition findStream(NodeView backend, String name) {
         StreamDefinition stream = backend.catalog().findStream(name);
         if (stream == null) throw backend.onceReady(new Refusal(404, "there is no stream named " + name));
         return stream;
@@ -28,7 +28,7 @@ record IngestTarget(String site, List<Trio> trios, StreamDefinition stream) {
 
     /** With no site named, it is this node's own. */
     static IngestTarget find(
-            Backend backend, Doorkeeper.Pass pass, StreamDefinition stream, @Nullable String siteName) {
+            NodeView backend, Doorkeeper.Pass pass, StreamDefinition stream, @Nullable String siteName) {
         Site site =
                 siteName == null ? backend.site() : backend.catalog().topology().findSite(siteName);
         if (site == null) throw backend.onceReady(new Refusal(404, "there is no site named " + siteName));
@@ -50,7 +50,7 @@ record IngestTarget(String site, List<Trio> trios, StreamDefinition stream) {
      * can't take it for its own, and gives null unless only one site fits. So no two nodes choose different sites.
      */
     static @Nullable String siteOfNodes(
-            Backend backend, Doorkeeper.Pass pass, StreamDefinition stream, String addresses) {
+            NodeView backend, Doorkeeper.Pass pass, StreamDefinition stream, String addresses) {
         Topology topology = backend.catalog().topology();
         Set<String> given =
                 Set.copyOf(Arrays.asList(addresses.toLowerCase(Locale.ROOT).split(" *, *", -1)));
@@ -74,7 +74,7 @@ record IngestTarget(String site, List<Trio> trios, StreamDefinition stream) {
     }
 
     /** The ingest nodes of the sites that this node serves, for a sender that knows them by other names. */
-    static String addressesNearby(Backend backend) {
+    static String addressesNearby(NodeView backend) {
         Topology topology = backend.catalog().topology();
         return topology.sites().stream()
                 .filter(site -> serves(topology, backend.self(), site))

@@ -1,6 +1,9 @@
 package dev.braid.gateway;
 
 import dev.braid.gateway.http.Excerpt;
+import dev.braid.gateway.inlet.Inlet;
+import dev.braid.ingest.Ingest;
+import dev.braid.platform.Loop;
 import org.jspecify.annotations.Nullable;
 
 /** Tells ingest whose request was lost, since a source that keeps trying must not be taken for dead. */
@@ -8,7 +11,8 @@ final class Sender {
     /** The longest that the end of a refused body is awaited. After that, the body may have been anyone's. */
     private static final long NAMING_NANOS = 500_000_000;
 
-    private final Backend backend;
+    private final Loop loop;
+    private final Inlet inlet;
     private final String stream;
     private final boolean binary;
 
@@ -17,8 +21,9 @@ final class Sender {
 
     private boolean settled;
 
-    Sender(Backend backend, String stream, boolean binary) {
-        this.backend = backend;
+    Sender(Loop loop, Inlet inlet, String stream, boolean binary) {
+        this.loop = loop;
+        this.inlet = inlet;
         this.stream = stream;
         this.binary = binary;
     }
@@ -31,7 +36,7 @@ final class Sender {
         body.whenComplete(() -> settle(BodyPreview.source(body.head(), body.tail(), binary)));
         if (settled) return;
         tell();
-        backend.loop().schedule(NAMING_NANOS, () -> {
+        loop.schedule(NAMING_NANOS, () -> {
             if (!settled) settle(BodyPreview.source(body.head(), binary));
         });
     }
@@ -43,7 +48,7 @@ final class Sender {
 
     void noteBrokenOff(byte[] head) {
         if (BodyPreview.source(head, binary) instanceof String named)
-            backend.ingest().brokenOff(stream, named);
+            inlet.tell(ingest -> ingest.brokenOff(stream, named));
     }
 
     private void settle(@Nullable String named) {
@@ -53,7 +58,7 @@ final class Sender {
     }
 
     private void tell() {
-        if (source == null) backend.ingest().turnedAway();
-        else backend.ingest().turnedAway(stream, source);
+        if (source instanceof String named) inlet.tell(ingest -> ingest.turnedAway(stream, named));
+        else inlet.tell(Ingest::turnedAway);
     }
 }

@@ -8,13 +8,23 @@ import dev.braid.platform.Warning;
 import dev.braid.wire.Digest;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** This node's part in every trio that it belongs to. */
-public interface Ingest {
+public interface Ingest extends IngestCondition {
     /** The longest failover time that a source may declare. */
     int MOST_FAILOVER_MILLIS = StreamDefinition.MOST_FAILOVER_MILLIS;
+
+    /** The loops that read and parse this node's requests. */
+    interface Readers {
+        /** When they read the oldest live body that has yet to reach ingest, or the present if there is none. */
+        long oldestUntakenNanos();
+
+        /** Calls back once those besides the node's own have read all that has reached their sockets by now. */
+        default void markOtherLoops(Runnable passed) {
+            passed.run();
+        }
+    }
 
     /** The one of a site's trios that keeps a source's batches. */
     static Trio trioOf(List<Trio> trios, String source) {
@@ -33,32 +43,12 @@ public interface Ingest {
         save(site, stream, batch, 0, reply);
     }
 
-    /** Whether so many requests are hedges that even small bodies are worth {@linkplain #findParsed looking up}. */
-    default boolean isBeingHedged() {
-        return false;
-    }
-
     /** Says which batch a request body with this fingerprint is, so that no member of its trio need parse it again. */
     default void noteParsed(String site, String stream, Digest fingerprint, Batch batch) {}
 
     /** The batch that a body with this fingerprint was lately found to be, if this node has it. */
     default @Nullable Batch findParsed(String site, String stream, Digest fingerprint) {
         return null;
-    }
-
-    /** Whether every trio here is starting as a whole, so that no member could take a batch that this one refused. */
-    default boolean isStartingTogether() {
-        return false;
-    }
-
-    /** Whether this node has just stood still for so long that its trios take it to have lost requests. */
-    default boolean hasJustWoken() {
-        return false;
-    }
-
-    /** The first window that some trio here has yet to close. */
-    default long oldestOpenWindow() {
-        return 0;
     }
 
     /**
@@ -77,8 +67,10 @@ public interface Ingest {
 
     List<Warning> warnings();
 
-    /** The gateway says when it read the oldest body that has yet to reach ingest, or the present if there is none. */
-    default void parsesFrom(LongSupplier oldestUnparsedNanos) {}
+    default void readBy(Readers readers) {}
+
+    /** One of the loops that read requests has given its first sign of life since then. */
+    default void mayHaveStoodStill(long sinceNanos) {}
 
     /** How long a request now waits between reaching this machine and reaching ingest. */
     default long readLagNanos() {

@@ -28,7 +28,6 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -198,8 +197,14 @@ public final class TrioIngest implements Ingest {
     }
 
     @Override
-    public void parsesFrom(LongSupplier oldestUnparsedNanos) {
-        readThrough.parsesFrom(oldestUnparsedNanos);
+    public void readBy(Readers readers) {
+        readThrough.readBy(readers);
+    }
+
+    @Override
+    public void mayHaveStoodStill(long sinceNanos) {
+        long sinceAt = readThrough.nowAt() - (platform.loop().nanos() - sinceNanos) / 1_000_000;
+        for (TrioMember member : members.values()) member.availability.mayHaveStoodStill(sinceAt);
     }
 
     @Override

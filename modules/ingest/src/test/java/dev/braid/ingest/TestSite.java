@@ -116,7 +116,7 @@ final class TestSite {
                 var queue = new ArrayDeque<Long>();
                 unparsed.put(index, queue);
                 loops.put(index, platform.loop());
-                ingest(index).parsesFrom(() -> queue.isEmpty() ? platform.loop().nanos() : queue.peek());
+                ingest(index).readBy(() -> queue.isEmpty() ? platform.loop().nanos() : queue.peek());
                 reading.put(index, new HashSet<>());
                 tell(index);
             });

@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -68,6 +69,7 @@ public final class RunningNode implements AutoCloseable {
     private List<byte[]> secretsInUse;
     private @Nullable Alerts alerts;
     private volatile @Nullable History history;
+    private volatile @Nullable ClientLoops clientLoops;
 
     /** Returns once it listens. {@code boot} runs on the loop. */
     public RunningNode(ClusterFile cluster, NodeId self, Path data, Shell shell, Function<Platform, Member> boot)
@@ -89,17 +91,12 @@ public final class RunningNode implements AutoCloseable {
         try {
             disk = new DataDirectory(data, self, loop, metrics);
             var network = new UdpNetwork(loop, metrics);
-            var server = new HttpServer(shell.limits(), certificate, metrics);
+            var server = new HttpServer(loop.eventLoop(), loop, shell.limits(), certificate, metrics);
             listen(peerAddress, () -> network.bind(peerAddress));
             loop.execute(() -> start(boot.apply(new Platform(loop, network, disk, metrics)), server, certificate));
             // Only now, since a probe that is refused moves on sooner than one that is kept waiting.
-            listen(
-                    httpAddress,
-                    () -> server.bind(
-                            loop.eventLoop(),
-                            loop::clientsThread,
-                            shell.sockets().serverChannels(),
-                            httpAddress));
+            listen(httpAddress, () -> server.bind(shell.sockets().serverChannels(), httpAddress));
+
             listenForSiteMates(network, peerAddress);
         } catch (IOException refusal) {
             loop.close();
@@ -114,6 +111,10 @@ public final class RunningNode implements AutoCloseable {
                 cluster.bind(self).http());
     }
 
+    ClientLoops clientLoops() {
+        return Objects.requireNonNull(clientLoops);
+    }
+
     public void awaitStop() {
         loop.awaitStop();
     }
@@ -121,6 +122,7 @@ public final class RunningNode implements AutoCloseable {
     @Override
     public void close() throws IOException {
         loop.close();
+        if (clientLoops instanceof ClientLoops open) open.close();
         if (postgres != null) postgres.close();
         if (history instanceof History open) open.close();
         disk.close();
@@ -136,8 +138,11 @@ public final class RunningNode implements AutoCloseable {
                 () -> warmUp.isOver() && member.ready(),
                 () -> warnings(member));
         History past = startHistory(member);
-        var gateway = new Gateway(backend, cluster.secrets(), metrics, past.questions(), loop::execute);
+        var gateway = new Gateway(backend, cluster.secrets(), metrics, past.questions(), server.moves());
         server.serveWith(gateway);
+        var clients = new ClientLoops(loop, server, gateway.clientGateways(), metrics);
+        loop.afterEachSample(clients::review);
+        clientLoops = clients;
         if (postgres != null) postgres.serve(gateway.admission(), certificate == null ? null : certificate::context);
         warmUp.start(loop);
         if (cluster.alertmanager() != null)

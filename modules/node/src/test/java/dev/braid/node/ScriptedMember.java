@@ -57,6 +57,7 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
     volatile ExportOutcome exportOutcome;
     final AtomicInteger exportsOpened = new AtomicInteger();
     volatile List<byte[]> secrets;
+    volatile Readers readers;
     volatile boolean ready = true;
     volatile boolean current = true;
     volatile boolean turnedAway;
@@ -142,6 +143,11 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
             String site, String stream, long first, long last, boolean withArrivals, Consumer<ExportOutcome> reply) {
         exportsOpened.incrementAndGet();
         reply.accept(exportOutcome);
+    }
+
+    @Override
+    public void readBy(Readers given) {
+        readers = given;
     }
 
     @Override

@@ -240,6 +240,10 @@ class SharedConnectionTest {
     }
 
     private WebSocket open(String token) {
+        return open(http, node, token, replies);
+    }
+
+    static WebSocket open(HttpClient http, TestNode node, String token, BlockingQueue<String> replies) {
         var listener = new WebSocket.Listener() {
             private final StringBuilder message = new StringBuilder();
 

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /** A real node on loopback, around a scripted member. Closing it fails the test if the node would have halted. */
@@ -57,6 +56,7 @@ public final class TestNode implements AutoCloseable {
                     return member.asMember();
                 });
         loop = started.join();
+
         onLoop(() -> {});
     }
 
@@ -113,20 +113,25 @@ public final class TestNode implements AutoCloseable {
                 .join();
     }
 
-    /** Keeps the loop full until the result is cancelled, so that further clients go to the second thread. */
-    Future<?> fillLoop() throws Exception {
-        var over = new CompletableFuture<Void>();
-        loop.execute(() -> spinUntil(over));
-        await(
-                "a full loop",
-                () -> CompletableFuture.supplyAsync(
-                                () -> loop.cores() == 1 || !loop.clientsThread().inEventLoop(), loop::execute)
-                        .get());
-        return over;
+    /** Has so many client loops, whatever the load. */
+    void dealTo(int clientLoops) {
+        onLoop(() -> {
+            loop.afterEachSample(node.clientLoops()::endDrained);
+            node.clientLoops().dealTo(clientLoops);
+        });
     }
 
-    private void spinUntil(Future<?> over) {
-        if (!over.isDone()) loop.defer(() -> spinUntil(over));
+    /** Returns once ingest would say that it has had every request that has reached the machine by now. */
+    void readThrough() throws Exception {
+        var passed = new CompletableFuture<Long>();
+        loop.execute(
+                () -> loop.afterPendingInput(() -> member.readers.markOtherLoops(() -> passed.complete(loop.nanos()))));
+        long passedNanos = passed.get(60, TimeUnit.SECONDS);
+        await(
+                "the parsers catch up",
+                () -> CompletableFuture.supplyAsync(
+                                () -> member.readers.oldestUntakenNanos() - passedNanos >= 0, loop::execute)
+                        .get());
     }
 
     void addWindows(int count, String rows) {

@@ -97,7 +97,7 @@ class TlsTest {
         }
     }
 
-    private static Wire connect(TestNode node, KeyStore trusted) throws Exception {
+    static Wire connect(TestNode node, KeyStore trusted) throws Exception {
         var trust = TrustManagerFactory.getInstance("PKIX");
         trust.init(trusted);
         var context = SSLContext.getInstance("TLS");

@@ -42,6 +42,11 @@ public interface Loop {
 
     Timer schedule(long delayNanos, Runnable task);
 
+    /** Runs a task on the loop. Any thread may call this, and each one's tasks keep their order. */
+    default void execute(Runnable task) {
+        schedule(0, task);
+    }
+
     /** Runs a task once the events that are already waiting have been handled: the place to flush a batch. */
     void defer(Runnable task);
 
@@ -52,7 +57,7 @@ public interface Loop {
     default void allowRestUntil(long nanos) {}
 
     /**
-     * Runs a task once all that has reached the machine's sockets by now has been read. A timer that is due at once runs
+     * Runs a task once all that has reached this loop's sockets by now has been read. A timer that is due at once runs
      * after the next look at them, so this takes three: to finish this pass, to accept a connection, and to read it.
      */
     default void afterPendingInput(Runnable task) {

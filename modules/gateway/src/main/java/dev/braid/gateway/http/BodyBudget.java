@@ -2,8 +2,9 @@ package dev.braid.gateway.http;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** The memory that all request bodies share, from their first byte until their reply. */
+/** The memory that all request bodies share, from their first byte until their reply. Each loop has a view with its own spare blocks. */
 final class BodyBudget {
     static final int BLOCK_BYTES = 16 << 10;
 
@@ -13,21 +14,37 @@ final class BodyBudget {
     private final long limitBytes;
     private final Deque<byte[]> idleBlocks = new ArrayDeque<>();
     private int leastIdleBlocks;
-    private long usedBytes;
+    private final AtomicLong usedBytes;
+    private long usedHereBytes;
 
     BodyBudget(long limitBytes) {
+        this(limitBytes, new AtomicLong());
+    }
+
+    private BodyBudget(long limitBytes, AtomicLong usedBytes) {
         this.limitBytes = limitBytes;
+        this.usedBytes = usedBytes;
+    }
+
+    BodyBudget forAnotherLoop() {
+        return new BodyBudget(limitBytes, usedBytes);
+    }
+
+    boolean isUnusedHere() {
+        return usedHereBytes == 0;
     }
 
     boolean tryGrow(int fromBytes, int toBytes) {
         long limit = toBytes > LARGE_BYTES ? limitBytes - limitBytes / 4 : limitBytes;
-        if (usedBytes + toBytes - fromBytes > limit) return false;
-        usedBytes += toBytes - fromBytes;
-        return true;
+        usedHereBytes += toBytes - fromBytes;
+        if (usedBytes.addAndGet(toBytes - fromBytes) <= limit) return true;
+        release(toBytes - fromBytes);
+        return false;
     }
 
     void release(int bytes) {
-        usedBytes -= bytes;
+        usedHereBytes -= bytes;
+        usedBytes.addAndGet(-bytes);
     }
 
     /** It holds what its last body left there. */
@@ -48,6 +65,6 @@ final class BodyBudget {
     }
 
     long usedBytes() {
-        return usedBytes;
+        return usedBytes.get();
     }
 }

@@ -17,6 +17,17 @@ sealed interface Conversation permits HttpConversation, SharedConversation {
     /** Whether it waits for something other than input, so that none should be read. */
     boolean isHoldingBack();
 
+    /** Whether it could go on on another loop from here. */
+    boolean canMove();
+
+    /** Whether its next request is one that only the node's own loop serves. */
+    default boolean needsNodesLoop() {
+        return false;
+    }
+
+    /** Its sequel, for the next loop. This one takes no more input. */
+    Conversation handOver(HttpConnection next);
+
     /** Those that are not over yet. */
     Collection<Exchange> exchanges();
 

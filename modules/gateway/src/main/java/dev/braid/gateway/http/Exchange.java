@@ -78,7 +78,7 @@ public final class Exchange {
 
     /** Calls the reader with the whole body, unless that is too big, too slow or cut short. The reply empties it. */
     public void readBody(int limitBytes, Consumer<Body> reader) {
-        body = new Body(connection.server.bodyBudget(), limitBytes, declaredBytes);
+        body = new Body(connection.loop.bodyBudget, limitBytes, declaredBytes);
         bodyReader = reader;
         if (request.expectsContinue) connection.send(ReplyHeaders.CONTINUE);
     }

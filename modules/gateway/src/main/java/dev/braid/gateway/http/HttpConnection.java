@@ -12,7 +12,9 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.Executor;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,11 +32,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** How long a client may leave large replies unread while the room for them is short. */
     private static final int CROWDING_SECONDS = 3;
 
+    private static final long MOVE_RETRY_NANOS = 100_000_000;
+
+    final HttpLoop loop;
     final HttpServer server;
     final Channel channel;
 
     private final HttpLimits limits;
-    private final Executor loop;
+
     private Conversation conversation;
 
     /** What has come, and the conversation could not take yet. */
@@ -55,11 +60,23 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private int silentSeconds;
     private long unreadBytes;
 
-    HttpConnection(HttpServer server, HttpLimits limits, Channel channel, Executor loop) {
+    private long batchBytes;
+    private long lastTicksBatchBytes;
+    private @Nullable HttpLoop destination;
+
+    /** Until this loop has read what came while the connection was on its way here, it moves no further. */
+    private boolean arriving;
+
+    private boolean retryingMove;
+
+    /** What stands for the socket on its next loop, once it has begun to move. */
+    private @Nullable CompletableFuture<HttpConnection> successor;
+
+    HttpConnection(HttpLoop loop, Channel channel) {
         this.loop = loop;
-        this.server = server;
-        this.limits = limits;
         this.channel = channel;
+        server = loop.server;
+        limits = server.limits;
         conversation = new HttpConversation(this);
     }
 
@@ -89,6 +106,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (!(event instanceof ChannelInputShutdownEvent)) return;
+        stay();
         for (Exchange exchange : List.copyOf(conversation.exchanges())) exchange.clientLeft();
         if (posting) reset(channel);
         else channel.close();
@@ -96,7 +114,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        server.forget(this);
+        loop.forget(this);
         closing = true;
         for (Exchange exchange : List.copyOf(conversation.exchanges())) exchange.clientLeft();
         consume(input);
@@ -117,13 +135,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         posting = exchange.request().isPost;
         stateSeconds = 0;
         try {
-            server.serve(this, exchange);
+            loop.serve(this, exchange);
         } catch (RuntimeException failure) {
             refuse(exchange, failure);
         }
     }
 
     void receive(Exchange exchange, ByteBuf piece, boolean last) {
+        if (exchange.request().isBatch && trusted) countBatchBytes(piece.readableBytes());
         try {
             exchange.receive(piece, last);
         } catch (RuntimeException failure) {
@@ -148,7 +167,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** A buffer to add about so many bytes to, which leave at the next flush. */
     ByteBuf output(int bytes) {
         if (output != null && output.readableBytes() >= FULL_OUTPUT_BYTES) flush();
-        ByteBuf buffer = output != null ? output : server.takeOutput();
+        ByteBuf buffer = output != null ? output : loop.takeOutput();
         output = buffer != null ? buffer : channel.alloc().ioBuffer(bytes);
         return output;
     }
@@ -185,9 +204,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     void flushSoon() {
         if (flushDue) return;
         flushDue = true;
-        loop.execute(() -> {
+        loop.io.execute(() -> {
             flushDue = false;
-            flush();
+            if (!hasMoved()) flush();
         });
     }
 
@@ -208,6 +227,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     void tick(int seconds) {
+        lastTicksBatchBytes = batchBytes;
+        batchBytes = 0;
         stateSeconds += seconds;
         silentSeconds = paused ? 0 : silentSeconds + seconds;
         stalledSeconds = channel.isWritable() ? 0 : stalledSeconds + seconds;
@@ -228,8 +249,41 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     void trust() {
-        if (!trusted) server.trust(this);
+        if (trusted) return;
         trusted = true;
+        loop.trust(this);
+        server.countTrusted(channel);
+    }
+
+    long recentBatchBytes() {
+        return lastTicksBatchBytes + batchBytes;
+    }
+
+    /** It moves as soon as its conversation allows. */
+    void moveTo(HttpLoop next) {
+        destination = next.equals(loop) ? null : next;
+        consume(input);
+    }
+
+    boolean hasDestination() {
+        return destination != null;
+    }
+
+    boolean hasMoved() {
+        return successor != null;
+    }
+
+    /** Sends a reply after the connection, with the room that it has taken. */
+    void follow(byte[] content, Consumer<Conversation> write) {
+        int room = content.length > ReplyBudget.LARGE_BYTES ? content.length : 0;
+        server.replyBudget().release(room);
+        Objects.requireNonNull(successor)
+                .thenAccept(next -> next.loop.run(() -> {
+                    if (next.closing) return;
+                    server.replyBudget().takeAgain(room);
+                    next.unreadBytes += room;
+                    write.accept(next.conversation);
+                }));
     }
 
     /** Under TLS an orderly close would say that a reply is complete. */
@@ -264,17 +318,88 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         consuming = true;
         try {
             boolean more = true;
-            while (more) more = conversation.advance(closing ? bytes.skipBytes(bytes.readableBytes()) : bytes);
+            while (!leavesNow() && more)
+                more = conversation.advance(closing ? bytes.skipBytes(bytes.readableBytes()) : bytes);
         } finally {
             consuming = false;
         }
         if (!bytes.isReadable()) input = Unpooled.EMPTY_BUFFER;
         else if (!input.isReadable())
             input = Unpooled.buffer(bytes.readableBytes()).writeBytes(bytes);
-        if (paused != conversation.isHoldingBack()) {
+        if (!hasMoved() && paused != conversation.isHoldingBack()) {
             paused = !paused;
             channel.config().setAutoRead(!paused);
         }
+    }
+
+    private void countBatchBytes(int bytes) {
+        batchBytes += bytes;
+        loop.countBatchBytes(bytes);
+        if (destination == null && loop.isNodesOwn() && server.isSpread()) destination = server.dealer.deal(0);
+    }
+
+    /** Begins a move if one is due and possible. True from then on. */
+    private boolean leavesNow() {
+        if (hasMoved()) return true;
+        HttpLoop next = conversation.needsNodesLoop() ? server.own : destination;
+        if (next == null || next.equals(loop) || arriving || closing || !conversation.canMove()) return false;
+        flush();
+        if (channel.bytesBeforeUnwritable() <= channel.config().getWriteBufferHighWaterMark()) {
+            retryMoveSoon();
+            return false;
+        }
+        var moved = new CompletableFuture<HttpConnection>();
+        successor = moved;
+        Runnable ended = server.moves().begin();
+        channel.deregister().addListener(_ -> {
+            if (channel.isOpen()) handOver(next, moved, ended);
+            else ended.run();
+        });
+        return true;
+    }
+
+    /** Netty can't move a channel whose replies have yet to leave. */
+    private void retryMoveSoon() {
+        if (retryingMove) return;
+        retryingMove = true;
+        loop.loop.schedule(MOVE_RETRY_NANOS, () -> {
+            retryingMove = false;
+            consume(input);
+        });
+    }
+
+    /** The client's last requests still count, if it hangs up just as a move begins. */
+    private void stay() {
+        successor = null;
+        arriving = true;
+        consume(input);
+    }
+
+    private void handOver(HttpLoop next, CompletableFuture<HttpConnection> moved, Runnable ended) {
+        channel.pipeline().remove(this);
+        loop.forget(this);
+        var arrived = new HttpConnection(next, channel);
+        arrived.conversation = conversation.handOver(arrived);
+        arrived.input = input;
+        arrived.trusted = trusted;
+        arrived.paused = paused;
+        arrived.posting = posting;
+        arrived.stateSeconds = stateSeconds;
+        arrived.batchBytes = batchBytes;
+        arrived.lastTicksBatchBytes = lastTicksBatchBytes;
+        arrived.arriving = true;
+        input = Unpooled.EMPTY_BUFFER;
+        next.run(() -> {
+            if (next.register(channel)) next.adopt(arrived);
+            else arrived.closing = true;
+            moved.complete(arrived);
+            arrived.consume(arrived.input);
+            next.loop.afterPendingInput(() -> {
+                ended.run();
+                arrived.arriving = false;
+                arrived.consume(arrived.input);
+            });
+        });
     }
 
     /** A write may call back, and write more. */

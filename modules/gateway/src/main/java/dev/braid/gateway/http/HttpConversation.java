@@ -21,8 +21,13 @@ final class HttpConversation implements Conversation {
     private long begun;
 
     HttpConversation(HttpConnection connection) {
+        this(connection, new RequestReader(connection.loop.knownHeads), null);
+    }
+
+    private HttpConversation(HttpConnection connection, RequestReader reader, @Nullable Request waiting) {
         this.connection = connection;
-        reader = new RequestReader(connection.server.knownHeads);
+        this.reader = reader;
+        this.waiting = waiting;
     }
 
     @Override
@@ -56,6 +61,21 @@ final class HttpConversation implements Conversation {
     }
 
     @Override
+    public boolean canMove() {
+        return exchanges.isEmpty() && !unreadable && (waiting == null || needsNodesLoop());
+    }
+
+    @Override
+    public boolean needsNodesLoop() {
+        return waiting != null && !waiting.isBatch;
+    }
+
+    @Override
+    public Conversation handOver(HttpConnection next) {
+        return new HttpConversation(next, reader.movedTo(next.loop.knownHeads), waiting);
+    }
+
+    @Override
     public Collection<Exchange> exchanges() {
         return exchanges;
     }
@@ -67,6 +87,7 @@ final class HttpConversation implements Conversation {
 
     private boolean beginIfAllowed(Request request) {
         if (!connection.channel.isWritable() || !mayJoinOthers(request)) return false;
+        if (needsNodesLoop() && !connection.loop.isNodesOwn()) return false;
         waiting = null;
         var exchange = new Exchange(connection, request, begun++, reader.declaredBytes());
         exchanges.add(exchange);

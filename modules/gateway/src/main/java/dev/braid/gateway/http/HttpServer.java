@@ -1,9 +1,9 @@
 package dev.braid.gateway.http;
 
+import dev.braid.gateway.inlet.Moves;
+import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelHandlerContext;
@@ -15,30 +15,24 @@ import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.SequencedSet;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Accepts connections on the node's loop, and holds them to their limits. Every request is handled there too, but a node
- * with many clients leaves their system calls, and TLS, to a second thread.
+ * Accepts connections on the node's loop, and holds them to their limits. A busy node deals those that bring batches out to client
+ * loops. A connection comes back for any other request.
  */
 public final class HttpServer {
-    private static final int TICK_SECONDS = 2;
 
     /** Room for every probe of a site to reconnect at once. The kernel may grant less. */
     private static final int BACKLOG = 16_384;
 
     private static final int ACCEPTS_PER_PASS = 1024;
-
-    /** Fewer clients cost the loop less than the hand-offs between two threads would. */
-    private static final int MOST_SOCKETS_ON_LOOP = 256;
 
     /** How many clients past the limit get a 429 at a time, before further ones are just closed. */
     private static final int MOST_TURNED_AWAY = 256;
@@ -49,6 +43,9 @@ public final class HttpServer {
 
     /** Serves requests. */
     public interface Handler {
+        /** A request is about to be served, perhaps by the route of an earlier one. */
+        default void prepare() {}
+
         void serve(Exchange exchange);
 
         /** The server has refused a request before serving it. Its body is still to come. */
@@ -58,49 +55,68 @@ public final class HttpServer {
         default void overloaded() {}
     }
 
-    final KnownHeads knownHeads = new KnownHeads();
-
-    // Every connection on the loop uses this same memory, which so stays in the processor's cache.
+    final HttpLimits limits;
+    final HttpLoop own;
+    final Dealer dealer = new Dealer();
+    private final Moves moves = new Moves();
     private final ReusedReceiveBuffer input = new ReusedReceiveBuffer(READ_BYTES, 1, READS_PER_PASS);
-    private final ByteBuf output = Unpooled.directBuffer();
-
-    private final HttpLimits limits;
     private final @Nullable Certificate certificate;
-
     private final Metrics metrics;
-    private final BodyBudget bodyBudget;
     private final ReplyBudget replyBudget;
-    private final Set<HttpConnection> trusted = new LinkedHashSet<>();
-    private final SequencedSet<HttpConnection> strangers = new LinkedHashSet<>();
-    private final Metrics.@Nullable Counter[] repliesByStatus = new Metrics.Counter[600];
-    private Handler handler = _ -> {
-        throw new Refusal(503, "this node is not ready yet");
-    };
+    private final List<HttpLoop> loops = new ArrayList<>();
+    private final AtomicInteger open = new AtomicInteger();
+    private final AtomicInteger trusted = new AtomicInteger();
+    private final AtomicReferenceArray<Metrics.Counter> repliesByStatus = new AtomicReferenceArray<>(600);
+    private boolean spread;
 
-    public HttpServer(HttpLimits limits, @Nullable Certificate certificate, Metrics metrics) {
+    public HttpServer(EventLoop io, Loop loop, HttpLimits limits, @Nullable Certificate certificate, Metrics metrics) {
         this.limits = limits;
         this.certificate = certificate;
         this.metrics = metrics;
-
-        bodyBudget = new BodyBudget(limits.bodyBytes());
         replyBudget = new ReplyBudget(limits.bodyBytes());
-        metrics.gauge("braid_http_connections", "Open client connections", () -> trusted.size() + strangers.size());
-        metrics.gauge("braid_http_body_bytes", "Memory held by requests that await an answer", bodyBudget::usedBytes);
+        own = new HttpLoop(this, io, loop, new BodyBudget(limits.bodyBytes()));
+        loops.add(own);
+        dealer.dealTo(loops);
+        metrics.gauge("braid_http_connections", "Open client connections", open::get);
+        metrics.gauge(
+                "braid_http_body_bytes", "Memory held by requests that await an answer", own.bodyBudget::usedBytes);
     }
 
     public void serveWith(Handler handler) {
-        this.handler = handler;
+        own.serveWith(handler);
     }
 
-    /** @param socketThread gives the second thread, or the loop itself if the machine has one core */
-    public Future<Void> bind(
-            EventLoop loop,
-            Supplier<EventLoop> socketThread,
-            ChannelFactory<ServerChannel> channels,
-            InetSocketAddress address) {
-        loop.scheduleWithFixedDelay(this::tick, TICK_SECONDS, TICK_SECONDS, TimeUnit.SECONDS);
+    public Moves moves() {
+        return moves;
+    }
+
+    /** How many bytes of batches the node's loop has read itself. */
+    public long ownBatchBytes() {
+        return own.batchBytes();
+    }
+
+    /** Adds a client loop, whose handler gets only batches. */
+    public HttpLoop add(EventLoop io, Loop loop, Handler handler) {
+        var added = new HttpLoop(this, io, loop, own.bodyBudget.forAnotherLoop());
+        added.serveWith(handler);
+        loops.add(added);
+        return added;
+    }
+
+    public void remove(HttpLoop empty) {
+        loops.remove(empty);
+    }
+
+    /** Deals the connections that bring batches out among these client loops. With none, they come back to the node's. */
+    public void spreadOver(List<HttpLoop> clientLoops) {
+        spread = !clientLoops.isEmpty();
+        dealer.dealTo(spread ? clientLoops : List.of(own));
+        for (HttpLoop loop : loops) loop.run(loop::dealAgain);
+    }
+
+    public Future<Void> bind(ChannelFactory<ServerChannel> channels, InetSocketAddress address) {
         return new ServerBootstrap()
-                .group(loop)
+                .group(own.io)
                 .channelFactory(channels)
                 .option(ChannelOption.SO_BACKLOG, BACKLOG)
                 .option(ChannelOption.SO_REUSEADDR, true)
@@ -111,42 +127,24 @@ public final class HttpServer {
                         new ServerChannelRecvByteBufAllocator()
                                 .respectMaybeMoreData(false)
                                 .maxMessagesPerRead(ACCEPTS_PER_PASS))
-                .handler(new Acceptor(loop, socketThread))
+                .handler(new Acceptor())
                 // The bootstrap insists on one, but the acceptor passes it no connection.
                 .childHandler(new ChannelInboundHandlerAdapter())
                 .bind(address);
     }
 
-    void serve(HttpConnection connection, Exchange exchange) {
-        if (trusted.size() >= limits.connections() && !trusted.contains(connection))
-            exchange.breakOff(turnAway(exchange, "this node has too many connections; try another node"));
-        else if (exchange.request().route() instanceof Consumer<Exchange> route) route.accept(exchange);
-        else handler.serve(exchange);
+    /** Only the node's loop may ask. */
+    boolean isSpread() {
+        return spread;
     }
 
-    /** Tells the handler whose request will get this refusal. */
-    Refusal turnAway(Exchange exchange, String reason) {
-        try {
-            handler.turnedAway(exchange);
-        } catch (Refusal _) {
-            // It would have been refused anyway, so nobody waits for its source.
-        }
-        return new Refusal(429, reason);
+    boolean isFull() {
+        return trusted.get() >= limits.connections();
     }
 
-    /** An empty buffer, unless some reply in it has yet to leave. */
-    @Nullable
-    ByteBuf takeOutput() {
-        return output.refCnt() > 1 ? null : output.clear().retain();
-    }
-
-    void trust(HttpConnection connection) {
-        if (strangers.remove(connection)) trusted.add(connection);
-    }
-
-    void forget(HttpConnection connection) {
-        strangers.remove(connection);
-        trusted.remove(connection);
+    void countTrusted(Channel channel) {
+        trusted.incrementAndGet();
+        channel.closeFuture().addListener(_ -> trusted.decrementAndGet());
     }
 
     boolean secure() {
@@ -157,74 +155,55 @@ public final class HttpServer {
         return replyBudget;
     }
 
-    BodyBudget bodyBudget() {
-        return bodyBudget;
-    }
-
     void countReply(int status) {
-        Metrics.Counter counter = repliesByStatus[status];
-        if (counter == null)
-            repliesByStatus[status] = counter = metrics.counter(
-                    "braid_http_replies_total", "Answers to requests", "status", Integer.toString(status));
-        counter.add(1);
+        if (repliesByStatus.get(status) instanceof Metrics.Counter counter) counter.add(1);
+        else
+            own.run(() -> {
+                repliesByStatus.set(
+                        status,
+                        metrics.counter(
+                                "braid_http_replies_total", "Answers to requests", "status", Integer.toString(status)));
+                countReply(status);
+            });
     }
 
     /** The oldest connection without a token makes way, so that strangers can't shut out a probe. */
-    @SuppressWarnings("deprecation") // Netty offers no other way to run a handler off its channel's thread.
-    private void admit(Channel channel, EventLoop loop, EventLoop socketLoop, ReadAheadLimit readAhead) {
-        if (trusted.size() + strangers.size() >= limits.connections() + MOST_TURNED_AWAY) {
-            strangers.removeFirst().evict();
-            handler.overloaded();
+    private void admit(Channel channel) {
+        int excess = open.get() - limits.connections();
+        if (excess >= MOST_TURNED_AWAY) {
+            HttpLoop crowded = Collections.max(loops, Comparator.comparingInt(HttpLoop::strangers));
+            crowded.run(crowded::evictOldestStranger);
+            own.handler().overloaded();
         }
-        var connection = new HttpConnection(this, limits, channel, loop);
-        strangers.add(connection);
-        channel.config().setWriteBufferWaterMark(UNSENT_BYTES).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        if (certificate != null) channel.pipeline().addLast(certificate.newHandler(channel.alloc()));
-        else if (socketLoop.equals(loop)) channel.config().setRecvByteBufAllocator(input);
-        if (socketLoop.equals(loop)) channel.pipeline().addLast(connection);
-        else channel.pipeline().addLast(readAhead).addLast(loop, connection);
-        socketLoop.register(channel);
-    }
-
-    private void tick() {
-        bodyBudget.trim();
-        for (HttpConnection connection : List.copyOf(strangers)) connection.tick(TICK_SECONDS);
-        for (HttpConnection connection : List.copyOf(trusted)) connection.tick(TICK_SECONDS);
+        // An evicted connection keeps its descriptor until its loop gets round to closing it.
+        if (excess >= 2 * MOST_TURNED_AWAY) {
+            channel.unsafe().closeForcibly();
+            return;
+        }
+        open.incrementAndGet();
+        HttpLoop loop = dealer.deal(0);
+        loop.run(() -> {
+            channel.config().setWriteBufferWaterMark(UNSENT_BYTES).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+            if (certificate != null) channel.pipeline().addLast(certificate.newHandler(channel.alloc()));
+            else channel.config().setRecvByteBufAllocator(input);
+            loop.admit(channel);
+            channel.closeFuture().addListener(_ -> open.decrementAndGet());
+        });
     }
 
     /** A pass that accepts all it may leaves others in the kernel's backlog, which drops them in silence once it is full. */
     private final class Acceptor extends ChannelInboundHandlerAdapter {
-        private final EventLoop loop;
-        private final Supplier<EventLoop> socketThread;
-        private final ReadAheadLimit readAhead;
-        private final AtomicInteger descriptors = new AtomicInteger();
         private int accepted;
-
-        Acceptor(EventLoop loop, Supplier<EventLoop> socketThread) {
-            this.loop = loop;
-            this.socketThread = socketThread;
-            readAhead = new ReadAheadLimit(loop);
-        }
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object connection) {
             accepted++;
-            var channel = (Channel) connection;
-            // An evicted connection keeps its descriptor until the second thread gets round to closing it.
-            if (descriptors.get() >= limits.connections() + 2 * MOST_TURNED_AWAY) {
-                channel.unsafe().closeForcibly();
-                handler.overloaded();
-                return;
-            }
-            descriptors.incrementAndGet();
-            boolean crowded = trusted.size() + strangers.size() >= MOST_SOCKETS_ON_LOOP;
-            admit(channel, loop, crowded ? socketThread.get() : loop, readAhead);
-            channel.closeFuture().addListener(_ -> descriptors.decrementAndGet());
+            admit((Channel) connection);
         }
 
         @Override
         public void channelReadComplete(ChannelHandlerContext context) {
-            if (accepted >= ACCEPTS_PER_PASS) handler.overloaded();
+            if (accepted >= ACCEPTS_PER_PASS) own.handler().overloaded();
             accepted = 0;
             context.fireChannelReadComplete();
         }

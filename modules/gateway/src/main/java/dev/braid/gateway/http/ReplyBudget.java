@@ -12,17 +12,22 @@ final class ReplyBudget {
         this.limitBytes = limitBytes;
     }
 
-    boolean tryTake(int bytes) {
+    synchronized boolean tryTake(int bytes) {
         if (usedBytes > 0 && usedBytes + bytes > limitBytes) return false;
         usedBytes += bytes;
         return true;
     }
 
-    void release(int bytes) {
+    /** For a reply that has had room on another loop. */
+    synchronized void takeAgain(int bytes) {
+        usedBytes += bytes;
+    }
+
+    synchronized void release(int bytes) {
         usedBytes -= bytes;
     }
 
-    boolean isShort() {
+    synchronized boolean isShort() {
         return usedBytes > limitBytes / 2;
     }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * differ only in their bodies share one of these, so what follows from it is worked out once.
  */
 public final class Request {
+    private static final Pattern BATCHES = Pattern.compile("/v1/streams/[^/?#]+/batches(\\?|\\z)");
+
     /** Stands for a request whose head could not be read. */
     static final Request UNREADABLE = new Request(new DefaultHttpRequest(HttpVersion.HTTP_1_0, HttpMethod.GET, "/"));
 
@@ -45,7 +48,7 @@ public final class Request {
         expectsContinue = HttpUtil.is100ContinueExpected(head);
         isPost = head.method().equals(HttpMethod.POST);
         isHead = head.method().equals(HttpMethod.HEAD);
-        isBatch = isPost && head.uri().startsWith("/v1/streams/") && !expectsContinue;
+        isBatch = isPost && BATCHES.matcher(head.uri()).lookingAt() && !expectsContinue;
     }
 
     /** Has every further request with this head served by the route, in place of the server's handler. */

@@ -23,7 +23,7 @@ final class RequestReader {
     private static final HttpDecoderConfig DECODING =
             new HttpDecoderConfig().setMaxChunkSize(1 << 20).setInitialBufferSize(256);
 
-    private final KnownHeads knownHeads;
+    private KnownHeads knownHeads;
 
     /** The head that this connection is most likely to send. */
     private @Nullable KnownHead usual;
@@ -42,6 +42,13 @@ final class RequestReader {
 
     RequestReader(KnownHeads knownHeads) {
         this.knownHeads = knownHeads;
+    }
+
+    /** A known head brings its route along, which belongs to one loop. */
+    RequestReader movedTo(KnownHeads others) {
+        knownHeads = others;
+        usual = unremembered = null;
+        return this;
     }
 
     /** Null if more bytes are needed. */

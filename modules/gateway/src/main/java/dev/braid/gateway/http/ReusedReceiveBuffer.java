@@ -5,13 +5,14 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.util.UncheckedBooleanSupplier;
+import io.netty.util.concurrent.FastThreadLocal;
 
 /**
- * Reads into the same memory every time, so its sockets' handlers must copy what they keep. That is safe where each read
+ * Each thread reads into the same memory every time, so its sockets' handlers must copy what they keep. That is safe where each read
  * is delivered before the next, which is everywhere but for NIO's datagrams.
  */
 public final class ReusedReceiveBuffer extends DefaultMaxMessagesRecvByteBufAllocator {
-    private final ByteBuf buffer;
+    private final FastThreadLocal<ByteBuf> buffers;
     private final int slotBytes;
 
     /**
@@ -20,7 +21,12 @@ public final class ReusedReceiveBuffer extends DefaultMaxMessagesRecvByteBufAllo
      */
     public ReusedReceiveBuffer(int bytes, int slotBytes, int messagesPerPass) {
         super(messagesPerPass);
-        buffer = Unpooled.directBuffer(bytes, bytes);
+        buffers = new FastThreadLocal<>() {
+            @Override
+            protected ByteBuf initialValue() {
+                return Unpooled.directBuffer(bytes, bytes);
+            }
+        };
         this.slotBytes = slotBytes;
     }
 
@@ -29,18 +35,18 @@ public final class ReusedReceiveBuffer extends DefaultMaxMessagesRecvByteBufAllo
         return new MaxMessageHandle() {
             @Override
             public ByteBuf allocate(ByteBufAllocator unused) {
-                return buffer.clear().retain();
+                return buffers.get().clear().retain();
             }
 
             @Override
             public int guess() {
-                return buffer.capacity();
+                return buffers.get().capacity();
             }
 
             /** A read that left a slot free has emptied the socket, which saves asking again. */
             @Override
             public boolean continueReading(UncheckedBooleanSupplier moreData) {
-                return buffer.writableBytes() < slotBytes && super.continueReading(moreData);
+                return buffers.get().writableBytes() < slotBytes && super.continueReading(moreData);
             }
         };
     }

@@ -18,6 +18,7 @@ import java.util.Base64;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,9 @@ final class SharedConversation implements Conversation {
     private Request textRequest;
     private Request binaryRequest;
     private long begun;
+
+    /** Those on the loops that it has left count too. */
+    private AtomicInteger unanswered = new AtomicInteger();
 
     /** The message that is arriving, and its frame, if it is in the middle of one. */
     private @Nullable Exchange incoming;
@@ -81,19 +85,26 @@ final class SharedConversation implements Conversation {
         }
     }
 
-    /** The reply is the POST's own, with two more fields in front. */
     @Override
     public void answered(Exchange exchange) {
         exchanges.remove(exchange);
-        if (exchange.takeReply() instanceof Exchange.Reply reply) {
-            byte[] front =
-                    ("{\"batch\":" + exchange.number + ",\"status\":" + reply.status() + ",").getBytes(ISO_8859_1);
-            int length = front.length + reply.content().length - 1;
-            WebSocketFrames.writeHeader(connection.output(length), TEXT, length).writeBytes(front);
-            connection.writeContent(reply.content(), 1);
-            connection.flushSoon();
-        }
+        unanswered.decrementAndGet();
+        if (exchange.takeReply() instanceof Exchange.Reply reply) write(exchange.number, reply);
         if (exchange.endsConnection()) close(NORMAL_CLOSURE);
+    }
+
+    /** A busy one always has batches unanswered. Their replies follow it. */
+    @Override
+    public boolean canMove() {
+        return incoming == null;
+    }
+
+    @Override
+    public Conversation handOver(HttpConnection next) {
+        var sequel = new SharedConversation(next, textRequest, binaryType);
+        sequel.begun = begun;
+        sequel.unanswered = unanswered;
+        return sequel;
     }
 
     @Override
@@ -109,6 +120,19 @@ final class SharedConversation implements Conversation {
     @Override
     public @Nullable Exchange newest() {
         return incoming != null || exchanges.isEmpty() ? incoming : exchanges.getLast();
+    }
+
+    /** The reply is the POST's own, with two more fields in front. */
+    private void write(long number, Exchange.Reply reply) {
+        if (connection.hasMoved()) {
+            connection.follow(reply.content(), sequel -> ((SharedConversation) sequel).write(number, reply));
+            return;
+        }
+        byte[] front = ("{\"batch\":" + number + ",\"status\":" + reply.status() + ",").getBytes(ISO_8859_1);
+        int length = front.length + reply.content().length - 1;
+        WebSocketFrames.writeHeader(connection.output(length), TEXT, length).writeBytes(front);
+        connection.writeContent(reply.content(), 1);
+        connection.flushSoon();
     }
 
     private void begin(WebSocketFrames.Header header, ByteBuf input) {
@@ -154,8 +178,8 @@ final class SharedConversation implements Conversation {
         incoming = exchange;
         frame = header;
         exchanges.add(exchange);
-        if (exchanges.size() <= MOST_AT_ONCE) connection.serve(exchange);
-        else exchange.refuse(connection.server.turnAway(exchange, "this connection has too many batches unanswered"));
+        if (unanswered.incrementAndGet() <= MOST_AT_ONCE) connection.serve(exchange);
+        else exchange.refuse(connection.loop.turnAway(exchange, "this connection has too many batches unanswered"));
     }
 
     private boolean readPayload(ByteBuf input, WebSocketFrames.Header header, Exchange exchange) {

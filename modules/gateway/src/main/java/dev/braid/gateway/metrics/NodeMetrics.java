@@ -6,10 +6,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.DoubleAdder;
 import java.util.function.DoubleSupplier;
 
 /**
- * A node's figures, kept as plain numbers on the loop. Prometheus's classes are loaded, and gauges read, only at a
+ * A node's figures. They are declared on its loop, and any thread may count. Prometheus's classes are loaded, and gauges read, only at a
  * scrape.
  */
 public final class NodeMetrics implements Metrics {
@@ -39,25 +42,25 @@ public final class NodeMetrics implements Metrics {
     sealed interface Series {}
 
     static final class Total implements Series, Counter {
-        long value;
+        final AtomicLong value = new AtomicLong();
 
         @Override
         public void add(long amount) {
-            value += amount;
+            value.addAndGet(amount);
         }
     }
 
     record Reading(DoubleSupplier value) implements Series {}
 
     static final class Distribution implements Series, Timing {
-        final long[] counts = new long[BUCKET_BOUNDS_MICROS.length + 1];
-        double sumNanos;
+        final AtomicLongArray counts = new AtomicLongArray(BUCKET_BOUNDS_MICROS.length + 1);
+        final DoubleAdder sumNanos = new DoubleAdder();
 
         @Override
         public void record(long nanos) {
             int found = Arrays.binarySearch(BUCKET_BOUNDS_MICROS, Math.ceilDiv(nanos, 1000));
-            counts[found < 0 ? -found - 1 : found]++;
-            sumNanos += (double) nanos;
+            counts.incrementAndGet(found < 0 ? -found - 1 : found);
+            sumNanos.add((double) nanos);
         }
     }
 

@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 
 /** A copy of a node's figures, taken on the loop and turned into text on any thread. */
 public final class Scrape {
@@ -73,9 +74,15 @@ public final class Scrape {
 
     private static Sample sample(List<String> labels, NodeMetrics.Series series) {
         return switch (series) {
-            case NodeMetrics.Total total -> new Sample(labels, (double) total.value, new long[0]);
+            case NodeMetrics.Total total -> new Sample(labels, total.value.doubleValue(), new long[0]);
             case NodeMetrics.Reading(var value) -> new Sample(labels, value.getAsDouble(), new long[0]);
-            case NodeMetrics.Distribution timing -> new Sample(labels, timing.sumNanos / 1e9, timing.counts.clone());
+            case NodeMetrics.Distribution timing ->
+                new Sample(
+                        labels,
+                        timing.sumNanos.sum() / 1e9,
+                        IntStream.range(0, timing.counts.length())
+                                .mapToLong(timing.counts::get)
+                                .toArray());
         };
     }
 

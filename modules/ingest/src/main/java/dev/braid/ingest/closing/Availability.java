@@ -43,6 +43,11 @@ public final class Availability {
         shutOut(readThrough.at(), nowAt() + RETRY_AFTER_MILLIS);
     }
 
+    /** Some of the node's requests may have gone unread since then. */
+    public void mayHaveStoodStill(long sinceAt) {
+        if (nowAt() - sinceAt > PeerWatch.FAILURE_MILLIS) wasStopped(sinceAt);
+    }
+
     public Soundness soundness() {
         long failedAt = Math.min(nowAt(), Math.max(failures.lastUntilAt(), refusedAt));
         return new Soundness(

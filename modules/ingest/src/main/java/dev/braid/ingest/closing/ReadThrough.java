@@ -1,10 +1,10 @@
 package dev.braid.ingest.closing;
 
+import dev.braid.ingest.Ingest;
 import dev.braid.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 
 /**
  * A node's read-through time: the moment up to which every request that reached its machine has been handed to ingest.
@@ -22,7 +22,7 @@ public final class ReadThrough {
     private final Loop loop;
     private final long originNanos;
     private final ArrayDeque<Marker> markers = new ArrayDeque<>();
-    private LongSupplier oldestUnparsedNanos;
+    private Ingest.Readers readers;
     private List<Runnable> waiting = new ArrayList<>();
     private boolean marking;
     private long markingSinceNanos;
@@ -32,12 +32,11 @@ public final class ReadThrough {
     public ReadThrough(Loop loop) {
         this.loop = loop;
         originNanos = throughNanos = loop.nanos();
-        oldestUnparsedNanos = loop::nanos;
+        readers = loop::nanos;
     }
 
-    /** The gateway says when it read the oldest body that has yet to reach ingest, or the present if there is none. */
-    public void parsesFrom(LongSupplier oldestUnparsedNanos) {
-        this.oldestUnparsedNanos = oldestUnparsedNanos;
+    public void readBy(Ingest.Readers given) {
+        readers = given;
     }
 
     /** How long a request now waits between reaching the machine and reaching ingest. */
@@ -49,7 +48,7 @@ public final class ReadThrough {
 
     /** How long ago the oldest body that has yet to reach ingest was read. */
     public long queuedNanos() {
-        return Math.max(0, loop.nanos() - oldestUnparsedNanos.getAsLong());
+        return Math.max(0, loop.nanos() - readers.oldestUntakenNanos());
     }
 
     /** Sends a marker, and calls back once it has passed the sockets. */
@@ -65,7 +64,7 @@ public final class ReadThrough {
     /** The read-through time, as of the last marker that has passed the parsers too. */
     public long at() {
         if (!markers.isEmpty()) {
-            long oldest = oldestUnparsedNanos.getAsLong();
+            long oldest = readers.oldestUntakenNanos();
             while (!markers.isEmpty() && oldest - markers.peek().endedNanos >= 0)
                 throughNanos = markers.remove().startedNanos;
         }
@@ -77,7 +76,7 @@ public final class ReadThrough {
         markingSinceNanos = loop.nanos();
         List<Runnable> callbacks = waiting;
         waiting = new ArrayList<>();
-        loop.afterPendingInput(() -> passed(callbacks));
+        loop.afterPendingInput(() -> readers.markOtherLoops(() -> passed(callbacks)));
     }
 
     private void passed(List<Runnable> callbacks) {

@@ -27,11 +27,10 @@ final class LoadMeter {
     private final Share processors = new Share();
     private final Share quota = new Share();
     private final Share loop = new Share();
-    private final Share waiting = new Share();
+
     private BitSet allowed = new BitSet();
     private @Nullable Quota limit;
     private long samples;
-    private double loopShare;
 
     /** The cores that a cgroup may use, and the line of a file that counts its use. */
     private record Quota(double cores, Path file, String name, double nanosPerUnit) {}
@@ -57,7 +56,7 @@ final class LoadMeter {
     /** The load since the last call, from 0 to 1. */
     double sample(long nowNanos) {
         double load = loop.since((double) threads.getCurrentThreadCpuTime(), (double) nowNanos);
-        loopShare = load + waitingShare(nowNanos);
+
         try {
             if (samples++ % SAMPLES_PER_SURVEY == 0) {
                 allowed = allowedProcessors();
@@ -69,21 +68,6 @@ final class LoadMeter {
             load = Math.max(load, system.getCpuLoad());
         }
         return Math.clamp(load, 0, 1);
-    }
-
-    /** How much of its time the loop's thread was working or waiting for a core, at the last sample. */
-    double loopShare() {
-        return loopShare;
-    }
-
-    private double waitingShare(long nowNanos) {
-        try {
-            String[] nanos =
-                    value(root.resolve("proc/thread-self/schedstat"), "").split(" ", -1);
-            return waiting.since(Double.parseDouble(nanos[1]), (double) nowNanos);
-        } catch (IOException notCounted) {
-            return 0;
-        }
     }
 
     /** The JDK's own figure ignores the affinity. Time that a hypervisor took counts as used. */

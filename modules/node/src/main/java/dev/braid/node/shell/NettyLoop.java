@@ -4,15 +4,12 @@ import dev.braid.platform.Beat;
 import dev.braid.platform.Loop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -29,31 +26,28 @@ public final class NettyLoop implements Loop, AutoCloseable {
     /** Tasks that keep deferring others get this long before the sockets are served again. */
     private static final long DEFERRED_SLICE_NANOS = 200_000;
 
-    /** The same for other threads' tasks, which a flood of requests on the second thread would never let run out. */
+    /** The same for other threads' tasks, which a flood of requests on client loops would never let run out. */
     private static final long TASK_SLICE_NANOS = 10_000_000;
-
-    /** One to finish the pass under way, which may register a connection, one to read that, and one to spare. */
-    private static final int SECOND_THREAD_PASSES = 3;
 
     /** How often the scheduler hears from the loop while there are tasks. */
     private static final long TICK_NANOS = 10_000_000;
 
     private static final long LEAST_SHARE_NANOS = 50_000_000;
-    private static final double FULL_LOOP_SHARE = 0.6;
 
-    private final Thread thread = new FastThreadLocalThread(this::run, "loop");
+    private final Thread thread;
+    private final boolean isNodesOwn;
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final Sockets sockets;
     private final ManualIoEventLoop io;
     private final Consumer<Throwable> fatal;
     private final Queue<Runnable> deferred = new ArrayDeque<>();
     private final Timers timers = new Timers();
-    private final Scheduler scheduler = new Scheduler(Runtime.getRuntime().availableProcessors());
+    private final Scheduler scheduler;
     private final LoadMeter loadMeter = new LoadMeter(Path.of("/"));
     private final RandomGenerator random = new BufferedRandom(new SecureRandom());
     private final PassPacer pacer = new PassPacer(System.nanoTime());
     private Runnable endOfPass = () -> {};
-    private volatile @Nullable EventLoop socketThread;
+    private Runnable afterSample = () -> {};
     private @Nullable Timer schedulerTick;
     private int offloaded;
     private long restUntilNanos = System.nanoTime();
@@ -62,38 +56,44 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     /** Netty logs an exception and carries on, so every callback here is guarded, and {@code fatal} gets what escapes. */
     public NettyLoop(Sockets sockets, Consumer<Throwable> fatal) {
+        this("loop", sockets, fatal, null);
+        execute(this::sampleLoad);
+    }
+
+    private NettyLoop(String name, Sockets sockets, Consumer<Throwable> fatal, @Nullable NettyLoop nodes) {
         this.sockets = sockets;
         this.fatal = fatal;
+        isNodesOwn = nodes == null;
+        scheduler = nodes == null ? new Scheduler(cores()) : nodes.scheduler;
+        thread = new FastThreadLocalThread(this::run, name);
         io = new ManualIoEventLoop(thread, sockets.ioHandler());
         thread.start();
-        execute(this::sampleLoad);
+    }
+
+    /** Starts a loop for clients' sockets, which shares this one's workers. */
+    public NettyLoop startClientLoop() {
+        return new NettyLoop("clients", sockets, fatal, this);
     }
 
     public EventLoop eventLoop() {
         return io;
     }
 
-    /** Where a new client's socket belongs. Hand-offs cost CPU, so only a loop that is nearly full shares its work. */
-    public EventLoop clientsThread() {
-        return loadMeter.loopShare() < FULL_LOOP_SHARE ? io : socketThread();
+    /** The CPU time that its thread has used. Any thread may ask. */
+    public long cpuNanos() {
+        return threads.getThreadCpuTime(thread.threadId());
     }
 
-    /** A second thread for clients' sockets, which starts when first asked for. With one core it is the loop itself. */
-    EventLoop socketThread() {
-        if (cores() == 1) return io;
-        EventLoop started = socketThread;
-        if (started == null)
-            socketThread = started = new MultiThreadIoEventLoopGroup(
-                            1, new DefaultThreadFactory("sockets", true), sockets.ioHandler())
-                    .next();
-        return started;
+    /** The task runs once a second, when the loop is awake anyway. */
+    public void afterEachSample(Runnable task) {
+        afterSample = task;
     }
 
     public Sockets sockets() {
         return sockets;
     }
 
-    /** Runs a task on the loop. Any thread may call this. */
+    @Override
     public void execute(Runnable task) {
         if (!io.isShuttingDown()) io.execute(() -> guard(task));
     }
@@ -119,16 +119,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     @Override
-    public void afterPendingInput(Runnable task) {
-        // The loop still accepts the connections, so the second thread can read them only after that.
-        Loop.super.afterPendingInput(() -> {
-            if (socketThread instanceof EventLoop second)
-                afterPasses(second, SECOND_THREAD_PASSES, () -> execute(task));
-            else task.run();
-        });
-    }
-
-    @Override
     public void defer(Runnable task) {
         deferred.add(task);
     }
@@ -140,9 +130,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     @Override
     public <T> void offload(Priority priority, Supplier<T> work, Consumer<T> done) {
-        if (offloaded++ == 0) tickScheduler();
+        if (offloaded++ == 0 && isNodesOwn) tickScheduler();
         scheduler.execute(priority, reporting(work, result -> {
-            if (--offloaded == 0) Objects.requireNonNull(schedulerTick).cancel();
+            if (--offloaded == 0 && schedulerTick != null) schedulerTick.cancel();
             done.accept(result);
         }));
     }
@@ -184,11 +174,14 @@ public final class NettyLoop implements Loop, AutoCloseable {
     /** Closes the sockets too. */
     @Override
     public void close() {
-        scheduler.close();
-        EventLoop second = socketThread;
-        if (second != null)
-            second.parent().shutdownGracefully(100, 1000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
-        io.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        if (isNodesOwn) scheduler.close();
+        stop();
+        awaitStop();
+    }
+
+    /** Has it end, without waiting for that. */
+    public void stop() {
+        io.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
 
     /** Rules out a long rest after this pass. */
@@ -211,12 +204,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
         });
     }
 
-    private static void afterPasses(EventLoop loop, int passes, Runnable task) {
-        if (passes == 0) task.run();
-        else if (!loop.isShuttingDown())
-            loop.schedule(() -> afterPasses(loop, passes - 1, task), 100, TimeUnit.MICROSECONDS);
-    }
-
     private void tickScheduler() {
         scheduler.tick(nanos() + TICK_NANOS);
         schedulerTick = schedule(TICK_NANOS, this::tickScheduler);
@@ -226,6 +213,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private void sampleLoad() {
         load = loadMeter.sample(System.nanoTime());
         scheduler.measured(load);
+        afterSample.run();
         schedule(Beat.nanosToNext(this), this::sampleLoad);
     }
 

@@ -39,33 +39,13 @@ class BacklogTest {
 
     @Test
     void connections() {
-        var server = new HttpServer(HttpLimits.forThisProcess(), null, new NodeMetrics());
-        server.serveWith(_ -> take());
-        CompletableFuture.supplyAsync(
-                        () -> server.bind(
-                                loop.eventLoop(),
-                                loop::eventLoop,
-                                loop.sockets().serverChannels(),
-                                address),
-                        loop::execute)
-                .join()
-                .syncUninterruptibly();
+        listen(_ -> take());
         assertTakenAtOnce(this::request);
     }
 
     @Test
-    void aMarkerFollowsEveryRequestThatHadArrivedOnEitherThread() {
-        var server = new HttpServer(HttpLimits.forThisProcess(), null, new NodeMetrics());
-        server.serveWith(_ -> taken++);
-        CompletableFuture.supplyAsync(
-                        () -> server.bind(
-                                loop.eventLoop(),
-                                loop::socketThread,
-                                loop.sockets().serverChannels(),
-                                address),
-                        loop::execute)
-                .join()
-                .syncUninterruptibly();
+    void aMarkerFollowsEveryRequestThatHadArrived() {
+        listen(_ -> taken++);
         var takenAtMarker = new CompletableFuture<Integer>();
         loop.execute(() -> {
             try {
@@ -90,6 +70,14 @@ class BacklogTest {
             client.send(new DatagramPacket(new byte[10], 10, address));
             return client;
         });
+    }
+
+    private void listen(HttpServer.Handler handler) {
+        var server = new HttpServer(loop.eventLoop(), loop, HttpLimits.forThisProcess(), null, new NodeMetrics());
+        server.serveWith(handler);
+        CompletableFuture.supplyAsync(() -> server.bind(loop.sockets().serverChannels(), address), loop::execute)
+                .join()
+                .syncUninterruptibly();
     }
 
     private Socket request() throws IOException {

@@ -1,0 +1,42 @@
+package dev.braid.gateway;
+
+import dev.braid.gateway.access.Role;
+import dev.braid.gateway.http.Exchange;
+import dev.braid.gateway.http.Request;
+import dev.braid.gateway.inlet.Inlet;
+import dev.braid.platform.Metrics;
+import io.netty.handler.codec.http.HttpHeaderNames;
+
+/** Lets in the batches that one loop reads. */
+final class BatchEndpoint {
+    private final Doorkeeper doorkeeper;
+    private final BatchIntake intake;
+
+    BatchEndpoint(NodeView node, Inlet inlet, Doorkeeper doorkeeper, Metrics metrics) {
+        this.doorkeeper = doorkeeper;
+        intake = new BatchIntake(node, inlet, metrics);
+    }
+
+    /** Of a request that is repeated, only what may have changed since is checked again. */
+    void serve(Exchange exchange) {
+        Request request = exchange.request();
+        Gateway.allowAnyOrigin(exchange);
+        Doorkeeper.Pass pass = doorkeeper.admit(exchange).require(Role.INGEST);
+        BatchHeaders headers = BatchHeaders.of(request, streamOf(request));
+        if (request.header(HttpHeaderNames.ORIGIN) == null)
+            request.routeRepeatsTo(repeat -> intake.serve(repeat, doorkeeper.admitAgain(repeat, pass), headers));
+        intake.serve(exchange, pass, headers);
+    }
+
+    void turnedAway(Exchange exchange) {
+        intake.turnedAway(exchange, streamOf(exchange.request()));
+    }
+
+    long oldestUntakenNanos() {
+        return intake.oldestUntakenNanos();
+    }
+
+    private static String streamOf(Request request) {
+        return request.path().get(2);
+    }
+}
