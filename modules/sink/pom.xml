@@ -9,6 +9,10 @@
   </parent>
   <artifactId>braid-sink</artifactId>
   <description>Delivers results to Kafka and PostgreSQL</description>
+  <properties>
+    <!-- The same as the parent's. Regression scripts read it here, to fetch a broker. -->
+    <kafka.version>4.4.0</kafka.version>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.braid</groupId>
