@@ -13,7 +13,7 @@ def logged_mb():
 def scenario(c):
     if not CONTROL:
         for command in ("qdisc add dev lo root handle 1: htb", "class add dev lo parent 1: classid 1:1 htb rate 100mbit quantum 60000",
-                        "filter add dev lo parent 1: protocol ip u32 match ip protocol 17 0xff flowid 1:1"):
+                        "filter add dev lo parent 1: protocol ip u32 match u32 0 0 flowid 1:1"):
             subprocess.run(["tc", *command.split()], check=True)
     time.sleep(12)
     until, before, began, answers = now() - 5000, logged_mb(), time.time(), []

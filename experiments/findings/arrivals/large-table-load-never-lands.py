@@ -14,7 +14,7 @@ def scenario(c):
     need(eventually(lambda: c.call("ams-1", "/v1/sql", "INSERT INTO notes VALUES (-1, '')")[0] == 200, 30), "no table")
     if not CONTROL:
         for command in ("qdisc add dev lo root handle 1: htb", "class add dev lo parent 1: classid 1:1 htb rate 100mbit quantum 60000",
-                        "filter add dev lo parent 1: protocol ip u32 match ip protocol 17 0xff flowid 1:1"):
+                        "filter add dev lo parent 1: protocol ip u32 match u32 0 0 flowid 1:1"):
             subprocess.run(["tc", *command.split()], check=True)
     time.sleep(5)
     before, began, answers = logged_mb(), time.time(), []

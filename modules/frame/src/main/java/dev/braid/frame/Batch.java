@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * relay's batch has other sources' rows too, so that whoever waits for the relay gets them.
  */
 public final class Batch {
-    /** As it is encoded, in which a null takes its column's full width. It must fit into one message between nodes. */
+    /** As it is encoded, in which a null takes its column's full width. Whoever decodes it holds it whole. */
     public static final int MAX_BYTES = 30 << 20;
 
     /** Bounds what a relay's batch expands to. */
@@ -62,7 +62,25 @@ public final class Batch {
         }
     }
 
+    /** Reads bytes of a batch that is on disk, on any thread. Null if they are damaged or gone. */
+    public interface Loader {
+        byte @Nullable [] load(int from, int until);
+    }
+
+    /** A batch that was on disk has expired or been damaged since it was found. */
+    public static final class Unreadable extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Unreadable() {
+            super("a large batch has expired or been damaged while it was being read");
+        }
+    }
+
+    /** Only the first ones, if there is a loader. */
     private final byte[] bytes;
+
+    private final int size;
+    private final @Nullable Loader loader;
     private final boolean relay;
     private final @Nullable Digest request;
     private final @Nullable OneOff oneOff;
@@ -77,6 +95,12 @@ public final class Batch {
     private Kin kin = Kin.NONE;
 
     private Batch(byte[] bytes) {
+        this(bytes, bytes.length, null);
+    }
+
+    private Batch(byte[] bytes, int size, @Nullable Loader loader) {
+        this.size = size;
+        this.loader = loader;
         this.bytes = bytes;
         var in = new WireReader(bytes);
         Marks marks = Marks.read(in);
@@ -87,7 +111,7 @@ public final class Batch {
         from = in.varint();
         until = from + in.varint();
         last = in.bool();
-        rowCount = in.bounded(in.remaining());
+        rowCount = in.bounded(size - in.position());
         columnsAt = in.position();
     }
 
@@ -200,6 +224,7 @@ public final class Batch {
     /** A batch for each source that has rows in this one: a one-off for each that is relayed, and then its own. */
     public List<Batch> parts() {
         if (!relay) return List.of(this);
+        if (isOnDisk()) return inMemory().parts();
         WireReader in = columns();
         int relayed = in.bounded(Integer.MAX_VALUE);
         checkRelayed(relayed);
@@ -209,8 +234,13 @@ public final class Batch {
         var parts = new ArrayList<Batch>(relayed + 1);
         for (int i = 0; i <= relayed; i++) {
             Head head = i == relayed ? head().of(in.text()) : new Head(in.text(), from, until, true, mark, null);
-            WireWriter out = head.write(false, in.bounded(Integer.MAX_VALUE), new WireWriter());
-            var part = new Batch(out.raw(in.bytes()).toBytes());
+            int rows = in.bounded(Integer.MAX_VALUE);
+            WireWriter out = head.write(false, rows, new WireWriter());
+            int length = in.bounded(in.remaining());
+            var columns = new WireReader(bytes, in.skip(length), length);
+            if (isStamped()) BatchColumns.replaceTimes(columns, rows, from, out);
+            var part = new Batch(
+                    out.raw(bytes, columns.position(), columns.remaining()).toBytes());
             part.whole = this;
             parts.add(part);
         }
@@ -227,12 +257,11 @@ public final class Batch {
         return withRest(head.write(relay, rowCount, new WireWriter()), columnsAt);
     }
 
-    /** The same one-off, with this time in every row. */
+    /** The same one-off, with this time in every row. Only its first bytes change: a relay's {@link #parts} take the time from there. */
     public Batch stampedAt(long millis) {
-        if (relay)
-            return relaying(parts().stream().map(part -> part.stampedAt(millis)).toList());
-        WireReader in = columns();
         var head = new Head(source, millis, millis + 1, true, Objects.requireNonNull(oneOff), request);
+        if (relay) return withRest(head.write(true, rowCount, new WireWriter()), columnsAt);
+        WireReader in = columns();
         WireWriter out = head.write(false, rowCount, new WireWriter());
         BatchColumns.replaceTimes(in, rowCount, millis, out);
         return withRest(out, in.position());
@@ -249,12 +278,27 @@ public final class Batch {
     }
 
     private WireReader columns() {
-        return new WireReader(bytes, columnsAt, bytes.length - columnsAt);
+        return new WireReader(bytes(), columnsAt, size - columnsAt);
     }
 
     /** Reads only the header of bytes that came from {@link #bytes()}. */
     public static Batch decode(byte[] bytes) {
         return new Batch(bytes);
+    }
+
+    /** A stored batch of which only the header is in memory. */
+    public static Batch onDisk(byte[] head, int size, Loader loader) {
+        return new Batch(head, size, loader);
+    }
+
+    /** If so, whatever needs its rows or bytes reads them anew, which is not for a node's loop, and may throw {@link Unreadable}. */
+    public boolean isOnDisk() {
+        return loader != null;
+    }
+
+    /** The same batch, with its bytes at hand. */
+    public Batch inMemory() {
+        return isOnDisk() ? new Batch(bytes()) : this;
     }
 
     /** Where a batch begins, from just the first of its bytes. */
@@ -306,13 +350,46 @@ public final class Batch {
     }
 
     public byte[] bytes() {
+        return loader == null ? bytes : bytes(0, size);
+    }
+
+    /** All of its bytes, or the first ones if it is on disk. */
+    public byte[] bytesInMemory() {
         return bytes;
+    }
+
+    /** A copy of some of its bytes. */
+    public byte[] bytes(int first, int end) {
+        if (loader == null) return Arrays.copyOfRange(bytes, first, end);
+        if (loader.load(first, end) instanceof byte[] loaded) return loaded;
+        throw new Unreadable();
+    }
+
+    /** About how much heap it takes together with its decoded rows. */
+    public long decodedBytes(Schema schema) {
+        long rowBytes = 0;
+        boolean hasTexts = false;
+        for (Field field : schema.fields()) {
+            hasTexts |= field.type().kind() == Type.Kind.VARCHAR;
+            rowBytes += switch (field.type().kind()) {
+                case BOOLEAN, BIGINT, DOUBLE, DECIMAL, TIMESTAMP -> 9;
+                case INET, CIDR -> 19;
+                case VARCHAR -> 45;
+            };
+        }
+        int copies = 1 + (hasTexts ? 1 : 0) + (relay ? 1 : 0);
+        return (long) copies * size + rowBytes * rowCount;
+    }
+
+    /** The length of its {@link #bytes()}. */
+    public int size() {
+        return size;
     }
 
     /** The name under which it is stored, within its stream. */
     public Digest digest() {
         Digest known = digest;
-        if (known == null) digest = known = Digest.of(bytes);
+        if (known == null) digest = known = Digest.of(bytes());
         return known;
     }
 

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /**
  * The rows of a batch that missed their own windows.
@@ -13,6 +14,8 @@ import java.util.TreeMap;
  * @param windows those windows, in order
  */
 public record LateRows(Batch batch, List<Long> windows) {
+    private static final int DIVIDED_BYTES = 8 << 20;
+
     /** Those of them whose own windows are before this one. */
     public LateRows before(long window) {
         return new LateRows(batch, windows.stream().filter(own -> own < window).toList());
@@ -23,8 +26,22 @@ public record LateRows(Batch batch, List<Long> windows) {
         return batch.parts().stream().map(part -> new LateRows(part, windows)).toList();
     }
 
-    /** The rows in batches of one window each, so that a long batch is decoded once and not for each of its windows. */
-    public static SortedMap<Long, List<Batch>> byWindow(List<LateRows> all, Schema schema) {
+    /**
+     * Hands over the rows in batches of one window each, so that a long batch is decoded once and not for each of its windows. Many rows
+     * are divided a part at a time, and a window may then come again.
+     */
+    public static void forEachWindow(List<LateRows> all, Schema schema, BiConsumer<Long, List<Batch>> action) {
+        long bytes = 0;
+        for (int first = 0, last = 0; last < all.size(); last++) {
+            bytes += all.get(last).batch.size();
+            if (bytes < DIVIDED_BYTES && last + 1 < all.size()) continue;
+            byWindow(all.subList(first, last + 1), schema).forEach(action);
+            first = last + 1;
+            bytes = 0;
+        }
+    }
+
+    private static SortedMap<Long, List<Batch>> byWindow(List<LateRows> all, Schema schema) {
         var batches = new TreeMap<Long, List<Batch>>();
         for (LateRows late : all)
             for (Batch part : late.batch.parts()) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +25,6 @@ final class ExportEndpoint {
 
     private static final int STEP_BYTES = 256 << 10;
 
-    /** The most that a decoded value takes, apart from a text's own bytes. */
-    private static final int BYTES_PER_VALUE = 20;
-
     private static final int HUGE_LINE_BYTES = 4 << 20;
 
     private final Backend backend;
@@ -34,7 +32,7 @@ final class ExportEndpoint {
     private final Loop loop;
 
     /**
-     * A page's size is known only once it is here, and it may be one batch of the largest size. Each site has its own places,
+     * A page's size is known only once it is here, and another trio's may be one batch of the largest size. Each site has its own places,
      * since a fetch keeps one for as long as it waits for a dead trio.
      */
     private final Map<String, ExportBudget> fetchesBySite = new HashMap<>();
@@ -93,6 +91,8 @@ final class ExportEndpoint {
         private final Queue<ExportOutcome.SavedBatch> page = new ArrayDeque<>();
         private ExportOutcome.@Nullable Pages pages;
 
+        /** The parts of the batch under way whose lines have yet to begin. */
+        private final Queue<ExportOutcome.SavedBatch> parts = new ArrayDeque<>();
         /** The rest of the line that is being sent. */
         private @Nullable ExportLine line;
 
@@ -136,6 +136,7 @@ final class ExportEndpoint {
             if (working || !(closed || reply.ready())) return;
             if (closed) {
                 page.clear();
+                parts.clear();
                 line = null;
             }
             working = true;
@@ -143,13 +144,17 @@ final class ExportEndpoint {
             if (closed || pages == null) working = false;
             else if (!doorkeeper.stillAdmits(pass))
                 fail(new Refusal(401, "the export is incomplete: the token is no longer valid"));
-            else if (line != null) encodeSome();
+            else if (isInABatch()) encodeSome();
             else if (page.isEmpty()) fetch(pages);
             else beginLine();
         }
 
+        private boolean isInABatch() {
+            return line != null || !parts.isEmpty();
+        }
+
         private void giveBack() {
-            if (line != null) return;
+            if (isInABatch()) return;
             long rows = ownRowBytes;
             long batches = page.isEmpty() ? ownPageBytes : 0;
             ownRowBytes = 0;
@@ -184,25 +189,18 @@ final class ExportEndpoint {
         }
 
         private long decodedBytes(ExportOutcome.SavedBatch saved) {
-            return saved.batch().bytes().length + (long) saved.batch().rowCount() * schema.size() * BYTES_PER_VALUE;
+            return saved.batch().decodedBytes(schema);
         }
 
         private void onPage(List<ExportOutcome.SavedBatch> batches) {
-            if (!batches.stream().allMatch(saved -> saved.batch().fits(schema))) {
-                fail(new Refusal(
-                        503, "the export is incomplete: the stream has gained a column since this node began it"));
-                return;
-            }
-
             ownPageBytes = batches.stream()
-                    .mapToLong(saved -> saved.batch().bytes().length)
+                    .mapToLong(saved ->
+                            saved.batch().isOnDisk() ? 0 : saved.batch().size())
                     .sum();
             pageBytes.take(ownPageBytes);
             // A late try at stamping a one-off got no receipt, and another took its place.
             for (ExportOutcome.SavedBatch saved : batches)
-                if (!saved.batch().isStamped() || saved.lateWindows().isEmpty())
-                    for (Batch part : saved.batch().parts())
-                        page.add(new ExportOutcome.SavedBatch(part, saved.lateWindows(), saved.arrived()));
+                if (!saved.batch().isStamped() || saved.lateWindows().isEmpty()) page.add(saved);
             if (batches.isEmpty()) reply.end();
             carryOn();
         }
@@ -220,31 +218,46 @@ final class ExportEndpoint {
         }
 
         private void encodeSome() {
-            loop.offload(Loop.Priority.EXPORT, this::encode, pieces -> {
+            var pieces = new ArrayList<byte[]>();
+            loop.offload(Loop.Priority.EXPORT, () -> encode(pieces), problem -> {
                 pieces.forEach(reply::write);
-                reply.flush();
-                carryOn();
+                if (problem.isPresent()) fail(new Refusal(503, "the export is incomplete: " + problem.get()));
+                else {
+                    reply.flush();
+                    carryOn();
+                }
             });
         }
 
-        /** Off the loop, which leaves the page and the line alone while this export is working. */
-        private List<byte[]> encode() {
-            var pieces = new ArrayList<byte[]>();
+        /** Off the loop, which leaves the page and the line alone while this export is working. Returns what stops the export. */
+        private Optional<String> encode(List<byte[]> pieces) {
             int bytes = 0;
             do {
+                Optional<String> problem = isInABatch() ? Optional.empty() : divide(page.remove());
+                if (problem.isPresent()) return problem;
                 ExportLine current = line;
                 if (current == null) {
-                    ExportOutcome.SavedBatch saved = page.remove();
-                    current = new ExportLine(saved.batch(), schema, saved.lateWindows(), saved.arrived());
+                    ExportOutcome.SavedBatch part = parts.remove();
+                    current = new ExportLine(part.batch(), schema, part.lateWindows(), part.arrived());
                 }
                 pieces.add(current.next(STEP_BYTES));
                 bytes += pieces.getLast().length;
                 line = current.isDone() ? null : current;
-            } while (line == null
-                    && bytes < STEP_BYTES
-                    && !page.isEmpty()
-                    && decodedBytes(page.element()) <= STEP_BYTES);
-            return pieces;
+            } while (bytes < STEP_BYTES
+                    && (isInABatch() || (!page.isEmpty() && decodedBytes(page.element()) <= STEP_BYTES)));
+            return Optional.empty();
+        }
+
+        private Optional<String> divide(ExportOutcome.SavedBatch saved) {
+            try {
+                Batch batch = saved.batch().inMemory();
+                if (!batch.fits(schema)) return Optional.of("the stream has gained a column since this node began it");
+                for (Batch part : batch.parts())
+                    parts.add(new ExportOutcome.SavedBatch(part, saved.lateWindows(), saved.arrived()));
+                return Optional.empty();
+            } catch (Batch.Unreadable e) {
+                return Optional.of(String.valueOf(e.getMessage()));
+            }
         }
 
         private void carryOnSoon() {

@@ -7,6 +7,7 @@ import dev.braid.ingest.closing.Forwarded;
 import dev.braid.ingest.closing.ReadThrough;
 import dev.braid.ingest.closing.Soundness;
 import dev.braid.ingest.link.Calls;
+import dev.braid.ingest.store.Content;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
 import dev.braid.wire.WireReader;
@@ -33,18 +34,24 @@ final class Forwarding {
     private static final long STAMP_NANOS = 10_000_000_000L;
 
     private static final long SAVE_NANOS = 3_000_000_000L, EXPORT_NANOS = 6_000_000_000L, PAGE_NANOS = 15_000_000_000L;
+    /** Lets the member copy a batch over a link of 8 Mbit/s. Over a slower one it goes on, and a resend finds the pieces there. */
+    private static final long COPY_NANOS_PER_BYTE = 1000;
+
     private static final long MAX_FORWARDED_BYTES = 40 << 20;
     private static final int FORWARDING_OVERHEAD_BYTES = 2048;
 
     /** The least recently read export is forgotten beyond this, and its reader fails. */
     private static final int MAX_OPEN_EXPORTS = 64;
 
+    final Parcels parcels;
     private final Loop loop;
     private final Calls calls;
     private final ReadThrough readThrough;
     private final Map<NodeId, Contact> contacts = new HashMap<>();
     private final LinkedHashMap<Long, ExportOutcome.Pages> exports = new LinkedHashMap<>(16, 0.75f, true);
 
+    /** The large batch that ended the last page of each of those, if one did. It is on disk. */
+    private final Map<Long, Batch> lastLarge = new HashMap<>();
     /** By trio, oldest first. A batch that the trio stamps is left out, since it may be waiting for a seal. */
     private final Map<String, SequencedSet<Save>> unanswered = new HashMap<>();
 
@@ -55,6 +62,7 @@ final class Forwarding {
         this.loop = loop;
         this.readThrough = readThrough;
         this.calls = calls;
+        parcels = new Parcels(loop, calls);
     }
 
     void save(Trio trio, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
@@ -76,15 +84,20 @@ final class Forwarding {
     void serveSave(TrioMember member, WireReader in, Consumer<WireWriter> reply) {
         long arrivedNanos = loop.nanos() - readThrough.lagNanos();
         String stream = in.text();
-        Batch batch = Batch.decode(in.bytes());
+        boolean isParcel = in.bool();
+        Batch batch = isParcel ? parcels.take(in.i64()) : Batch.decode(in.bytes());
+        int heldBytes = isParcel && batch != null ? batch.size() : 0;
+        Consumer<SaveOutcome> answer = outcome -> {
+            parcels.release(heldBytes);
+            reply.accept(Outcomes.write(outcome).varint(loop.nanos() - arrivedNanos));
+        };
+        if (batch == null) {
+            answer.accept(new SaveOutcome.Unavailable("the batch was lost on its way to its trio"));
+            return;
+        }
         var forwarded = new Forwarded(in.varint());
         int failoverMillis = in.bounded(Ingest.MOST_FAILOVER_MILLIS);
-        member.save(
-                stream,
-                batch.with(Batch.Kin.read(in)),
-                failoverMillis,
-                forwarded,
-                outcome -> reply.accept(Outcomes.write(outcome).varint(loop.nanos() - arrivedNanos)));
+        member.save(stream, batch.with(Batch.Kin.read(in)), failoverMillis, forwarded, answer);
     }
 
     void export(Trio trio, String stream, long first, long last, boolean withArrivals, Consumer<ExportOutcome> reply) {
@@ -95,7 +108,8 @@ final class Forwarding {
         member.export(in.text(), in.i64(), in.i64(), in.bool(), outcome -> {
             long id = loop.random().nextLong();
             if (outcome instanceof ExportOutcome.Pages pages) exports.put(id, pages);
-            if (exports.size() > MAX_OPEN_EXPORTS) exports.pollFirstEntry();
+            if (exports.size() > MAX_OPEN_EXPORTS)
+                lastLarge.remove(exports.pollFirstEntry().getKey());
             reply.accept(Outcomes.write(outcome, id));
         });
     }
@@ -109,10 +123,18 @@ final class Forwarding {
         else
             pages.next(
                     batches -> {
+                        lastLarge.remove(id);
                         if (batches.isEmpty()) exports.remove(id);
+                        else if (batches.getLast().batch().isOnDisk())
+                            lastLarge.put(id, batches.getLast().batch());
                         reply.accept(new WireWriter().bool(true).list(batches, Outcomes::write));
                     },
                     failed);
+    }
+
+    void serveRange(WireReader in, Consumer<WireWriter> reply) {
+        if (lastLarge.get(in.i64()) instanceof Batch batch) parcels.serve(batch, in, reply);
+        else reply.accept(new WireWriter());
     }
 
     private void export(Trio trio, int tried, WireWriter request, Consumer<ExportOutcome> reply) {
@@ -132,15 +154,38 @@ final class Forwarding {
     }
 
     private ExportOutcome.Pages remotePages(NodeId member, Trio trio, long id) {
+        var target = new Calls.Target(member, trio.name(), Messenger.Priority.CATCH_UP, PAGE_NANOS);
         return (page, failed) -> calls.call(
-                new Calls.Target(member, trio.name(), Messenger.Priority.CATCH_UP, PAGE_NANOS),
+                target,
                 Calls.Request.EXPORT_PAGE,
                 new WireWriter().i64(id),
                 in -> {
-                    if (in.bool()) page.accept(in.list(Outcomes::readSavedBatch));
+                    if (in.bool()) complete(in.list(Outcomes::readSavedBatch), target, id, page, failed);
                     else failed.accept(in.text());
                 },
                 () -> failed.accept(member + " stopped answering"));
+    }
+
+    /** Fetches the page's last batch, if that came without its rows. */
+    private void complete(
+            List<ExportOutcome.SavedBatch> batches,
+            Calls.Target member,
+            long export,
+            Consumer<List<ExportOutcome.SavedBatch>> page,
+            Consumer<String> failed) {
+        if (batches.isEmpty() || !batches.getLast().batch().isOnDisk()) {
+            page.accept(batches);
+            return;
+        }
+        var whole = new ArrayList<>(batches);
+        ExportOutcome.SavedBatch last = whole.removeLast();
+        parcels.fetch(member, export, last.batch().size(), batch -> {
+            if (batch == null) failed.accept(member.node() + " could not send a large batch");
+            else {
+                whole.add(new ExportOutcome.SavedBatch(batch, last.lateWindows(), last.arrived()));
+                page.accept(whole);
+            }
+        });
     }
 
     private Contact contact(NodeId member) {
@@ -197,17 +242,52 @@ final class Forwarding {
 
         void askNext() {
             NodeId member = takeUntried();
-            Contact contact = contact(member);
             int thisAttempt = ++attempt;
+            if (batch.size() <= Content.LARGE_BYTES) {
+                ask(
+                        member,
+                        thisAttempt,
+                        new WireWriter(batch.size() + 64)
+                                .text(stream)
+                                .bool(false)
+                                .bytes(batch.bytes()));
+                return;
+            }
+            long id = loop.random().nextLong();
+            parcels.send(
+                    new Calls.Target(member, trio.name(), Messenger.Priority.LIVE, SAVE_NANOS), id, batch, result -> {
+                        switch (result) {
+                            case DONE ->
+                                ask(
+                                        member,
+                                        thisAttempt,
+                                        new WireWriter().text(stream).bool(true).i64(id));
+                            case NO_ROOM ->
+                                answered(
+                                        thisAttempt,
+                                        new SaveOutcome.Overloaded(
+                                                "too many large batches are on their way to trio " + trio.name()));
+                            case FAILED -> answered(thisAttempt, silence());
+                        }
+                    });
+        }
+
+        private SaveOutcome silence() {
+            return new SaveOutcome.Unavailable("trio " + trio.name() + " doesn't answer");
+        }
+
+        private void ask(NodeId member, int thisAttempt, WireWriter request) {
+            if (ended) return;
+            Contact contact = contact(member);
             long askedNanos = loop.nanos();
-            WireWriter request = new WireWriter(batch.bytes().length + 64)
-                    .text(stream)
-                    .bytes(batch.bytes())
-                    .varint((askedNanos - arrivedNanos + contact.transitNanos) / 1_000_000);
+            request.varint((askedNanos - arrivedNanos + contact.transitNanos) / 1_000_000);
             batch.kin().write(request.varint(failoverMillis));
             calls.call(
                     new Calls.Target(
-                            member, trio.name(), Messenger.Priority.LIVE, repeatable ? SAVE_NANOS : STAMP_NANOS),
+                            member,
+                            trio.name(),
+                            Messenger.Priority.LIVE,
+                            (repeatable ? SAVE_NANOS : STAMP_NANOS) + COPY_NANOS_PER_BYTE * batch.size()),
                     Calls.Request.SAVE,
                     request,
                     in -> {
@@ -218,8 +298,7 @@ final class Forwarding {
                         contact.shunnedUntilNanos = contact.heardNanos + (unable ? SHUN_NANOS : 0);
                         answered(thisAttempt, outcome);
                     },
-                    () -> answered(
-                            thisAttempt, new SaveOutcome.Unavailable("trio " + trio.name() + " doesn't answer")));
+                    () -> answered(thisAttempt, silence()));
             if (repeatable && !untried.isEmpty()) watch(contact, askedNanos);
         }
 

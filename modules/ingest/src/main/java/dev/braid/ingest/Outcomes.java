@@ -1,6 +1,7 @@
 package dev.braid.ingest;
 
 import dev.braid.frame.Batch;
+import dev.braid.overlay.Messenger;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.List;
@@ -69,14 +70,19 @@ final class Outcomes {
     }
 
     static void write(WireWriter out, ExportOutcome.SavedBatch saved) {
-        out.bytes(saved.batch().bytes()).list(saved.lateWindows(), WireWriter::varint);
+        out.bytes(saved.batch().bytesInMemory())
+                .varint(saved.batch().size())
+                .list(saved.lateWindows(), WireWriter::varint);
         out.bool(saved.arrived().isPresent());
         saved.arrived().ifPresent(out::varint);
     }
 
+    /** A batch that is on the writer's disk comes with only its header. */
     static ExportOutcome.SavedBatch readSavedBatch(WireReader in) {
+        byte[] bytes = in.bytes();
+        int size = in.bounded(Messenger.MAX_MESSAGE_BYTES);
         return new ExportOutcome.SavedBatch(
-                Batch.decode(in.bytes()),
+                size == bytes.length ? Batch.decode(bytes) : Batch.onDisk(bytes, size, (_, _) -> null),
                 in.list(WireReader::varint),
                 in.bool() ? OptionalLong.of(in.varint()) : OptionalLong.empty());
     }

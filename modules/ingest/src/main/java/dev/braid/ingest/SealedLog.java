@@ -9,7 +9,8 @@ import java.util.function.LongUnaryOperator;
 /** A trio's decided windows, which are the same at every member for ever. */
 public interface SealedLog {
     /**
-     * One stream's part of a sealed window. Each batch has one source's rows, and may reach into other windows.
+     * One stream's part of a sealed window. Batches may reach into other windows. Each has one source's rows, unless it is so
+     * large that it {@linkplain Batch#isOnDisk stays on disk}.
      *
      * @param arrivals the late rows that arrived in this window. Each arrives once, after its own window.
      * @param missingSources how many sources were given up on in this window

@@ -5,6 +5,7 @@ import dev.braid.ingest.copy.Fetcher;
 import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.seal.Seal;
+import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Page;
@@ -93,7 +94,7 @@ final class Stamper {
                                     : outcome));
     }
 
-    /** Each further try is stamped further ahead, so that even a batch that takes a second to copy gets in. */
+    /** A further try of a large batch shares the pieces of the first. Each is stamped further ahead, for a trio that is slow. */
     private void saveUnkeyed(Batch batch, long leadMillis, Saver saver, Consumer<SaveOutcome> reply) {
         long stamp = Math.max(peers.siteMillis(), Windows.startMillis(ledger.closedBefore())) + leadMillis;
         saver.save(batch.stampedAt(stamp), outcome -> {
@@ -139,8 +140,11 @@ final class Stamper {
         private final long formerId;
         private final long presentId;
         private final long arrivalWindow = Windows.of(peers.siteMillis());
-        private final long deadlineNanos = loop.nanos() + TIMEOUT_NANOS;
+        private long deadlineNanos = loop.nanos() + TIMEOUT_NANOS;
         private long triedWindow;
+        /** The first try of a large batch takes as long as its pieces do. */
+        private boolean copyingPieces;
+
         private boolean answered;
 
         Keyed(String stream, Batch keyed, Saver saver, Consumer<SaveOutcome> reply) {
@@ -153,7 +157,8 @@ final class Stamper {
 
         void step() {
             if (answered) return;
-            if (indexSeals()) {
+            if (copyingPieces) deadlineNanos = loop.nanos() + TIMEOUT_NANOS;
+            else if (indexSeals()) {
                 Counted counted = countedIn.getOrDefault(presentId, countedIn.get(formerId));
                 if (counted == null) tryFirstUnsealed();
                 else answerAs(counted);
@@ -167,15 +172,17 @@ final class Stamper {
             var receipt = new SaveOutcome.Saved(List.of(), Windows.endMillis(counted.window));
             if (batch.request() == null) answer(receipt);
             else if (store.find(counted.window, counted.key) instanceof Entry entry
-                    && store.read(entry) instanceof byte[] bytes) answer(receipt.of(Batch.decode(bytes), batch));
+                    && store.content(entry) instanceof Content held) answer(receipt.of(store.batch(held), batch));
             else fetcher.want(counted.window, List.of(counted.key));
         }
 
         private void tryFirstUnsealed() {
             long window = ledger.sealedBefore();
             if (window < arrivalWindow || window < ledger.closedBefore() || window == triedWindow) return;
+            copyingPieces = triedWindow == 0 && batch.size() > Content.LARGE_BYTES;
             triedWindow = window;
             saver.save(batch.stampedAt(Windows.endMillis(window) - 1), outcome -> {
+                copyingPieces = false;
                 if (!(outcome instanceof SaveOutcome.Saved)) answer(outcome);
             });
         }

@@ -323,6 +323,9 @@ public final class TrioIngest implements Ingest {
             case COMPARE -> reply.accept(member.compare(in));
             case LIST -> reply.accept(member.pages.list(in));
             case PULL -> member.pages.pull(in, reply);
+            case PIECE -> member.servePiece(in, reply);
+            case PARCEL -> reply.accept(forwarding.parcels.receive(in));
+            case EXPORT_RANGE -> forwarding.serveRange(in, reply);
             case SAVE -> forwarding.serveSave(member, in, reply);
             case READ_THROUGH -> readThrough.refresh(() -> reply.accept(forwarding.testify(trio, member.soundness())));
             case FENCE -> member.fencing.answer(from, reply);

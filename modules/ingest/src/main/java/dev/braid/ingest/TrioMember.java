@@ -27,6 +27,7 @@ import dev.braid.ingest.copy.CopyReconciler;
 import dev.braid.ingest.copy.Fetcher;
 import dev.braid.ingest.copy.PageServer;
 import dev.braid.ingest.copy.ParsedBodies;
+import dev.braid.ingest.copy.Transfers;
 import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
@@ -50,7 +51,9 @@ import dev.braid.ingest.serve.Intake;
 import dev.braid.ingest.serve.Lateness;
 import dev.braid.ingest.serve.Receipts;
 import dev.braid.ingest.serve.SealedWindows;
+import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Label;
+import dev.braid.ingest.store.Piece;
 import dev.braid.ingest.store.Scrubber;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
@@ -108,6 +111,7 @@ final class TrioMember implements Peer.Handler {
     private final Polls polls;
     private final Closer closer;
     private final CopyReconciler reconciler;
+    private final Transfers transfers;
     private final Fetcher fetcher;
     private final Agreement agreement;
     private final Disputes disputes;
@@ -160,7 +164,8 @@ final class TrioMember implements Peer.Handler {
         disputes = new Disputes(loop, pulse, store, peers, new Disputing());
         endorsements = new Endorsements(store, peers, disputes);
         admission = new Admission(store, ledger, roster, peers, disputes);
-        reconciler = new CopyReconciler(platform, calls, name, store, admission, pulse);
+        transfers = new Transfers(loop, pulse, calls, name, store, admission);
+        reconciler = new CopyReconciler(platform, calls, name, store, admission, transfers, pulse);
         fetcher = new Fetcher(loop, pulse, peers, store, reconciler);
         refill = new Refill(peers, store, ledger);
         history = new HistoryMerge(loop, peers, ledger, reconciler, refill);
@@ -170,7 +175,7 @@ final class TrioMember implements Peer.Handler {
         recovery = new Recovery(loop, peers, store, ledger, roster, agreement, reconciler, history, fencing, refill);
         forwarders = new Forwarders(calls, name, readThrough);
         witness = new RequestWitness(peers, ledger, roster, peerWatch);
-        polls = new Polls(peers, pulse, roster, witness, forwarders, admission::supply);
+        polls = new Polls(peers, pulse, roster, witness, forwarders, admission::supply, transfers::isBringing);
         var outages = new OutageDetector(roster, this::isIndexNearlyFull);
         grace = new GracePeriod(loop, pulse, peers, ledger, roster, peerWatch, witness, polls, outages);
         closer = new Closer(loop, pulse, peers, ledger, roster, agreement, peerWatch, polls, grace);
@@ -286,9 +291,9 @@ final class TrioMember implements Peer.Handler {
         if (grace.isRunning()) pulse.wake();
     }
 
-    private void saveNotice(Label notice, byte[] bytes, Consumer<SaveOutcome> reply) {
-        intake.saveNotice(notice, bytes, reply);
-        ticker.took();
+    private void saveNotice(Label notice, Content content, Consumer<SaveOutcome> reply) {
+        intake.saveNotice(notice, content, reply);
+        store.log().urgentBarrier();
     }
 
     /** Whether a comparison with the peers could miss records of a window that were once on two disks. */
@@ -357,6 +362,12 @@ final class TrioMember implements Peer.Handler {
         peer.receive(envelope);
     }
 
+    void servePiece(WireReader request, Consumer<WireWriter> reply) {
+        Piece piece = Piece.read(request);
+        receipts.noteAskedFor(piece);
+        pages.piece(piece, request, reply);
+    }
+
     WireWriter compare(WireReader request) {
         return pages.compare(request, history.isWhole());
     }
@@ -378,13 +389,14 @@ final class TrioMember implements Peer.Handler {
 
     @Override
     public void opened(Peer peer) {
-        copies[peer.slot()] = new Copies(peer, admission, store.log(), disputes, agreement::onTimeFrom);
+        copies[peer.slot()] = new Copies(peer, admission, transfers, store.log(), disputes, agreement::onTimeFrom);
         recovery.greet(peer);
         receipts.forget(peer);
     }
 
     @Override
     public void closed(Peer peer) {
+        copies[peer.slot()].end();
         recovery.forget(peer);
         fencing.forget(peer);
         refill.forget(peer);
@@ -402,6 +414,10 @@ final class TrioMember implements Peer.Handler {
         switch (item) {
             case GREETING -> recovery.receive(peer, Greeting.read(in));
             case COPY -> copiesFrom(peer).receive(in, recovery.mayStore());
+            case NOTICE -> {
+                copies[peer.slot()].receive(in, recovery.mayStore());
+                store.log().urgentBarrier();
+            }
             case REPEAT -> copiesFrom(peer).receiveRepeat(in, recovery.mayStore());
             case SAVED -> copies[peer.slot()].receiveSaved(in);
             case HELD -> receipts.receiveHeld(peer, in);
@@ -412,7 +428,7 @@ final class TrioMember implements Peer.Handler {
             case DECIDED -> agreement.receiveDecided(peer, in.varint(), Seal.read(in));
             case ASK_FOR_KEYS -> agreement.receiveAskForKeys(peer, in.varint());
             case POLL -> polls.receivePoll(peer, in);
-            case SPARE -> admission.receiveSpare(in, recovery.isReady());
+            case SPARE -> copies[peer.slot()].receiveSpare(in, recovery.isReady());
             case FENCE -> fencing.receive(peer, in);
             case REACH -> {
                 if (refill.receive(peer, in)) history.due(peer);
@@ -444,6 +460,7 @@ final class TrioMember implements Peer.Handler {
         recovery.step();
         refill.step();
         peerWatch.step(isStoring());
+        transfers.step();
         for (Peer peer : peers) if (peer.isOpen()) copies[peer.slot()].step();
         endorsements.step();
         if (recovery.isReady()) {
@@ -464,7 +481,7 @@ final class TrioMember implements Peer.Handler {
 
     /** Whether no timeout can come due before the next event. */
     private boolean isCalm() {
-        if (!receipts.isIdle() || store.log().isSyncing()) return false;
+        if (!receipts.isIdle() || !transfers.isIdle() || store.log().isSyncing()) return false;
         if (!isStoring() || !history.isIdle() || !announcer.isIdle() || grace.isWatchful()) return false;
         for (Peer peer : peers)
             if (!peer.isSettled() || peer.status().syncedSealsBefore() > ledger.sealedBefore()) return false;

@@ -18,6 +18,9 @@ final class Wires {
     private static final long RETRY_NANOS = 40_000_000, PATIENCE_NANOS = 3_000_000_000L;
 
     long delayNanos = 200_000;
+    /** Above zero, each message waits for those ahead of it on its link. */
+    long nanosPerByte;
+
     double lossShare;
     double garbleShare;
     long messages;
@@ -33,6 +36,7 @@ final class Wires {
     private final World world;
     private final SplittableRandom random;
     private final Map<NodeId, Messenger.Handler> handlers = new HashMap<>();
+    private final Map<List<NodeId>, Long> busyUntilNanos = new HashMap<>();
     private final Set<List<NodeId>> cuts = new HashSet<>();
 
     Wires(World world) {
@@ -61,7 +65,9 @@ final class Wires {
                 bytes += message.length;
                 largestSeenBytes = Math.max(largestSeenBytes, message.length);
                 if (message.length > largestBytes.getOrDefault(self, Integer.MAX_VALUE)) return true;
-                if (random.nextDouble() >= lossShare) carry(self, to, garbled(message), world.nanos());
+                if (random.nextDouble() < lossShare) return true;
+                if (nanosPerByte == 0) carry(self, to, garbled(message), world.nanos());
+                else queue(self, to, message);
                 return true;
             }
 
@@ -70,6 +76,13 @@ final class Wires {
                 return 2 * delayNanos;
             }
         };
+    }
+
+    private void queue(NodeId from, NodeId to, byte[] message) {
+        long sentNanos = Math.max(world.nanos(), busyUntilNanos.getOrDefault(List.of(from, to), world.nanos()))
+                + nanosPerByte * message.length;
+        busyUntilNanos.put(List.of(from, to), sentNanos);
+        world.afterNanos(sentNanos - world.nanos(), () -> carry(from, to, message, sentNanos));
     }
 
     private byte[] garbled(byte[] message) {

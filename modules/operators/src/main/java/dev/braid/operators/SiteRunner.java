@@ -29,7 +29,7 @@ public interface SiteRunner {
         throw new UnsupportedOperationException("this stage can't be divided");
     }
 
-    /** For tables: a frame for each window that has late rows, in order, as it would have been with those rows alone. */
+    /** For tables: one or more frames for each window that has late rows, as it would have been with those rows alone. */
     default List<byte[]> runLate(List<LateRows> arrivals) {
         throw new UnsupportedOperationException("this stage feeds no table");
     }

@@ -10,6 +10,9 @@ public interface Disk {
     /** Opens a file, and creates it if need be. */
     DiskFile open(String name);
 
+    /** Like {@link DiskFile#read}, on any thread and without an open file. One that doesn't exist gives no bytes. */
+    int read(String name, long position, byte[] buffer, int offset, int length);
+
     boolean exists(String name);
 
     /** The full names of the files under a directory, at any depth, sorted. */

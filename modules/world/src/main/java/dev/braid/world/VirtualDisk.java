@@ -123,6 +123,11 @@ public final class VirtualDisk {
         }
 
         @Override
+        public int read(String name, long position, byte[] buffer, int offset, int length) {
+            return files.get(name) instanceof VirtualFile file ? file.read(position, buffer, offset, length) : 0;
+        }
+
+        @Override
         public boolean exists(String name) {
             return files.containsKey(name);
         }

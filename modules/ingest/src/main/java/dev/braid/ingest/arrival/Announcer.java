@@ -5,6 +5,7 @@ import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.seal.Ledger;
+import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Mention;
@@ -31,17 +32,18 @@ public final class Announcer {
     /** What one member puts into one window, whose arrivals a reader holds all at once. */
     private static final int WINDOW_BYTES = 32 << 20;
 
-    private static final int NOTICE_BYTES = 1 << 20;
+    /** A notice of several batches is never large, so it is copied in one step. */
+    private static final int NOTICE_BYTES = Content.LARGE_BYTES * 3 / 4;
     /** The lines that a notice's mentions add to the index, which must fit into the room that any batch is allowed for that. */
     private static final int NOTICE_LINES = 64;
 
     private static final long FIRST_LEAD_MILLIS = 125;
-    private static final int LEAD_STEP_BYTES = 4 << 20, MOST_DOUBLINGS = 6;
+    private static final int MOST_DOUBLINGS = 6;
     private static final long TIMEOUT_NANOS = 2_500_000_000L;
 
     /** Takes a notice through what a one-off goes through. */
     public interface Saver {
-        void save(Label notice, byte[] bytes, Consumer<SaveOutcome> reply);
+        void save(Label notice, Content content, Consumer<SaveOutcome> reply);
     }
 
     /** Hears null once a batch is sure to arrive, and otherwise what to tell its source. */
@@ -96,15 +98,15 @@ public final class Announcer {
     }
 
     /** Whether a late batch has rows that should arrive. A late try at stamping has none, since another takes its place. */
-    public static boolean concerns(Label label, byte[] bytes) {
+    public boolean concerns(Label label, Content content) {
         if (Notice.is(label)) return false;
-        Batch batch = Batch.decode(bytes);
+        Batch batch = store.batch(content);
         return batch.rowCount() > 0 && !batch.isStamped();
     }
 
     /** Takes a batch that is on two disks, and safe from rivals. */
-    public void announce(Label batch, byte[] bytes, List<Long> lateWindows, Listener listener) {
-        var late = new Notice.Late(batch.key(), batch.from(), batch.until(), lateWindows, bytes);
+    public void announce(Label batch, Content content, List<Long> lateWindows, Listener listener) {
+        var late = new Notice.Late(batch.key(), batch.from(), batch.until(), lateWindows, content);
         fresh.add(new Pending(batch.source().stream(), late, listener, loop.nanos() + TIMEOUT_NANOS));
         pulse.wake();
     }
@@ -156,18 +158,15 @@ public final class Announcer {
         else if (arrival == null || !complete) stuck.add(batch);
         else if (batch.leadMillis > 0) return true;
         else if (!joinsAnother(batch, mentions)) {
-            batch.leadMillis = firstLeadMillis(batch, mentions.size());
+            batch.leadMillis = firstLeadMillis(mentions.size());
             return true;
         }
         return false;
     }
 
     /** A request may time out before it learns that its notice missed, so a resend goes on from the tries that the log shows. */
-    private static long firstLeadMillis(Pending batch, int missed) {
-        long copyingMillis = batch.late.bytes().length / LEAD_STEP_BYTES * FIRST_LEAD_MILLIS;
-        if (missed == 0) return copyingMillis;
-        // Each miss of a large batch costs every disk its size, so it is not tried in small steps.
-        return Math.max(FIRST_LEAD_MILLIS, 16 * copyingMillis) << Math.min(missed - 1, MOST_DOUBLINGS);
+    private static long firstLeadMillis(int missed) {
+        return missed == 0 ? 0 : FIRST_LEAD_MILLIS << Math.min(missed - 1, MOST_DOUBLINGS);
     }
 
     /** A batch that was sent twice, or to two members, waits for the notice that it has. */
@@ -177,8 +176,8 @@ public final class Announcer {
             if (underWay.get(mention.noticeId()) instanceof List<Pending> waiting) return waiting.add(batch);
             if (mention.window() < ledger.sealedBefore()) continue;
             if (store.find(mention.window(), Notice.key(mention.noticeId())) instanceof Entry notice
-                    && store.read(notice) instanceof byte[] bytes) {
-                save(notice.label(), bytes, List.of(batch));
+                    && store.content(notice) instanceof Content content) {
+                save(notice.label(), content, List.of(batch));
                 return true;
             }
         }
@@ -202,7 +201,7 @@ public final class Announcer {
     private static int endOfNotice(List<Pending> batches, int first) {
         long bytes = 0, lines = 0;
         for (int end = first; end < batches.size(); end++) {
-            bytes += batches.get(end).late.bytes().length;
+            bytes += batches.get(end).late.content().size();
             lines += batches.get(end).lines();
             if (end > first && (bytes > NOTICE_BYTES || lines > NOTICE_LINES)) return end;
         }
@@ -213,11 +212,11 @@ public final class Announcer {
         long window = Windows.of(stampMillis);
         List<Pending> batches = bytesByWindow.getOrDefault(window, 0L) < WINDOW_BYTES ? due : refuseBacklogs(due);
         if (batches.isEmpty()) return;
-        byte[] bytes = new Notice(
+        Content content = new Notice(
                         checkedBefore, batches.stream().map(batch -> batch.late).toList())
                 .encode();
-        bytesByWindow.merge(window, (long) bytes.length, Long::sum);
-        save(Notice.label(stream, loop.random().nextLong(), stampMillis), bytes, batches);
+        bytesByWindow.merge(window, (long) content.size(), Long::sum);
+        save(Notice.label(stream, loop.random().nextLong(), stampMillis), content, batches);
     }
 
     /**
@@ -233,10 +232,10 @@ public final class Announcer {
         return recent;
     }
 
-    private void save(Label notice, byte[] bytes, List<Pending> batches) {
+    private void save(Label notice, Content content, List<Pending> batches) {
         List<Pending> waiting = new ArrayList<>(batches);
         underWay.put(notice.key().low(), waiting);
-        saver.save(notice, bytes, outcome -> {
+        saver.save(notice, content, outcome -> {
             underWay.remove(notice.key().low());
             for (Pending batch : waiting) conclude(batch, notice, outcome);
         });
@@ -251,7 +250,7 @@ public final class Announcer {
             if (aheadMillis <= 0 || notice.firstWindow() == ledger.firstWindow()) batch.listener.announced(null);
             else loop.schedule(aheadMillis * 1_000_000, () -> batch.listener.announced(null));
         } else {
-            batch.leadMillis = Math.max(firstLeadMillis(batch, 1), 2 * batch.leadMillis);
+            batch.leadMillis = Math.max(FIRST_LEAD_MILLIS, 2 * batch.leadMillis);
             fresh.add(batch);
             pulse.wake();
         }

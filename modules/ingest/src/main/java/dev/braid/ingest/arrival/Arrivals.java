@@ -1,8 +1,8 @@
 package dev.braid.ingest.arrival;
 
-import dev.braid.frame.Batch;
 import dev.braid.frame.LateRows;
 import dev.braid.ingest.copy.Fetcher;
+import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Notice;
@@ -115,13 +115,13 @@ public final class Arrivals {
             store.preload(notices, PIECE_BYTES, priority, () -> {
                 int count = 0;
                 for (long size = 0; count < notices.size() && size < PIECE_BYTES; count++) {
-                    byte[] bytes = store.read(notices.get(count));
-                    if (bytes == null) {
+                    Content content = store.content(notices.get(count));
+                    if (content == null) {
                         stuck.run();
                         return;
                     }
-                    size += bytes.length;
-                    take(next, Notice.decode(bytes));
+                    size += content.size();
+                    take(next, Notice.decode(content));
                 }
                 if (count < notices.size()) load(next, notices.subList(count, notices.size()));
                 else load(next - 1);
@@ -132,7 +132,7 @@ public final class Arrivals {
             if (sealedIn == window) checkedBefore = Math.min(checkedBefore, notice.checkedBefore());
             for (Notice.Late late : notice.batches())
                 if (sealedIn < window) arrived.remove(late.key());
-                else arrived.put(late.key(), new LateRows(Batch.decode(late.bytes()), late.windows()));
+                else arrived.put(late.key(), new LateRows(store.batch(late.content()), late.windows()));
         }
     }
 }

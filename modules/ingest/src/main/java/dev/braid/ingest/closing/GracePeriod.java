@@ -134,7 +134,8 @@ public final class GracePeriod {
                 pending.isEmpty() ? new GraceVerdict(Rule.RELEASED, 0) : weigh(pending, nowMillis, timed);
         String example = (pending.isEmpty() ? uncovered : pending).getFirst().id.name();
         if (verdict.remainingMillis() <= 0) {
-            if (uncovered.stream().anyMatch(this::mayBeMissingFromAnEarlierSeal)) {
+            if (uncovered.stream()
+                    .anyMatch(source -> mayBeMissingFromAnEarlierSeal(source) || polls.isOnItsWay(source, window))) {
                 lookAt = Math.min(lookAt, availability.nowAt() + MARKER_MILLIS);
                 return null;
             }

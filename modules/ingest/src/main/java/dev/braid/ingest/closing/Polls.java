@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the peers what more they have from some sources, and for their evidence about them. Answers their polls too. */
@@ -40,12 +41,20 @@ public final class Polls {
     private final RequestWitness witness;
     private final ReadThrough readThrough;
     private final Spares spares;
+    private final BiPredicate<SourceId, Long> onItsWay;
     private final Forwarders forwarders;
     private final Side[] sides = {new Side(), new Side()};
     private boolean news;
 
     public Polls(
-            Peers peers, Pulse pulse, Roster roster, RequestWitness witness, Forwarders forwarders, Spares spares) {
+            Peers peers,
+            Pulse pulse,
+            Roster roster,
+            RequestWitness witness,
+            Forwarders forwarders,
+            Spares spares,
+            BiPredicate<SourceId, Long> onItsWay) {
+        this.onItsWay = onItsWay;
         this.peers = peers;
         this.pulse = pulse;
         this.roster = roster;
@@ -133,6 +142,11 @@ public final class Polls {
         if (said == null || answer.question.askedAt < source.idle.restartedAt()) return null;
         if (answer.question.askedAt >= source.triedAt) return said;
         return new Evidence(said.standing(), said.waitedMillis(), said.idleMillis(), 0, 0);
+    }
+
+    /** Whether a peer has a large batch of the source for this window, whose pieces are still coming. */
+    boolean isOnItsWay(Source source, long window) {
+        return onItsWay.test(source.id, window);
     }
 
     /** Whether a peer has lately sent all that it has for a window. */

@@ -8,6 +8,7 @@ import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.seal.Seal;
+import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Log;
@@ -116,8 +117,8 @@ public final class Admission {
      * @param taker who took it from its source, as the {@link Roster} numbers members
      * @return its entry here, or null if there is no room or the disk is stuck
      */
-    public @Nullable Entry keep(Label batch, byte[] bytes, int taker) {
-        return keep(batch, bytes, taker, null);
+    public @Nullable Entry keep(Label batch, Content content, int taker) {
+        return keep(batch, content, taker, null);
     }
 
     /** Like {@link #keep}, for a batch whose bytes the peer has left out. Null also if it isn't here. */
@@ -127,31 +128,25 @@ public final class Admission {
         if (held == null || store.isDamaged(batch.key())) return null;
         Label own = repeat(held.label(), batch, taker);
         if (own.equals(held.label())) return held;
-        return store.read(held) instanceof byte[] bytes && hasRoom(bytes, null) ? store.add(own, bytes) : null;
+        return store.content(held) instanceof Content content && hasRoom(content.roomBytes(), null)
+                ? store.add(own, content)
+                : null;
     }
 
     /** Sends a peer the batches of a window that go beyond where some sources have reached there. */
     public void supply(Peer peer, long window, Map<SourceId, Long> reaches) {
         for (Entry entry : store.batchesIn(window)) {
             Label label = entry.label();
-            byte[] bytes =
-                    label.until() > reaches.getOrDefault(label.source(), Long.MAX_VALUE) ? store.read(entry) : null;
-            if (bytes == null) continue;
-            label.write(peer.send(Item.SPARE));
-            peer.attach(bytes);
+            if (label.until() <= reaches.getOrDefault(label.source(), Long.MAX_VALUE)) continue;
+            if (store.content(entry) instanceof Content content) Copies.send(peer, Item.SPARE, label, content);
         }
     }
 
-    public void receiveSpare(WireReader in, boolean mayStore) {
-        Label label = Label.read(in);
-        byte[] bytes = in.bytes();
-        if (mayStore) adopt(label, bytes, Purpose.LIVE);
-    }
-
     /** Stores a record fetched from a peer, perhaps with the peer's on-time mark. False if there is no room. */
-    boolean adopt(Label label, byte[] bytes, Purpose purpose) {
+    boolean adopt(Label label, Content content, Purpose purpose) {
         if (label.lastWindow() < ledger.storedFrom()) return true;
-        if (label.kind() == Label.Kind.BATCH) return keep(label, bytes, Roster.UNKNOWN, purpose) != null;
+        if (label.kind() == Label.Kind.BATCH) return keep(label, content, Roster.UNKNOWN, purpose) != null;
+        byte[] bytes = content.head();
         if (label.kind() == Label.Kind.DISPUTE) return disputes.adopt(label, bytes);
         if (label.kind() == Label.Kind.VOTE) throw new MalformedException("a peer sent its own vote");
         if (label.kind() == Label.Kind.SEAL) Seal.read(new WireReader(bytes));
@@ -175,7 +170,7 @@ public final class Admission {
         return roster.repeat(held, sent, taker);
     }
 
-    private @Nullable Entry keep(Label batch, byte[] bytes, int taker, @Nullable Purpose fetchedFor) {
+    private @Nullable Entry keep(Label batch, Content content, int taker, @Nullable Purpose fetchedFor) {
         boolean inherit = fetchedFor == Purpose.MERGE;
         Entry held = store.find(batch.firstWindow(), batch.key());
         Label own = held == null ? null : held.label();
@@ -185,7 +180,7 @@ public final class Admission {
                                 && batch.marks().countsFrom() < own.marks().countsFrom()));
         if (own != null && taker != Roster.UNKNOWN) own = repeat(own, batch, taker);
         if (held != null && held.label().equals(own) && !inherits && !store.isDamaged(batch.key())) return held;
-        if (!hasRoom(bytes, fetchedFor)) return null;
+        if (!hasRoom(content.roomBytes(), fetchedFor)) return null;
         if (own == null)
             own = taker == Roster.SELF
                     ? roster.take(batch, peers.siteMillis())
@@ -202,14 +197,14 @@ public final class Admission {
                                     held == null ? Marks.NEVER : marks.awaitedFrom(),
                                     batch.marks().awaitedFrom())));
         }
-        Entry entry = store.add(own, bytes);
+        Entry entry = store.add(own, content);
         if (held == null) disputes.stored(own);
         return entry;
     }
 
-    private boolean hasRoom(byte[] batch, @Nullable Purpose fetchedFor) {
+    boolean hasRoom(int bytes, @Nullable Purpose fetchedFor) {
         if (isStuck()) return false;
-        int needed = batch.length + OVERHEAD_BYTES;
+        int needed = bytes + OVERHEAD_BYTES;
         boolean fits = mayUseHeadroom(fetchedFor)
                 ? store.log().hasRoomForAwaitedBatch(needed)
                 : leavesHeadroom(0) && store.log().hasRoomForBatch(needed);

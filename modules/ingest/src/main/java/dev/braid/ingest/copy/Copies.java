@@ -1,14 +1,17 @@
 package dev.braid.ingest.copy;
 
 import dev.braid.ingest.copy.Answers.Holding;
+import dev.braid.ingest.copy.CopyReconciler.Purpose;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.overlap.Disputes;
+import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Log;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +28,7 @@ public final class Copies {
 
     private final Peer peer;
     private final Admission admission;
+    private final Transfers transfers;
     private final Log log;
     private final ArrayDeque<Owed> owed = new ArrayDeque<>();
     private final Disputes disputes;
@@ -38,25 +42,64 @@ public final class Copies {
     /** Those whose receipts the peer has yet to tell of. It does within seconds. */
     private final ArrayDeque<Owed> answered = new ArrayDeque<>();
 
-    public Copies(Peer peer, Admission admission, Log log, Disputes disputes, ToLongFunction<Label> onTimeFrom) {
+    private boolean ended;
+
+    public Copies(
+            Peer peer,
+            Admission admission,
+            Transfers transfers,
+            Log log,
+            Disputes disputes,
+            ToLongFunction<Label> onTimeFrom) {
         this.onTimeFrom = onTimeFrom;
         this.disputes = disputes;
         this.peer = peer;
         this.admission = admission;
+        this.transfers = transfers;
         this.log = log;
         answers = new Answers(peer);
     }
 
-    public static void send(Peer peer, Label label, byte[] bytes) {
-        label.write(peer.send(Item.COPY));
-        peer.attach(bytes);
+    public static void send(Peer peer, Item item, Label label, Content content) {
+        WireWriter out = peer.send(item);
+        label.write(out);
+        content.write(out);
+    }
+
+    /** The session is over, so what the peer said in it may no longer take effect. */
+    public void end() {
+        ended = true;
     }
 
     /** A member that may not store yet fetches the batch when it merges. */
     public void receive(WireReader in, boolean mayStore) {
         Label label = readBatch(in);
-        byte[] bytes = in.bytes();
-        owe(mayStore ? admission.keep(label, bytes, peer.slot()) : null);
+        Content content = Content.read(in);
+        if (!mayStore) owe(null);
+        else if (content.isWhole()) owe(admission.keep(label, content, peer.slot()));
+        else receiveLarge(label, content);
+    }
+
+    /** The copies behind it are answered meanwhile. Once its pieces are here, the peer is asked for the copy again. */
+    private void receiveLarge(Label label, Content theirs) {
+        Entry held = admission.keepAgain(label, peer.slot());
+        owe(held);
+        if (held != null) return;
+        transfers.fetch(peer, label, theirs, null, own -> {
+            if (own != null && !ended && admission.keep(label, own, peer.slot()) != null)
+                peer.send(Item.LACKING).digest(label.key());
+        });
+    }
+
+    public void receiveSpare(WireReader in, boolean mayStore) {
+        Label label = readBatch(in);
+        Content content = Content.read(in);
+        if (!mayStore) return;
+        if (content.isWhole()) admission.adopt(label, content, Purpose.LIVE);
+        else
+            transfers.fetch(peer, label, content, Purpose.LIVE, own -> {
+                if (own != null && !ended) admission.adopt(label, own, Purpose.LIVE);
+            });
     }
 
     public void receiveRepeat(WireReader in, boolean mayStore) {

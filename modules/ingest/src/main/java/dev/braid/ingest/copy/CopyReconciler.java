@@ -3,6 +3,7 @@ package dev.braid.ingest.copy;
 import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Pulse;
+import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Page;
@@ -50,11 +51,15 @@ public final class CopyReconciler {
     /** Keeps the history from taking all of the loop and the disk. */
     private static final long HISTORY_PAUSE_NANOS = 10_000_000;
 
+    /** A batch whose pieces are still at the peer. */
+    private record Large(Label label, Content theirs) {}
+
     private final Loop loop;
     private final Calls calls;
     private final String trio;
     private final Store store;
     private final Admission admission;
+    private final Transfers transfers;
     private final Pulse pulse;
     private final Metrics.Counter fetched;
 
@@ -63,7 +68,15 @@ public final class CopyReconciler {
 
     private long peersKeepFrom;
 
-    public CopyReconciler(Platform platform, Calls calls, String trio, Store store, Admission admission, Pulse pulse) {
+    public CopyReconciler(
+            Platform platform,
+            Calls calls,
+            String trio,
+            Store store,
+            Admission admission,
+            Transfers transfers,
+            Pulse pulse) {
+        this.transfers = transfers;
         loop = platform.loop();
         this.calls = calls;
         this.trio = trio;
@@ -167,9 +180,12 @@ public final class CopyReconciler {
             var request = new WireWriter().varint(page).list(asked, WireWriter::digest);
             call(Calls.Request.PULL, request, in -> {
                 boolean room = true;
+                var large = new ArrayList<Large>();
                 while (room && in.bool()) {
-                    room = admission.adopt(Label.read(in), in.bytes(), purpose);
-                    fetched.add(1);
+                    Label label = Label.read(in);
+                    Content content = Content.read(in);
+                    if (content.isWhole()) room = adopt(label, content);
+                    else large.add(new Large(label, content));
                 }
                 store.log().barrier();
                 pulse.wake();
@@ -180,9 +196,29 @@ public final class CopyReconciler {
                 int covered = in.bounded(asked.size());
                 readOldestKept(in);
                 Runnable rest = () -> pull(page, keys.subList(covered, keys.size()), then);
-                if (purpose == Purpose.HISTORY) loop.schedule(HISTORY_PAUSE_NANOS, rest);
-                else rest.run();
+                transferEach(
+                        large.iterator(),
+                        purpose == Purpose.HISTORY ? () -> loop.schedule(HISTORY_PAUSE_NANOS, rest) : rest);
             });
+        }
+
+        private void transferEach(Iterator<Large> batches, Runnable then) {
+            if (!batches.hasNext()) {
+                then.run();
+                return;
+            }
+            Large batch = batches.next();
+            transfers.fetch(peer, batch.label, batch.theirs, purpose, own -> {
+                boolean stored = own != null && adopt(batch.label, own);
+                store.log().barrier();
+                if (stored) transferEach(batches, then);
+                else end(Result.FAILED);
+            });
+        }
+
+        private boolean adopt(Label label, Content content) {
+            fetched.add(1);
+            return admission.adopt(label, content, purpose);
         }
 
         void end(Result result) {

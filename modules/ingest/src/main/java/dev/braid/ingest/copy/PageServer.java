@@ -1,8 +1,10 @@
 package dev.braid.ingest.copy;
 
+import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Page;
+import dev.braid.ingest.store.Piece;
 import dev.braid.ingest.store.Store;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Digest;
@@ -80,15 +82,28 @@ public final class PageServer {
         store.preload(entries, REPLY_BYTES, Loop.Priority.INGEST, () -> reply.accept(records(window, keys)));
     }
 
+    /** Sends a piece of the large batch that the request goes on to name, if it is intact. */
+    public void piece(Piece piece, WireReader in, Consumer<WireWriter> reply) {
+        store.readPiece(
+                in.varint(),
+                in.digest(),
+                piece,
+                bytes -> reply.accept(
+                        bytes == null
+                                ? new WireWriter().bool(false)
+                                : new WireWriter(1 + bytes.length).bool(true).raw(bytes)));
+    }
+
     private WireWriter records(long window, List<Digest> keys) {
         var out = new WireWriter();
         int covered = 0;
-        while (covered < keys.size() && out.size() < REPLY_BYTES) {
+        for (long bytes = 0; covered < keys.size() && Math.max(bytes, out.size()) < REPLY_BYTES; ) {
             Entry entry = store.find(window, keys.get(covered++));
-            byte[] bytes = entry == null || entry.label().kind() == Label.Kind.VOTE ? null : store.read(entry);
-            if (entry == null || bytes == null) continue;
+            Content content = entry == null || entry.label().kind() == Label.Kind.VOTE ? null : store.content(entry);
+            if (entry == null || content == null) continue;
             entry.label().write(out.bool(true));
-            out.bytes(bytes);
+            content.write(out);
+            bytes += content.size();
         }
         return withOldestKept(out.bool(false).varint(covered));
     }

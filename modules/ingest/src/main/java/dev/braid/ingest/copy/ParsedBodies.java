@@ -4,6 +4,7 @@ import dev.braid.frame.Batch;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Store;
@@ -45,12 +46,13 @@ public final class ParsedBodies {
         remember(in.digest(), Place.read(in));
     }
 
-    /** Null unless the body is known and its batch is here. */
+    /** Null unless the body is known and its batch is here, and not in pieces. */
     public @Nullable Batch find(String stream, Digest fingerprint) {
         Place place = places.get(fingerprint);
         Entry entry = place == null ? null : store.find(place.window(), place.key());
-        byte[] bytes = entry == null || !entry.label().source().stream().equals(stream) ? null : store.read(entry);
-        return bytes == null ? null : Batch.decode(bytes);
+        Content content =
+                entry == null || !entry.label().source().stream().equals(stream) ? null : store.content(entry);
+        return content == null || !content.isWhole() ? null : Batch.decode(content.head());
     }
 
     private void remember(Digest fingerprint, Place place) {

@@ -23,7 +23,13 @@ public final class Calls {
         /** How far a node that forwards batches has read, and when it last lost a request. */
         READ_THROUGH,
         /** The fence of a peer that the asker shuts out. */
-        FENCE
+        FENCE,
+        /** Some bytes of a large batch. */
+        PIECE,
+        /** A range of a large batch that is about to be forwarded. */
+        PARCEL,
+        /** A range of the large batch that ended a page of an export. */
+        EXPORT_RANGE
     }
 
     /** Answers requests, at once or later or never. */

@@ -7,6 +7,8 @@ public enum Item {
     /** The sender's frontiers, promises and votes, first in every session. */
     GREETING(true),
     COPY(true, Pace.WITH_THE_BLOCK),
+    /** The copy of a notice. Its batches have waited for a tick already. */
+    NOTICE(true),
     /** The answers to the next so many copies, which are on the sender's disk unless it says otherwise. */
     HELD(false, Pace.OVERTAKING),
     /** Whether the next so many copies that were answered have had receipts with no late window. */
@@ -36,7 +38,7 @@ public enum Item {
     DISPUTE(false),
     /** A copy without its bytes, of a batch that the receiver probably has. */
     REPEAT(true, Pace.WITH_THE_BLOCK),
-    /** The sender lacks the bytes of such a copy. */
+    /** Asks for a copy again: the sender lacks the bytes of a repeat, or now has the pieces of a large batch. */
     LACKING(false, Pace.OVERTAKING),
     /** How far the sender has come in shutting a dead member out. */
     FENCE(false),

@@ -27,7 +27,6 @@ public final class Peer {
     private static final long QUIET_NANOS = 40_000_000, FAILED_NANOS = 600_000_000;
 
     private static final int MESSAGE_BYTES = 256 << 10;
-    private static final byte[] NO_TAIL = {};
 
     final PeerClock clock;
 
@@ -108,15 +107,6 @@ public final class Peer {
         return outbox.items.u8(item.ordinal());
     }
 
-    /** Ends a copy or a spare with its batch. A large one goes straight into its message, which leaves at once. */
-    public void attach(byte[] batch) {
-        if (batch.length < MESSAGE_BYTES) inOrder.items.bytes(batch);
-        else {
-            inOrder.items.varint(batch.length);
-            inOrder.send(batch);
-        }
-    }
-
     /** Whether items are waiting for the next tick. */
     public boolean hasBlock() {
         return inOrder.items.size() > 0;
@@ -174,12 +164,8 @@ public final class Peer {
         boolean isDue;
 
         void send() {
-            send(NO_TAIL);
-        }
-
-        void send(byte[] tail) {
             if (items.size() == 0) return;
-            if (link.isOpen()) link.send(clock, handler.status(), items, tail, demandsAnswer, 2 * handler.syncNanos());
+            if (link.isOpen()) link.send(clock, handler.status(), items, demandsAnswer, 2 * handler.syncNanos());
             clear();
         }
 

@@ -7,7 +7,6 @@ import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -82,20 +81,15 @@ final class PeerLink {
         return open;
     }
 
-    /**
-     * @param tail ends the last item
-     * @param workNanos how long the peer may need before it answers
-     */
-    void send(PeerClock clock, Status status, WireWriter items, byte[] tail, boolean demandsAnswer, long workNanos) {
+    /** @param workNanos how long the peer may need before it answers */
+    void send(PeerClock clock, Status status, WireWriter items, boolean demandsAnswer, long workNanos) {
         if (broken) return;
         ackOwed = false;
         WireWriter head = header(++sent).bool(demandsAnswer);
         clock.writeStamp(head);
         status.write(head);
-        int bytes = head.size() + items.size() + tail.length;
-        byte[] message = Arrays.copyOf(head.array(), bytes);
-        System.arraycopy(items.array(), 0, message, head.size(), items.size());
-        System.arraycopy(tail, 0, message, bytes - tail.length, tail.length);
+        byte[] message = head.toBytes(items.array(), items.size());
+        int bytes = message.length;
         unacknowledged.add(new Sent(
                 sent, nanos() + Math.min(workNanos, MOST_WORK_NANOS) + bytes * NANOS_PER_BYTE, demandsAnswer, bytes));
         bufferedBytes += bytes;

@@ -66,7 +66,7 @@ final class EarlierBatches implements ExportOutcome.Pages {
         var batches = new ArrayList<ExportOutcome.SavedBatch>();
         for (int size = 0; !queued.isEmpty() && size < Exports.PAGE_BYTES && batches.size() < Exports.PAGE_BATCHES; ) {
             batches.add(queued.remove());
-            size += batches.getLast().batch().bytes().length;
+            size += batches.getLast().batch().size();
         }
         return batches;
     }

@@ -1,6 +1,5 @@
 package dev.braid.ingest.serve;
 
-import dev.braid.frame.Batch;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.arrival.ArrivalIndex;
@@ -10,6 +9,7 @@ import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.recovery.HistoryMerge;
 import dev.braid.ingest.seal.Ledger;
+import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Page;
@@ -27,7 +27,9 @@ import java.util.function.Consumer;
 
 /** Reads a stream's saved batches back, once this member can vouch for the range. */
 public final class Exports {
-    static final int PAGE_BYTES = 256 << 10, PAGE_BATCHES = 512;
+    /** A large batch ends its page. */
+    static final int PAGE_BYTES = Content.LARGE_BYTES, PAGE_BATCHES = 512;
+
     private static final int MAX_UNSEALED_BATCHES = 4096;
     static final long RETRY_NANOS = 20_000_000, GIVE_UP_NANOS = 10_000_000_000L;
 
@@ -136,9 +138,9 @@ public final class Exports {
                         unsealedLateness.put(entry.label().key(), saved.lateWindows());
                     if (--unconfirmed == 0) reply.accept(unsealedLateness.size() == unsealed.size() ? this : notYet);
                 };
-                byte[] bytes = receipts.isOverloaded() ? null : store.read(entry);
-                if (bytes == null) confirmed.accept(new SaveOutcome.Unavailable(notYet.reason()));
-                else receipts.await(entry.label(), bytes, confirmed);
+                Content content = receipts.isOverloaded() ? null : store.content(entry);
+                if (content == null) confirmed.accept(new SaveOutcome.Unavailable(notYet.reason()));
+                else receipts.await(entry.label(), content, confirmed);
             }
             pulse.wake();
         }
@@ -150,11 +152,11 @@ public final class Exports {
 
         @Override
         public void next(Consumer<List<ExportOutcome.SavedBatch>> page, Consumer<String> failed) {
-            if (hasEndedOwnBatches) {
-                earlier.next(page, failed);
-                return;
-            }
-            long sinceNanos = loop.nanos();
+            if (hasEndedOwnBatches) earlier.next(page, failed);
+            else load(page, failed, loop.nanos());
+        }
+
+        private void load(Consumer<List<ExportOutcome.SavedBatch>> page, Consumer<String> failed, long sinceNanos) {
             if (queued.isEmpty()) queueNextPage();
             var entries = new ArrayList<Entry>();
             for (Label label : queued) {
@@ -208,7 +210,7 @@ public final class Exports {
                 long sinceNanos,
                 String reason) {
             if (loop.nanos() - sinceNanos > GIVE_UP_NANOS) failed.accept(reason);
-            else loop.schedule(RETRY_NANOS, () -> fill(page, failed, sinceNanos));
+            else loop.schedule(RETRY_NANOS, () -> load(page, failed, sinceNanos));
         }
 
         /** Peers that agree may all lack the same batches, so only the seals can show that some are gone. */
@@ -228,18 +230,18 @@ public final class Exports {
                         ? lateness.of(label, Long.MAX_VALUE)
                         : unsealedLateness.get(label.key());
                 Entry entry = store.find(Math.max(first, label.firstWindow()), label.key());
-                byte[] bytes = late == null || entry == null ? null : store.read(entry);
+                Content content = late == null || entry == null ? null : store.checkedContent(entry);
                 Disputes.Standing standing = disputes.standing(label);
                 Long arrived = arrivals.arrivalOf(label, Math.max(first, label.firstWindow()), wholeBefore);
-                if (late == null || bytes == null || arrived == null || standing == Disputes.Standing.DISPUTED) break;
+                if (late == null || content == null || arrived == null || standing == Disputes.Standing.DISPUTED) break;
                 // Whatever counts in a window is exported, so that a replay gives the same results.
                 if (standing == Disputes.Standing.LOST && late.size() > label.lastWindow() - label.firstWindow())
                     continue;
                 batches.add(new ExportOutcome.SavedBatch(
-                        Batch.decode(bytes),
+                        store.batch(content),
                         late,
                         arrived == ArrivalIndex.NONE ? OptionalLong.empty() : OptionalLong.of(arrived)));
-                size += bytes.length;
+                size += content.size();
             }
             return batches;
         }

@@ -14,6 +14,7 @@ import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.recovery.HistoryMerge;
 import dev.braid.ingest.seal.Ledger;
+import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Page;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a source's batch against the site's clock and the source's other batches, and stores it. */
@@ -37,11 +39,15 @@ public final class Intake {
     /** About 70 MB of index. Only while windows are held up does it come to that. */
     private static final int MAX_LIVE_ENTRIES = 400_000;
 
+    private static final int MAX_UNSYNCED_BYTES = 24 << 20;
+
     /** Each of these asks a peer about old windows. */
     private static final int MAX_VOUCHING = 64;
 
     /** The score rises while over a third of the requests are repeats. */
     private static final int REPEAT_WEIGHT = 2, HEDGED_SCORE = 100;
+
+    private static final String BEING_REPAIRED = "a batch that this one overlaps is being repaired";
 
     private final Loop loop;
     private final Pulse pulse;
@@ -57,6 +63,8 @@ public final class Intake {
     private Function<String, @Nullable StreamDefinition> streams = _ -> null;
     private int vouching;
     private int repeatScore;
+    /** Comparing a large batch takes as much memory as parsing it, so it is done for one at a time. */
+    private boolean comparingLarge;
 
     public Intake(
             Loop loop,
@@ -107,7 +115,7 @@ public final class Intake {
         Label label = Label.of(stream, streamDigest, batch);
         Batch.Kin kin = batch.kin();
         // A batch that was exported is on two members, which need not include this one.
-        if (kin.isEmpty()) save(label, batch.bytes(), false, reply);
+        if (kin.isEmpty()) save(label, Content.of(batch.bytes()), false, reply);
         else if (kin.savedAs() != null || history.isInDoubt(label.firstWindow()))
             vouchFirst(label, reply, () -> saveUnlessHeld(label, batch, streamDigest, true, reply));
         else saveUnlessHeld(label, batch, streamDigest, false, reply);
@@ -118,14 +126,14 @@ public final class Intake {
             Label label, Batch batch, Digest streamDigest, boolean vouched, Consumer<SaveOutcome> reply) {
         Label kin = store.find(label.firstWindow(), label.key()) == null ? findKin(label, batch, streamDigest) : null;
         if (kin == null || disputes.standing(kin) == Disputes.Standing.LOST) {
-            save(label, batch.bytes(), vouched, reply);
+            save(label, Content.of(batch.bytes()), vouched, reply);
             return;
         }
-        confirm(kin, (kinBytes, outcome) -> {
-            Runnable saveAnew = () -> save(label, batch.bytes(), vouched, reply);
+        confirm(kin, (kinContent, outcome) -> {
+            Runnable saveAnew = () -> save(label, Content.of(batch.bytes()), vouched, reply);
             if (outcome instanceof SaveOutcome.Overlaps) saveAnew.run();
             else if (outcome instanceof SaveOutcome.Saved saved)
-                compare(kin, Batch.decode(kinBytes), batch, reply, () -> reply.accept(saved), saveAnew);
+                compare(kin, store.batch(kinContent), batch, reply, () -> reply.accept(saved), saveAnew);
             else reply.accept(outcome);
         });
     }
@@ -147,11 +155,11 @@ public final class Intake {
     }
 
     /** Saves a notice of late batches. Those have passed the limits for it. */
-    public void saveNotice(Label notice, byte[] bytes, Consumer<SaveOutcome> reply) {
+    public void saveNotice(Label notice, Content content, Consumer<SaveOutcome> reply) {
         boolean repeat = store.find(notice.firstWindow(), notice.key()) != null;
-        Entry stored = admission.keep(notice, bytes, Roster.SELF);
+        Entry stored = admission.keep(notice, content, Roster.SELF);
         if (stored == null) reply.accept(new SaveOutcome.Unavailable("the disk is full"));
-        else receipts.await(stored.label(), bytes, repeat, reply);
+        else receipts.await(stored.label(), content, repeat, reply);
     }
 
     /** Whether many of the last requests were for batches that were here already. */
@@ -172,7 +180,7 @@ public final class Intake {
         return batch.until() - batch.from() > Label.MAX_SPAN_MILLIS ? "the batch spans over 5 minutes" : null;
     }
 
-    private void save(Label batch, byte[] bytes, boolean vouched, Consumer<SaveOutcome> reply) {
+    private void save(Label batch, Content content, boolean vouched, Consumer<SaveOutcome> reply) {
         if (admission.isStuck()) {
             reply.accept(new SaveOutcome.Unavailable("this node's disk does not answer"));
             return;
@@ -188,13 +196,17 @@ public final class Intake {
             reply.accept(new SaveOutcome.Overloaded("too many " + what));
             return;
         }
+        if (content.isLarge() && store.log().unsyncedBytes() > MAX_UNSYNCED_BYTES) {
+            reply.accept(new SaveOutcome.Overloaded("too many large batches are waiting for the disk"));
+            return;
+        }
         boolean repeat = store.find(batch.firstWindow(), batch.key()) != null;
         if (repeat) {
             if (disputes.standing(batch) == Disputes.Standing.LOST) {
                 Label rival = disputes.latestRival(batch);
-                if (rival != null) yieldTo(rival, batch, bytes, reply);
+                if (rival != null) yieldTo(rival, batch, content, reply);
                 // A verdict can overtake its winner, which may have the same rows.
-                else if (!vouched) vouchFirst(batch, bytes, reply);
+                else if (!vouched) vouchFirst(batch, content, reply);
                 else refuse(batch, batch.from(), reply);
                 return;
             }
@@ -206,31 +218,36 @@ public final class Intake {
             Label overlapped = disputes.latestRival(batch);
             // This very batch may have been saved through another member, or one that it overlaps.
             if (!vouched && (overlapped != null || history.isInDoubt(batch.firstWindow()))) {
-                vouchFirst(batch, bytes, reply);
+                vouchFirst(batch, content, reply);
                 return;
             }
             if (overlapped != null) {
-                yieldTo(overlapped, batch, bytes, reply);
+                yieldTo(overlapped, batch, content, reply);
                 return;
             }
         }
         repeatScore = Math.clamp(repeatScore + (repeat ? REPEAT_WEIGHT : -1), 0, 2 * HEDGED_SCORE);
-        Entry stored = admission.keep(batch, bytes, Roster.SELF);
+        Entry stored = admission.keep(batch, content, Roster.SELF);
         if (stored == null) reply.accept(new SaveOutcome.Unavailable("the disk is full"));
         else if (stored.isSavedOnTime() && roster.isAwaitedSince(batch.source(), batch.firstWindow())) {
             long openFrom = roster.promise(stored.label(), ledger.closedBefore());
             reply.accept(new SaveOutcome.Saved(List.of(), Windows.startMillis(openFrom)));
-        } else
-            receipts.await(stored.label(), bytes, repeat, outcome -> {
-                if (outcome instanceof SaveOutcome.Saved saved
-                        && saved.lateWindows().isEmpty()) stored.noteSavedOnTime();
-                if (outcome instanceof SaveOutcome.Overlaps) save(batch, bytes, false, reply);
-                else reply.accept(outcome);
-            });
+        } else if (!content.isLarge()) await(stored, content, repeat, reply);
+        else if (store.content(stored) instanceof Content inPieces) await(stored, inPieces, repeat, reply);
+        else reply.accept(new SaveOutcome.Unavailable("this node's copy of the batch is being repaired"));
     }
 
-    private void vouchFirst(Label batch, byte[] bytes, Consumer<SaveOutcome> reply) {
-        vouchFirst(batch, reply, () -> save(batch, bytes, true, reply));
+    private void await(Entry stored, Content content, boolean repeat, Consumer<SaveOutcome> reply) {
+        receipts.await(stored.label(), content, repeat, outcome -> {
+            if (outcome instanceof SaveOutcome.Saved saved
+                    && saved.lateWindows().isEmpty()) stored.noteSavedOnTime();
+            if (outcome instanceof SaveOutcome.Overlaps) save(stored.label(), content, false, reply);
+            else reply.accept(outcome);
+        });
+    }
+
+    private void vouchFirst(Label batch, Content content, Consumer<SaveOutcome> reply) {
+        vouchFirst(batch, reply, () -> save(batch, content, true, reply));
     }
 
     private void vouchFirst(Label batch, Consumer<SaveOutcome> reply, Runnable then) {
@@ -252,22 +269,21 @@ public final class Intake {
      * Answers for a batch that a stored one overlaps. The source will skip what that one covers, so it must be safe on two
      * machines first. If it was made of the same request, or has the same rows, its receipt serves for both.
      */
-    private void yieldTo(Label rival, Label batch, byte[] bytes, Consumer<SaveOutcome> reply) {
-        confirm(rival, (rivalBytes, outcome) -> {
-            if (outcome instanceof SaveOutcome.Overlaps) save(batch, bytes, false, reply);
+    private void yieldTo(Label rival, Label batch, Content content, Consumer<SaveOutcome> reply) {
+        confirm(rival, (rivalContent, outcome) -> {
+            if (outcome instanceof SaveOutcome.Overlaps) save(batch, content, false, reply);
             else if (outcome instanceof SaveOutcome.Saved saved)
-                answerByRival(rival, Batch.decode(rivalBytes), saved, batch, Batch.decode(bytes), reply);
+                answerByRival(rival, store.batch(rivalContent), saved, batch, store.batch(content), reply);
             else reply.accept(outcome);
         });
     }
 
     /** Takes a stored batch through what a resend of it would. */
-    private void confirm(Label stored, BiConsumer<byte[], SaveOutcome> done) {
+    private void confirm(Label stored, BiConsumer<Content, SaveOutcome> done) {
         Entry entry = store.find(stored.firstWindow(), stored.key());
-        byte[] bytes = entry == null ? null : store.read(entry);
-        if (entry == null || bytes == null)
-            done.accept(new byte[0], new SaveOutcome.Unavailable("a batch that this one overlaps is being repaired"));
-        else receipts.await(entry.label(), bytes, outcome -> done.accept(bytes, outcome));
+        Content content = entry == null ? null : store.content(entry);
+        if (entry == null || content == null) done.accept(Content.EMPTY, new SaveOutcome.Unavailable(BEING_REPAIRED));
+        else receipts.await(entry.label(), content, outcome -> done.accept(content, outcome));
     }
 
     private void answerByRival(
@@ -298,13 +314,25 @@ public final class Intake {
             return;
         }
         Schema schema = stream.schema();
-        loop.offload(
-                Loop.Priority.INGEST,
-                () -> {
-                    if (!stored.fits(schema) || !offered.fits(schema)) return cantTell;
-                    return SameRows.areIn(stored, label.era() == Label.Era.PRESENT, offered, schema) ? ifSo : ifNot;
-                },
-                Runnable::run);
+        boolean isLarge = Math.max(stored.size(), offered.size()) > Content.LARGE_BYTES;
+        if (isLarge && comparingLarge) {
+            reply.accept(new SaveOutcome.Overloaded("another large batch is being compared with a saved one"));
+            return;
+        }
+        comparingLarge |= isLarge;
+        Supplier<Runnable> comparison = () -> {
+            try {
+                Batch held = stored.inMemory(), sent = offered.inMemory();
+                if (!held.fits(schema) || !sent.fits(schema)) return cantTell;
+                return SameRows.areIn(held, label.era() == Label.Era.PRESENT, sent, schema) ? ifSo : ifNot;
+            } catch (Batch.Unreadable _) {
+                return () -> reply.accept(new SaveOutcome.Unavailable(BEING_REPAIRED));
+            }
+        };
+        loop.offload(Loop.Priority.INGEST, comparison, verdict -> {
+            if (isLarge) comparingLarge = false;
+            verdict.run();
+        });
     }
 
     /** Tells the source to go on from the end of its newest batch, if that is saved, and otherwise from {@code leastUntil}. */

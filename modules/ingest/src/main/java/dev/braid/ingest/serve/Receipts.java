@@ -12,9 +12,11 @@ import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.overlap.Endorsements;
 import dev.braid.ingest.seal.Agreement;
+import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Log;
 import dev.braid.ingest.store.Notice;
+import dev.braid.ingest.store.Piece;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
@@ -43,7 +45,6 @@ public final class Receipts {
     /** For so long, and a sync, the third claim is likelier to come than an endorsement is to be quicker. */
     private static final long THIRD_CLAIM_NANOS = 10_000_000;
 
-    private static final byte[] NO_BYTES = {};
     private static final int BOTH_PEERS = 3;
     private static final long UNHEARD = Long.MAX_VALUE;
 
@@ -56,7 +57,7 @@ public final class Receipts {
 
     private static final class Waiting {
         final Label label;
-        byte[] bytes;
+        Content content;
         final long ownMark;
         final long ticket;
         final long sinceNanos;
@@ -69,6 +70,8 @@ public final class Receipts {
         boolean answered;
         boolean savedOnTime;
         long copiedNanos;
+        /** When it came, or a peer last asked for a piece of it. */
+        long progressNanos;
 
         /** The peers that have claimed it, and those that owe an answer, one bit each. */
         int claimedBy, owedBy;
@@ -80,12 +83,12 @@ public final class Receipts {
         /** The peers that have the endorsement on disk, one bit each. */
         int endorsedBy;
 
-        Waiting(Label label, byte[] bytes, long ownMark, long ticket, long sinceNanos) {
+        Waiting(Label label, Content content, long ownMark, long ticket, long sinceNanos) {
             this.ownMark = ownMark;
             this.label = label;
-            this.bytes = bytes;
+            this.content = content;
             this.ticket = ticket;
-            this.sinceNanos = sinceNanos;
+            this.sinceNanos = progressNanos = sinceNanos;
         }
 
         /** The first window that two of the copies came in time for. */
@@ -127,6 +130,8 @@ public final class Receipts {
 
     /** Those in line for an endorsement, and those whose endorsement a peer has synced before this member. */
     private final ArrayDeque<Waiting> unendorsed = new ArrayDeque<>(), endorsed = new ArrayDeque<>();
+
+    private final List<Waiting> inPieces = new ArrayList<>();
 
     private long sealsSeen;
     private long waitingBytes;
@@ -180,23 +185,24 @@ public final class Receipts {
     }
 
     /** Takes a batch that is in the log under this label, and has not lost a dispute. If it does, it overlaps, and covers nothing. */
-    void await(Label label, byte[] bytes, Consumer<SaveOutcome> reply) {
-        await(label, bytes, true, reply);
+    void await(Label label, Content content, Consumer<SaveOutcome> reply) {
+        await(label, content, true, reply);
     }
 
     /** @param repeat it was here already, so the peers have most likely been sent its bytes too */
-    void await(Label label, byte[] bytes, boolean repeat, Consumer<SaveOutcome> reply) {
+    void await(Label label, Content content, boolean repeat, Consumer<SaveOutcome> reply) {
         if (waiting.isEmpty()) pulse.wake();
         Waiting batch = waiting.get(label.key());
         if (batch == null) {
             batch = new Waiting(
                     repeat ? roster.resent(label) : label,
-                    bytes,
+                    content,
                     agreement.onTimeFrom(label),
                     log.barrier(),
                     loop.nanos());
             waiting.put(label.key(), batch);
-            waitingBytes += bytes.length;
+            waitingBytes += content.head().length;
+            if (!content.isWhole()) inPieces.add(batch);
             batch.repeat = repeat;
             for (int slot = 0; slot < 2; slot++) copy(peers.get(slot), batch);
             batch.repeat = false;
@@ -209,6 +215,11 @@ public final class Receipts {
     public void settled(Label label) {
         Waiting batch = waiting.get(label.key());
         if (batch != null) reconsidered.add(batch);
+    }
+
+    /** A batch doesn't time out while a peer is fetching its pieces, however long that takes. */
+    public void noteAskedFor(Piece piece) {
+        for (Waiting batch : inPieces) if (batch.content.pieces().contains(piece)) batch.progressNanos = loop.nanos();
     }
 
     public void receiveLacking(Peer peer, WireReader in) {
@@ -328,7 +339,7 @@ public final class Receipts {
             long waited = now - batch.sinceNanos;
             if (waited <= SLOW_NANOS) break;
             if (batch.copied) forgiveIfDoomed(batch);
-            if (waited >= TIMEOUT_NANOS) expired.add(batch);
+            if (now - batch.progressNanos >= TIMEOUT_NANOS) expired.add(batch);
         }
         for (Waiting batch : expired) {
             if (batch.answered) continue;
@@ -369,10 +380,10 @@ public final class Receipts {
 
     /** If not, it is announced, and considered again after that. */
     private boolean isSureToArrive(Waiting batch, List<Long> late) {
-        if (batch.announcement == Announcement.DONE || !Announcer.concerns(batch.label, batch.bytes)) return true;
+        if (batch.announcement == Announcement.DONE || !announcer.concerns(batch.label, batch.content)) return true;
         if (batch.announcement == Announcement.UNDER_WAY) return false;
         batch.announcement = Announcement.UNDER_WAY;
-        announcer.announce(batch.label, batch.bytes, late, refusal -> {
+        announcer.announce(batch.label, batch.content, late, refusal -> {
             if (refusal == null) {
                 batch.announcement = Announcement.DONE;
                 confirmed.add(batch);
@@ -430,7 +441,7 @@ public final class Receipts {
         boolean full = peer.status().ready() && !peer.status().storing();
         if (!peer.isOpen() || full) return;
         if (batch.repeat) batch.label.write(peer.send(Item.REPEAT));
-        else Copies.send(peer, batch.label, batch.bytes);
+        else Copies.send(peer, Notice.is(batch.label) ? Item.NOTICE : Item.COPY, batch.label, batch.content);
         owed.get(peer.slot()).add(batch);
         batch.owedBy |= 1 << peer.slot();
     }
@@ -438,9 +449,10 @@ public final class Receipts {
     private void answer(Waiting batch, SaveOutcome outcome) {
         batch.answered = true;
         waiting.remove(batch.label.key());
-        waitingBytes -= batch.bytes.length;
+        waitingBytes -= batch.content.head().length;
+        if (!batch.content.isWhole()) inPieces.remove(batch);
         // A silent peer may owe its answer for seconds more.
-        batch.bytes = NO_BYTES;
+        batch.content = Content.EMPTY;
         waitingReplies -= batch.replies.size();
         for (int i = 0; i < batch.replies.size(); i++) batch.replies.get(i).accept(outcome);
         batch.replies.clear();

@@ -10,6 +10,7 @@ import dev.braid.ingest.seal.BatchSet;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.seal.MissingSources;
 import dev.braid.ingest.seal.Seal;
+import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.SourceId;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Hands sealed windows to site stages, fetching from a peer whatever this member missed. */
@@ -45,6 +47,7 @@ public final class SealedWindows implements SealedLog {
     private final Ledger ledger;
     private final Fetcher fetcher;
     private final Arrivals arrivals;
+    private final WindowRows windowRows;
     private final List<Runnable> listeners = new ArrayList<>();
     private final ArrayDeque<Read> waiting = new ArrayDeque<>();
     private LongUnaryOperator neededFrom = wish -> wish;
@@ -59,6 +62,7 @@ public final class SealedWindows implements SealedLog {
         this.ledger = ledger;
         this.fetcher = fetcher;
         this.arrivals = arrivals;
+        windowRows = new WindowRows(loop);
     }
 
     public void configure(Function<String, @Nullable StreamDefinition> definitions) {
@@ -183,7 +187,7 @@ public final class SealedWindows implements SealedLog {
         return arrived.stream()
                 .map(late -> late.before(read.window))
                 .filter(late -> !late.windows().isEmpty())
-                .flatMap(late -> late.parts().stream())
+                .flatMap(late -> late.batch().isOnDisk() ? Stream.of(late) : late.parts().stream())
                 .toList();
     }
 
@@ -226,20 +230,21 @@ public final class SealedWindows implements SealedLog {
     }
 
     private void load(Read read, List<Entry> entries, SealedWindow sealed) {
-        List<Entry> cold = store.isAtHand(read.window) ? List.of() : entries;
-        store.preload(cold, PIECE_BYTES, Loop.Priority.PROTECTED_QUERY, () -> {
+        store.preload(entries, PIECE_BYTES, Loop.Priority.PROTECTED_QUERY, () -> {
             if (isOver(read)) return;
             var piece = new ArrayList<Batch>();
             int count = 0;
             for (long size = 0; count < entries.size() && size < PIECE_BYTES; count++) {
-                byte[] bytes = store.read(entries.get(count));
-                if (bytes == null) {
+                Content content = store.content(entries.get(count));
+                if (content == null) {
                     // The store now knows that it is damaged.
                     start(read);
                     return;
                 }
-                size += bytes.length;
-                piece.addAll(Batch.decode(bytes).parts());
+                size += content.size();
+                Batch batch = store.batch(content);
+                if (batch.isRelay() && !batch.isOnDisk()) piece.addAll(batch.parts());
+                else piece.add(batch);
             }
             List<Entry> rest = entries.subList(count, entries.size());
             Consumer<List<Batch>> goOn = batches -> {
@@ -251,14 +256,7 @@ public final class SealedWindows implements SealedLog {
             if (!isAll
                     && piece.stream().anyMatch(WindowRows::isLong)
                     && streams.apply(read.stream) instanceof StreamDefinition stream)
-                loop.offload(
-                        Loop.Priority.PROTECTED_QUERY,
-                        () -> piece.stream()
-                                .map(batch -> WindowRows.isLong(batch)
-                                        ? WindowRows.of(batch, read.window, stream.schema())
-                                        : batch)
-                                .toList(),
-                        goOn);
+                windowRows.cut(piece, read.window, stream.schema(), goOn);
             else goOn.accept(piece);
         });
     }

@@ -9,18 +9,12 @@ final class ContentCache {
 
     private final ArrayDeque<Entry> entries = new ArrayDeque<>();
     private long bytes;
-    private long evictedThroughWindow = Long.MIN_VALUE;
 
     void add(Entry entry, byte[] content) {
         entry.cached = content;
         entries.add(entry);
         bytes += content.length;
         while (bytes > MOST_BYTES) evictOldest();
-    }
-
-    /** Whether a batch of this window, or of a later one, has had to go. */
-    boolean hasEvictedFrom(long window) {
-        return window <= evictedThroughWindow;
     }
 
     void evictBefore(long window) {
@@ -31,6 +25,5 @@ final class ContentCache {
         Entry entry = entries.remove();
         bytes -= Objects.requireNonNull(entry.cached).length;
         entry.cached = null;
-        evictedThroughWindow = Math.max(evictedThroughWindow, entry.label().lastWindow());
     }
 }

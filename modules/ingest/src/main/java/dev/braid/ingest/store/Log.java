@@ -6,6 +6,7 @@ import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,21 +31,20 @@ public final class Log {
     /** These bound the index in memory, and what a start has to scan. */
     private static final int SEGMENT_ENTRIES = 32_768, SEGMENT_BYTES = 64 << 20;
 
-    private static final long KEEP_LARGE_NANOS = 5_000_000_000L;
     private static final long FULL_RETRY_NANOS = 500_000_000;
+
+    private record Waiter(long ticket, Runnable task) {}
 
     private final Platform platform;
     private final String directory;
     private final Runnable onSynced;
     private final Metrics.Timing syncTime;
     private final WireWriter head = new WireWriter();
-    private WireWriter unwritten = new WireWriter(4096);
+    private Commit unwritten = new Commit();
+    /** The records of the running sync. */
+    private Commit writing = new Commit();
 
-    /** The records of the running sync, and where they go. */
-    private WireWriter writing = new WireWriter(4096);
-
-    private Segment writingTo;
-    private int writingAt;
+    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private Segment active;
     private int allocated;
     private long appended = 1;
@@ -60,12 +60,11 @@ public final class Log {
     private long growAgainAtNanos;
     private long lastSyncNanos;
     private long syncNanos;
-    private long largeCommitNanos;
 
     Log(Platform platform, String directory, Segment active, Runnable onSynced) {
         this.platform = platform;
         this.directory = directory;
-        this.active = writingTo = active;
+        this.active = active;
         this.onSynced = onSynced;
         allocated = (int) active.records().file().size();
         growAgainAtNanos = platform.loop().nanos();
@@ -153,13 +152,10 @@ public final class Log {
         if (syncing) return;
         urgent = false;
         if (!wantsSync()) return;
-        WireWriter records = unwritten;
+        Commit records = unwritten;
         unwritten = writing;
         writing = records;
         Segment written = active;
-        int at = written.end - records.size();
-        writingTo = written;
-        writingAt = at;
         long ticket = appended;
         int end = written.end;
         long startNanos = platform.loop().nanos();
@@ -171,12 +167,12 @@ public final class Log {
         int zerosUntil = !rolled && room() < RESERVE_BYTES + ahead / 2 && mayGrow() ? allocated + ahead : 0;
         DiskFile file = written.records().file();
         Runnable writes = () -> {
-            file.write(at, records.array(), 0, records.size());
+            records.writeTo(file);
             fill(file, zerosFrom, zerosUntil);
         };
         file.writeAndSync(writes, () -> {
             written.records().dropCache();
-            writing = emptied(records);
+            records.clear();
             if (zerosUntil > 0) grown(zerosUntil);
             long tookNanos = platform.loop().nanos() - startNanos;
             syncTime.record(tookNanos);
@@ -187,16 +183,21 @@ public final class Log {
             syncs++;
             written.syncedEnd = end;
             if (rolled) written.finish();
+            while (!waiters.isEmpty() && reached(waiters.peek().ticket))
+                waiters.remove().task.run();
             onSynced.run();
         });
     }
 
-    /** A large buffer is kept while commits are large. Growing one afresh for each took a fifteenth of an overloaded node. */
-    private WireWriter emptied(WireWriter records) {
-        long now = platform.loop().nanos();
-        if (records.size() > MOST_GROWTH_BYTES / 2) largeCommitNanos = now;
-        boolean spare = records.array().length > MOST_GROWTH_BYTES && now - largeCommitNanos > KEEP_LARGE_NANOS;
-        return spare ? new WireWriter(GROWTH_BYTES) : records.clear();
+    /** Runs a task once all that was appended so far is synced. */
+    void afterSync(Runnable task) {
+        waiters.add(new Waiter(urgentBarrier(), task));
+        onSynced.run();
+    }
+
+    /** How much waits in memory for the disk. */
+    public int unsyncedBytes() {
+        return unwritten.size() + writing.size();
     }
 
     /** Begins a new segment at the next commit, so that this one can expire. */
@@ -213,11 +214,21 @@ public final class Log {
         return active;
     }
 
-    Entry append(Label label, byte[] content, boolean isNew) {
-        label.write(head.clear().u8(Segment.RecordType.ENTRY.ordinal()));
-        int position = frame(content);
+    /** Returns where the bytes themselves lie. */
+    int appendPiece(byte[] bytes) {
+        head.clear().u8(Segment.RecordType.PIECE.ordinal());
+        frame(bytes);
+        return active.end - bytes.length;
+    }
+
+    Entry append(Label label, Content content, boolean isNew) {
+        var type = content.isWhole() ? Segment.RecordType.ENTRY : Segment.RecordType.PIECED_ENTRY;
+        label.write(head.clear().u8(type.ordinal()));
+        if (!content.isWhole()) content.write(head);
+        int position = frame(content.isWhole() ? content.head() : NOTHING);
         int indexBefore = active.indexBytes;
         active.index(label, position, isNew);
+        if (!content.isWhole()) active.borrow(label, content);
         writtenBytes += active.indexBytes - indexBefore;
         return new Entry(label, active, position);
     }
@@ -237,28 +248,18 @@ public final class Log {
         frame(NOTHING);
     }
 
-    /** The body of a record that may not have reached its file yet, or null if it has. */
+    /** What lies from a position on, if it may not have reached its file yet. */
     @Nullable
-    WireReader pending(Entry entry) {
-        int unwrittenAt = active.end - unwritten.size();
-        if (entry.segment.number == active.number && entry.position >= unwrittenAt)
-            return body(unwritten, entry.position - unwrittenAt);
-        return syncing && entry.segment.number == writingTo.number && entry.position >= writingAt
-                ? body(writing, entry.position - writingAt)
-                : null;
-    }
-
-    private static WireReader body(WireWriter records, int at) {
-        int length = new WireReader(records.array(), at, Integer.BYTES).i32();
-        return new WireReader(records.array(), at + RecordFile.HEADER_BYTES, length);
+    WireReader pending(long salt, int position) {
+        return unwritten.from(salt, position) instanceof WireReader in ? in : writing.from(salt, position);
     }
 
     private int frame(byte[] content) {
         int position = active.end;
-        int before = unwritten.size();
-        active.records().frame(unwritten, position, head, content);
-        active.end += unwritten.size() - before;
-        writtenBytes += unwritten.size() - before;
+        int length = RecordFile.HEADER_BYTES + head.size() + content.length;
+        active.records().frame(unwritten.next(active.salt, position), position, head, content);
+        active.end += length;
+        writtenBytes += length;
         appended++;
         return position;
     }

@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * Late batches of one stream, saved once more in a window that is still open. It is copied and sealed like a one-off, and
  * they <i>arrive</i> in the first window whose seal has a notice of them. It carries their rows, so those are kept and read with
- * that window, however old they are.
+ * that window, however old they are. In the log it shares their bytes. A large batch has a notice to itself.
  *
  * @param checkedBefore none of them arrived before this window
  */
@@ -20,7 +20,7 @@ public record Notice(long checkedBefore, List<Late> batches) {
     private static final String PREFIX = "late ";
 
     /** A stored batch, and the windows that it missed. */
-    public record Late(Digest key, long from, long until, List<Long> windows, byte[] bytes) {}
+    public record Late(Digest key, long from, long until, List<Long> windows, Content content) {}
 
     /** The name under which a stream's notices are filed, so that its own readers pass over them. */
     public static String streamOf(String stream) {
@@ -51,15 +51,28 @@ public record Notice(long checkedBefore, List<Late> batches) {
                 && label.source().stream().startsWith(PREFIX);
     }
 
-    public static Notice decode(byte[] bytes) {
-        var in = new WireReader(bytes);
+    public static Notice decode(Content content) {
+        var in = new WireReader(content.head());
+        var header = new WireReader(in.bytes());
         return new Notice(
-                in.varint(),
-                in.list(_ -> new Late(in.digest(), in.varint(), in.varint(), in.list(WireReader::varint), in.bytes())));
+                header.varint(),
+                header.list(_ -> new Late(
+                        header.digest(),
+                        header.varint(),
+                        header.varint(),
+                        header.list(WireReader::varint),
+                        new Content(in.raw(header.bounded(in.remaining())), content.pieces()))));
     }
 
-    public byte[] encode() {
-        return new WireWriter()
+    public Content encode() {
+        WireWriter out = header();
+        for (Late late : batches) out.raw(late.content.head());
+        return new Content(out.toBytes(), batches.getLast().content.pieces());
+    }
+
+    /** All that comes before the batches' bytes. */
+    WireWriter header() {
+        WireWriter header = new WireWriter()
                 .varint(checkedBefore)
                 .list(
                         batches,
@@ -67,8 +80,8 @@ public record Notice(long checkedBefore, List<Late> batches) {
                                 .varint(late.from)
                                 .varint(late.until)
                                 .list(late.windows, WireWriter::varint)
-                                .bytes(late.bytes))
-                .toBytes();
+                                .varint(late.content.head().length));
+        return new WireWriter().bytes(header.toBytes());
     }
 
     /** What goes into the log ahead of a notice that has this label. */

@@ -44,9 +44,18 @@ final class RecordFile {
         if (header == null) return null;
         WireReader body = bytes(position + HEADER_BYTES, header.length);
         if (body == null) return null;
+        return checksum(body.array(), body.position(), header.length) == header.checksum ? body : null;
+    }
+
+    static int checksum(byte[] bytes, int offset, int length) {
         var crc = new CRC32C();
-        crc.update(body.array(), body.position(), header.length);
-        return (int) crc.getValue() == header.checksum ? body : null;
+        crc.update(bytes, offset, length);
+        return (int) crc.getValue();
+    }
+
+    /** The length that the header at a position gives its body, or 0 if there is none. */
+    int length(int position) {
+        return header(position) instanceof Header header ? header.length : 0;
     }
 
     /** The length of the body at a position, or 0 if no intact record is there. It holds only a block at a time. */

@@ -1,6 +1,7 @@
 package dev.braid.ingest.store;
 
 import dev.braid.platform.Loop;
+import dev.braid.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,7 +14,8 @@ public final class Scrubber {
 
     private record Gap(int from, int until) {}
 
-    private record Findings(List<Gap> gaps, int next) {}
+    /** @param lackingPieces the intact records that have a piece which is not */
+    private record Findings(List<Gap> gaps, List<Label> lackingPieces, int next) {}
 
     private final Loop loop;
     private final Store store;
@@ -45,15 +47,22 @@ public final class Scrubber {
             segmentNumber = found.next < end ? segment.number : segment.number + 1;
             position = found.next < end ? found.next : 0;
             for (Gap gap : found.gaps) store.noteDamage(segment, gap.from, gap.until);
+            found.lackingPieces.forEach(store::suspect);
         });
     }
 
-    private static Findings check(RecordFile records, int from, int until, int end) {
+    private Findings check(RecordFile records, int from, int until, int end) {
         var gaps = new ArrayList<Gap>();
+        var lackingPieces = new ArrayList<Label>();
         int at = from;
         while (at < until) {
             int length = records.intactLength(at);
             if (length > 0) {
+                if (isPieced(records, at) && records.read(at) instanceof WireReader body) {
+                    body.u8();
+                    Label label = Label.read(body);
+                    if (!store.pieces().areIntact(Content.read(body))) lackingPieces.add(label);
+                }
                 at += RecordFile.HEADER_BYTES + length;
                 continue;
             }
@@ -62,6 +71,11 @@ public final class Scrubber {
             while (at < end && records.intactLength(at) == 0);
             gaps.add(new Gap(start, at));
         }
-        return new Findings(gaps, at);
+        return new Findings(gaps, lackingPieces, at);
+    }
+
+    private static boolean isPieced(RecordFile records, int position) {
+        return records.bytes(position + RecordFile.HEADER_BYTES, 1) instanceof WireReader type
+                && type.u8() == Segment.RecordType.PIECED_ENTRY.ordinal();
     }
 }

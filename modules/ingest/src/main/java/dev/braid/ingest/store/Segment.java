@@ -26,7 +26,13 @@ final class Segment {
         PROGRESS,
         INDEX,
         FOOTER,
-        FENCE
+        FENCE,
+        /** Bytes that only a {@link #PIECED_ENTRY} gives a meaning. */
+        PIECE,
+        /** An entry whose {@link Content} lies in earlier records, perhaps of earlier segments. */
+        PIECED_ENTRY,
+        /** A footer that begins with what its segment has {@link #borrowed}. */
+        BORROWERS_FOOTER
     }
 
     /** The index of the entries that touch one page. */
@@ -56,6 +62,11 @@ final class Segment {
     final long number;
     final long salt;
     final TreeMap<Long, Part> parts = new TreeMap<>();
+    /** The last page for which its entries need pieces of another segment, by that one's salt. */
+    final TreeMap<Long, Long> borrowed = new TreeMap<>();
+    /** The last page for which some entry needs its pieces. */
+    long lentThroughPage = -1;
+
     Frontiers progress = Frontiers.NONE;
     Fence fence = Fence.NONE;
 
@@ -138,6 +149,18 @@ final class Segment {
         }
     }
 
+    void borrow(Label label, Content content) {
+        int before = borrowed.size();
+        for (Piece piece : content.pieces())
+            if (piece.salt() != salt) borrowed.merge(piece.salt(), Page.of(label.lastWindow()), Math::max);
+        indexBytes += (borrowed.size() - before) * PART_OVERHEAD_BYTES;
+    }
+
+    /** The last page that needs this segment, or -1. */
+    long lastPage() {
+        return Math.max(lentThroughPage, parts.isEmpty() ? -1 : parts.lastKey());
+    }
+
     /** Hands over a part's entries, oldest first. False if its index was damaged, and had to be rebuilt from the records. */
     boolean readPart(Part part, Consumer<Entry> sink) {
         WireReader in = part.lines != null
@@ -146,7 +169,8 @@ final class Segment {
         if (in == null) {
             var lines = new WireWriter().u8(RecordType.INDEX.ordinal());
             scan((position, record) -> {
-                if (record.oneOf(TYPES) != RecordType.ENTRY) return;
+                RecordType type = record.oneOf(TYPES);
+                if (type != RecordType.ENTRY && type != RecordType.PIECED_ENTRY) return;
                 Label label = Label.read(record);
                 if (Page.of(label.firstWindow()) <= part.page && part.page <= Page.of(label.lastWindow()))
                     label.write(lines.varint(position));
@@ -171,7 +195,8 @@ final class Segment {
     /** Writes the index, or throws {@link DiskFullException}. The records must be synced already, or it could outlast them. */
     void finish() {
         var out = new WireWriter(indexBytes + 64);
-        var footer = new WireWriter().u8(RecordType.FOOTER.ordinal());
+        var footer = new WireWriter().u8(RecordType.BORROWERS_FOOTER.ordinal());
+        footer.list(borrowed.entrySet(), (_, loan) -> footer.i64(loan.getKey()).varint(loan.getValue()));
         progress.write(footer);
         footer.varint(parts.size());
         for (Part part : parts.values()) {
@@ -201,7 +226,11 @@ final class Segment {
     private boolean readFooter() {
         WireReader trailer = records().bytes((int) records().file().size() - 4, 4);
         WireReader in = trailer == null ? null : records().read(trailer.i32());
-        if (in == null || in.oneOf(TYPES) != RecordType.FOOTER) return false;
+        if (in == null) return false;
+        RecordType type = in.oneOf(TYPES);
+        if (type == RecordType.BORROWERS_FOOTER)
+            for (long left = in.varint(); left > 0; left--) borrowed.put(in.i64(), in.varint());
+        else if (type != RecordType.FOOTER) return false;
         end = (int) records().file().size();
         progress = Frontiers.read(in);
         for (long left = in.varint(); left > 0; left--) {
@@ -241,7 +270,13 @@ final class Segment {
                     Fence noted = Fence.read(in);
                     found.add(new Found(position, () -> fence = fence.max(noted)));
                 }
-                case INDEX, FOOTER -> syncedEnd[0] = position;
+                case PIECED_ENTRY -> {
+                    Label label = Label.read(in);
+                    borrow(label, Content.read(in));
+                    found.add(new Found(position, () -> index(label, position, true)));
+                }
+                case PIECE -> {}
+                case INDEX, FOOTER, BORROWERS_FOOTER -> syncedEnd[0] = position;
             }
         });
         while (damagedSpans < gaps.size() && gaps.get(damagedSpans) < syncedEnd[0]) damagedSpans++;

@@ -1,5 +1,6 @@
 package dev.braid.ingest.store;
 
+import dev.braid.frame.Batch;
 import dev.braid.platform.Disk;
 import dev.braid.platform.DiskFullException;
 import dev.braid.platform.Loop;
@@ -12,12 +13,14 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A member's batches, seals and votes, found by window. A later record with the same key replaces an earlier one. */
@@ -29,6 +32,10 @@ public final class Store {
     private final String directory;
     private final String trio;
     private final Log log;
+    private final Pieces pieces;
+    /** What {@link #preload} has read, while it is being used. */
+    private final IdentityHashMap<Entry, Content> preloaded = new IdentityHashMap<>();
+
     private final List<Segment> segments = new ArrayList<>();
     private final OpenSegments openSegments = new OpenSegments();
     private final PageIndex index = new PageIndex(openSegments, () -> segments.getLast().salt, this::indexDamaged);
@@ -60,7 +67,12 @@ public final class Store {
         for (Segment segment : segments.reversed())
             if (segments.getLast().reach == null) segments.getLast().reach = segment.reach;
         liveFrom(progress.settledBefore());
-        log = new Log(platform, directory, segments.getLast(), onSynced);
+        log = new Log(platform, directory, segments.getLast(), () -> {
+            followRoll();
+            onSynced.run();
+        });
+        pieces = new Pieces(disk, log, segments);
+        for (Segment segment : segments) segment.borrowed.forEach(pieces::keep);
         // The segment that holds the fence may expire before this one is finished.
         if (!fence.equals(Fence.NONE)) note(fence);
     }
@@ -74,12 +86,20 @@ public final class Store {
     }
 
     List<Segment> segments() {
-        if (segments.getLast().number != log.active().number) segments.add(log.active());
+        followRoll();
         return List.copyOf(segments);
+    }
+
+    private void followRoll() {
+        if (segments.getLast().number != log.active().number) segments.add(log.active());
     }
 
     public Log log() {
         return log;
+    }
+
+    public Pieces pieces() {
+        return pieces;
     }
 
     /** Whether what was found at the start is durable. A killed process leaves writes that were never synced. */
@@ -121,21 +141,41 @@ public final class Store {
 
     /** Appends a record, for which the log must have room. */
     public Entry add(Label label, byte[] content) {
-        boolean isNotice = Notice.is(label);
-        if (isNotice)
-            for (Label mention : Notice.decode(content).mentions(label))
-                if (!holds(mention.firstWindow(), mention.key())) add(mention, new byte[0]);
+        return add(label, Content.of(content));
+    }
+
+    /** The same, for content whose pieces are in this log. */
+    public Entry add(Label label, Content content) {
+        boolean isNotice = Notice.is(label), isBatch = label.kind() == Label.Kind.BATCH && !isNotice;
+        if (isNotice) content = prepareNotice(label, content);
+        else if (isBatch && content.isWhole() && content.isLarge()) content = pieces.cut(content.head(), label);
+        if (!content.isWhole()) for (Piece piece : content.pieces()) pieces.keep(piece, label);
         boolean isNew = find(label.firstWindow(), label.key()) == null;
         Entry entry = log.append(label, content, isNew);
-        Segment segment = entry.segment;
-        if (segments.getLast().number != segment.number) segments.add(segment);
+        followRoll();
         index.add(entry, isNew);
         if (!isNew) damaged.remove(label.key());
         if (label.kind() == Label.Kind.SEAL) sealsAdded++;
-        // A backlog's notices would push the live batches out.
-        if (label.kind() == Label.Kind.BATCH && label.lastWindow() >= liveFromWindow && !isNotice)
-            cache.add(entry, content);
+        if (isBatch && content.isWhole()) {
+            byte[] bytes = content.head();
+            if (label.lastWindow() >= liveFromWindow) cache.add(entry, bytes);
+            boolean mayBeLate = label.marks().ownFrom() > label.firstWindow();
+            if (mayBeLate) pieces.remember(label.key(), bytes, log.active().end - bytes.length);
+        }
         return entry;
+    }
+
+    /** Files a notice's mentions. Returns its content with the late batches' own records for pieces, if those were written lately. */
+    private Content prepareNotice(Label label, Content content) {
+        Notice notice = Notice.decode(content);
+        for (Label mention : notice.mentions(label))
+            if (!holds(mention.firstWindow(), mention.key())) add(mention, Content.EMPTY);
+        if (content.isLarge()) return content;
+        var shared = new ArrayList<Piece>();
+        for (Notice.Late late : notice.batches())
+            if (pieces.reuse(late.key(), label) instanceof Piece piece) shared.add(piece);
+            else return content;
+        return new Content(notice.header().toBytes(), shared);
     }
 
     /** How many seals have been added in this run. */
@@ -266,68 +306,113 @@ public final class Store {
         return index.contains(page) ? index.load(page).sliceSums : new long[Page.SLICES];
     }
 
-    /** An entry's content, or null if it is damaged. */
+    /** The bytes of an entry that is no batch, or null if it is damaged. */
     public byte @Nullable [] read(Entry entry) {
-        if (entry.cached != null) return entry.cached;
-        WireReader in = log.pending(entry);
-        if (in == null) in = openSegments.use(entry.segment).records().read(entry.position);
-        if (in == null) {
-            Label label = entry.label();
-            // A damaged vote may be the only copy, and the peers stand in for it.
-            boolean isCopy = label.kind() != Label.Kind.VOTE && label.kind() != Label.Kind.DISPUTE;
-            if (isCopy && damaged.put(label.key(), label) == null) damage.add(1);
-            return null;
-        }
-        return content(in);
+        return content(entry) instanceof Content content ? Pieces.join(content, pieces::read) : null;
+    }
+
+    /** An entry's content, or null if it is damaged. A large batch's pieces are checked only by {@link #preload}. */
+    public @Nullable Content content(Entry entry) {
+        if (entry.cached != null) return Content.of(entry.cached);
+        if (isDamaged(entry.label().key())) return null;
+        if (preloaded.get(entry) instanceof Content content) return content;
+        Content content = log.pending(entry.segment.salt, entry.position) instanceof WireReader record
+                ? Contents.of(bodyOf(record), pieces::read)
+                : Contents.read(openSegments.use(entry.segment).records(), entry, pieces::read);
+        if (content == null) noteDamaged(entry);
+        return content;
+    }
+
+    /** The same for a reader of rows, and so null also for a large batch that {@link #preload} has not just checked. */
+    public @Nullable Content checkedContent(Entry entry) {
+        Content content = content(entry);
+        return content == null || content.isWhole() || preloaded.containsKey(entry) ? content : null;
+    }
+
+    private static WireReader bodyOf(WireReader record) {
+        int bodyAt = record.position() + RecordFile.HEADER_BYTES;
+        return new WireReader(record.array(), bodyAt, record.i32());
+    }
+
+    private void noteDamaged(Entry entry) {
+        Label label = entry.label();
+        // A damaged vote may be the only copy, and the peers stand in for it.
+        boolean isCopy = label.kind() != Label.Kind.VOTE && label.kind() != Label.Kind.DISPUTE;
+        if (isCopy && damaged.put(label.key(), label) == null) damage.add(1);
+    }
+
+    /** The batch of some content that {@link #preload} has read. A large one stays on disk until its rows are wanted. */
+    public Batch batch(Content content) {
+        if (content.isWhole()) return Batch.decode(content.head());
+        return Batch.onDisk(
+                content.head(),
+                content.size(),
+                (from, until) -> Pieces.join(content, from, until, pieces::readWritten));
+    }
+
+    /** Reads a piece of the batch with this key for a peer. It gives null if the piece is damaged or gone. */
+    public void readPiece(long window, Digest key, Piece piece, Consumer<byte @Nullable []> done) {
+        var bytes = new byte[piece.length()];
+        if (!pieces.isWritten(piece)) done.accept(pieces.read(piece, bytes, 0) ? bytes : null);
+        else
+            loop.offload(Loop.Priority.INGEST, () -> pieces.readWritten(piece, bytes, 0), intact -> {
+                if (!intact && find(window, key) instanceof Entry entry) check(entry);
+                done.accept(intact ? bytes : null);
+            });
+    }
+
+    /** Finds out, on another thread, whether an entry is damaged. */
+    private void check(Entry entry) {
+        preload(List.of(entry), 1, Loop.Priority.BACKGROUND, () -> {});
     }
 
     /**
-     * Runs {@code use} once {@link #read} can give these entries, up to so many bytes of them, without holding up the loop:
-     * at once for those that are {@link #isAtHand at hand}, and otherwise after reading them on another thread.
+     * Runs {@code use} once {@link #content} can give these entries, up to so many bytes of them, without holding up the loop:
+     * at once for those that are cached, and otherwise after reading and checking them on another thread.
      */
     public void preload(List<Entry> entries, long maxBytes, Loop.Priority priority, Runnable use) {
         var cold = new ArrayList<Entry>();
-        var readers = new HashMap<Long, RecordFile>();
         for (Entry entry : entries) {
-            Segment segment = entry.segment;
-            if (entry.cached != null || isAtHand(entry.label().lastWindow()) || log.pending(entry) != null) continue;
-            if (!readers.containsKey(segment.number)) {
-                if (!segments.contains(segment)) continue;
-                readers.put(segment.number, segment.openAgain());
+            if (entry.cached != null) continue;
+            Label label = entry.label();
+            if (log.pending(entry.segment.salt, entry.position) == null) {
+                if (label.kind() == Label.Kind.BATCH || label.lastWindow() < liveFromWindow) cold.add(entry);
+            } else if (content(entry) instanceof Content unwritten && !unwritten.isWhole()) {
+                log.afterSync(() -> preload(entries, maxBytes, priority, use));
+                return;
             }
-            cold.add(entry);
         }
+        var readers = new HashMap<Long, RecordFile>();
+        for (Entry entry : cold)
+            if (!readers.containsKey(entry.segment.number) && segments.contains(entry.segment))
+                readers.put(entry.segment.number, entry.segment.openAgain());
+        cold.removeIf(entry -> !readers.containsKey(entry.segment.number));
         if (cold.isEmpty()) {
             use.run();
             return;
         }
         loop.offload(priority, () -> readAll(cold, maxBytes, readers), contents -> {
             for (RecordFile reader : readers.values()) reader.file().close();
-            for (int i = 0; i < contents.length; i++) cold.get(i).cached = contents[i];
+            for (int i = 0; i < contents.size(); i++)
+                if (contents.get(i) instanceof Content content) preloaded.put(cold.get(i), content);
+                else if (segments.contains(cold.get(i).segment)) noteDamaged(cold.get(i));
             use.run();
-            for (Entry entry : cold) entry.cached = null;
+            for (int i = 0; i < contents.size(); i++) preloaded.remove(cold.get(i));
         });
     }
 
-    /** A damaged record's content is left null, for {@link #read} to note. */
-    private static byte[][] readAll(List<Entry> entries, long maxBytes, Map<Long, RecordFile> readers) {
-        var contents = new byte[entries.size()][];
-        long bytes = 0;
-        for (int i = 0; i < contents.length && bytes < maxBytes; i++) {
-            Entry entry = entries.get(i);
-            WireReader in =
-                    Objects.requireNonNull(readers.get(entry.segment.number)).read(entry.position);
-            if (in == null) continue;
-            contents[i] = content(in);
-            bytes += contents[i].length;
+    /** Null stands for a damaged record. */
+    private List<@Nullable Content> readAll(List<Entry> entries, long maxBytes, Map<Long, RecordFile> readers) {
+        var contents = new ArrayList<@Nullable Content>();
+        for (long bytes = 0; contents.size() < entries.size() && bytes < maxBytes; ) {
+            Entry entry = entries.get(contents.size());
+            RecordFile records = Objects.requireNonNull(readers.get(entry.segment.number));
+            Content content = Contents.read(records, entry, pieces::readWritten);
+            if (content != null && !content.isWhole() && !pieces.areIntact(content)) content = null;
+            contents.add(content);
+            if (content != null) bytes += content.size();
         }
         return contents;
-    }
-
-    private static byte[] content(WireReader record) {
-        record.u8();
-        Label.read(record);
-        return record.raw(record.remaining());
     }
 
     /** The first finished segment with at least this number. */
@@ -343,12 +428,13 @@ public final class Store {
         for (long page : segment.parts.keySet())
             for (Entry entry : entries(page))
                 if (entry.segment.number == segment.number && entry.position >= from && entry.position < until)
-                    read(entry);
+                    content(entry);
     }
 
-    /** Whether a window is so recent, and so small, that reading its batches won't hold up the loop. */
-    public boolean isAtHand(long window) {
-        return window >= liveFromWindow && !cache.hasEvictedFrom(window);
+    /** The scrubber has found a damaged piece of the record with this label, which may have been replaced since. */
+    void suspect(Label label) {
+        long window = label.lastWindow();
+        if (index.contains(Page.of(window)) && find(window, label.key()) instanceof Entry entry) check(entry);
     }
 
     /** Lets go of what belongs to earlier windows. */
@@ -362,12 +448,12 @@ public final class Store {
     public void dropBefore(long window) {
         long page = Page.of(window);
         Segment active = log.active();
-        if (!active.parts.isEmpty() && active.parts.lastKey() < page) log.rollSoon();
+        if (!active.parts.isEmpty() && active.lastPage() < page) log.rollSoon();
         index.dropBefore(page);
         damaged.values().removeIf(label -> label.lastWindow() < window);
         for (Iterator<Segment> all = segments.iterator(); all.hasNext(); ) {
             Segment segment = all.next();
-            if (!all.hasNext() || !segment.finished || segment.parts.ceilingKey(page) != null) continue;
+            if (!all.hasNext() || !segment.finished || segment.lastPage() >= Math.max(0, page)) continue;
             all.remove();
             openSegments.close(segment);
             disk.delete(segment.name);
@@ -393,7 +479,7 @@ public final class Store {
         for (Store store : stores)
             for (Segment segment : store.segments) {
                 excess += segment.bytes();
-                long window = segment.parts.isEmpty() ? 0 : (segment.parts.lastKey() + 1) * Page.WINDOWS;
+                long window = (segment.lastPage() + 1) * Page.WINDOWS;
                 freedBefore.merge(window, segment.bytes(), Long::sum);
             }
         long window = 0;
@@ -408,7 +494,7 @@ public final class Store {
     /** Ends the segment being written if it spans more than so many windows or bytes, because only whole segments expire. */
     public void limitSegment(long windows, long bytes, long presentWindow) {
         Segment active = log.active();
-        if (segments.getLast().number != active.number) segments.add(active);
+        followRoll();
         if (active.entries == 0) return;
         if (active.begunInWindow == 0) active.begunInWindow = presentWindow;
         if (presentWindow - active.begunInWindow >= windows || active.end >= bytes) log.rollSoon();

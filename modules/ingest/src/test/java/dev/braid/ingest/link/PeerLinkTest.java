@@ -34,13 +34,8 @@ class PeerLinkTest implements PeerLink.Listener, Messenger {
         assertThat(events).containsExactly("opened");
         refuses = true;
         machine.run(() -> {
-            link.send(
-                    new PeerClock(loop),
-                    Status.UNKNOWN,
-                    new WireWriter().u8(Item.PING.ordinal()),
-                    new byte[0],
-                    true,
-                    0);
+            link.send(new PeerClock(loop), Status.UNKNOWN, new WireWriter().u8(Item.PING.ordinal()), true, 0);
+
             events.add("returned");
         });
         world.runFor(Duration.ofMillis(10));

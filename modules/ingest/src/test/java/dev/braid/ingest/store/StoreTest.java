@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -45,6 +46,42 @@ class StoreTest {
         machine.losePower();
         machine.start();
         assertThat(store.batchesIn(WINDOW + 1)).hasSize(100);
+    }
+
+    @Test
+    void aSegmentIsKeptForAsLongAsALaterOneNeedsItsPieces() {
+        var bytes = new byte[1 << 20];
+        new Random(1).nextBytes(bytes);
+        Label first = label("a", 0, "first"), restamped = label("a", 1000, "restamped");
+        for (Label label : List.of(first, restamped)) {
+            assertThat(store.log().hasRoomForBatch(2 * bytes.length)).isTrue();
+            store.add(label, bytes);
+            store.log().rollSoon();
+            sync();
+        }
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(store.bytes()).isLessThan(bytes.length * 11L / 10);
+        machine.losePower();
+        machine.start();
+        store.dropBefore(WINDOW + 500);
+        assertThat(store.read(store.find(WINDOW + 1000, restamped.key()))).isEqualTo(bytes);
+        store.dropBefore(WINDOW + 2000);
+        assertThat(store.bytes()).isLessThan(10_000);
+    }
+
+    @Test
+    void aLargeBatchThatRelease04WroteWholeIsReadInPieces() {
+        var bytes = new byte[1 << 20];
+        new Random(1).nextBytes(bytes);
+        Label label = label("a", 0, "whole");
+        assertThat(store.log().hasRoomForBatch(2 * bytes.length)).isTrue();
+        store.log().append(label, Content.of(bytes), true);
+        sync();
+        machine.kill();
+        machine.start();
+        Entry entry = store.find(WINDOW, label.key());
+        assertThat(store.content(entry).isWhole()).isFalse();
+        assertThat(store.read(entry)).isEqualTo(bytes);
     }
 
     @Test

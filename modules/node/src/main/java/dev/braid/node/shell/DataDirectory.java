@@ -74,6 +74,18 @@ public final class DataDirectory implements Disk, AutoCloseable {
     }
 
     @Override
+    public int read(String name, long position, byte[] buffer, int offset, int length) {
+        Path path = root.resolve(name);
+        try (var channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            return new SyncedFile(this, path, channel).read(position, buffer, offset, length);
+        } catch (NoSuchFileException _) {
+            return 0;
+        } catch (IOException cause) {
+            throw new UncheckedIOException(path.toString(), cause);
+        }
+    }
+
+    @Override
     public boolean exists(String name) {
         return Files.exists(root.resolve(name));
     }

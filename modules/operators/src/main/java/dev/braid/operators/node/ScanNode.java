@@ -70,26 +70,39 @@ public final class ScanNode extends OperatorNode {
 
     /** Only batches that reach outside the window need their rows' times looked at. */
     private void scan(List<Batch> batches, boolean checkTimes) {
-        boolean withSource = !columns[schema.size()].isConstant();
         for (int b = 0; b < batches.size(); b++) {
             if (b % READ_AHEAD == 0) touch(batches.subList(b, Math.min(batches.size(), b + READ_AHEAD)));
             Batch batch = batches.get(b);
-            if (decoded.size() + batch.rowCount() > Chunk.ROWS) flush(checkTimes);
-            int first = decoded.size();
-            batch.appendTo(decoded, checkTimes ? unreadButTime : unread);
-            if (!withSource) continue;
-            if (rowSources.length < decoded.size())
-                rowSources = Arrays.copyOf(rowSources, Math.max(Chunk.ROWS, decoded.size()));
-            Arrays.fill(rowSources, first, decoded.size(), batch.source());
+            if (batch.isOnDisk()) scanFromDisk(batch, checkTimes);
+            else decode(batch, checkTimes);
         }
         flush(checkTimes);
+    }
+
+    /** A window's large batches are in memory one at a time, and only if the node's budget for queries has room. */
+    private void scanFromDisk(Batch batch, boolean checkTimes) {
+        long bytes = batch.decodedBytes(schema);
+        context.holdInput(bytes);
+        for (Batch part : batch.parts()) decode(part, checkTimes);
+        flush(checkTimes);
+        context.holdInput(-bytes);
+    }
+
+    private void decode(Batch batch, boolean checkTimes) {
+        if (decoded.size() + batch.rowCount() > Chunk.ROWS) flush(checkTimes);
+        int first = decoded.size();
+        batch.appendTo(decoded, checkTimes ? unreadButTime : unread);
+        if (columns[schema.size()].isConstant()) return;
+        if (rowSources.length < decoded.size())
+            rowSources = Arrays.copyOf(rowSources, Math.max(Chunk.ROWS, decoded.size()));
+        Arrays.fill(rowSources, first, decoded.size(), batch.source());
     }
 
     /** Decoding would wait for memory once in each cache line of each small batch. Here those waits overlap. */
     private void touch(List<Batch> batches) {
         int sum = 0;
         for (Batch batch : batches) {
-            byte[] bytes = batch.bytes();
+            byte[] bytes = batch.bytesInMemory();
             for (int at = 0; at < Math.min(bytes.length, TOUCHED_BYTES); at += CACHE_LINE_BYTES) sum += bytes[at];
         }
         touched = sum;

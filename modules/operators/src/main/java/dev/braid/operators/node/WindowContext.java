@@ -44,6 +44,12 @@ public final class WindowContext implements Scope {
         if (textBytes - measuredTextBytes >= UNMEASURED_BYTES) progress();
     }
 
+    /** Counts a large batch that is being decoded along with the texts, or takes it off again. */
+    void holdInput(long bytes) {
+        textBytes += bytes;
+        progress();
+    }
+
     @Override
     public void progress() {
         measuredTextBytes = textBytes;

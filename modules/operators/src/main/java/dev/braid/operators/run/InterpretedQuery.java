@@ -307,9 +307,11 @@ public final class InterpretedQuery implements CompiledQuery {
                     .findFirst()
                     .orElseThrow();
             // A backlog is not to stop a query. The ingest rate bounds it.
-            return Limits.lifted(() -> LateRows.byWindow(arrivals, schema).entrySet().stream()
-                    .map(own -> run(own.getKey(), own.getValue()))
-                    .toList());
+            return Limits.lifted(() -> {
+                var frames = new ArrayList<byte[]>();
+                LateRows.forEachWindow(arrivals, schema, (own, batches) -> frames.add(run(own, batches)));
+                return frames;
+            });
         }
 
         private List<byte[]> withWhole(byte[] frame, List<KeyRange> ranges) {
