@@ -99,11 +99,28 @@ these runs, so the machine accounts for much of every figure.
 
 Traffic between regions was 5.2 to 6.1 Mbit/s in all of them.
 
+## Two relays
+
+`scenarios/network/two-relays.yaml` once had a window of 2,419 ms. Pairs of relays were drawn at random, four at each tick, and only once the direct path had missed
+three answers. We first meant to read the pair from route reports. But a node swaps one every 3 s, so at a fresh cut they all say that everything is up.
+
+Five regions have only six ordered pairs of third regions. So a flow now tries each of them once, as soon as its usual path and one detour have both missed an answer.
+A node that loses packets waits for a second miss, and one that is congested or has a slow peer doesn't search at all. Random draws remain for what no pair of regions solves.
+
+| Worst frame of 12 seeds while the way is sought, ms | Small: median seed; worst | Large |
+| --- | --- | --- |
+| Random pairs | 2,341; 5,618 | 2,626; 2,860 |
+| Every pair, after two misses | 1,578; 1,665 | 1,796; 1,872 |
+| **After one** | 810; 825 | 1,803; 1,841 |
+
+The second row made the cut of a full cable worse: 4,367 ms, where its test allows 4,000. We suspected pairs that worked, stayed, and took bulk over a third cable. Now a pair
+is dropped while a single relay works, and the test holds.
+
 ## Smaller findings
 
 - A path that drops only large packets passes every probe. So a path must carry a packet as large as the one it lost.
 - With a region reachable only through two relays, fully random pairs took up to 7.5 s to get small frames through. Drawing
-  them from two different third regions takes 2 to 5 s. Reports could name the route at once; that is not built.
+  them from two different third regions takes 2 to 5 s. [A search in order](#two-relays) replaced that.
 - Every first contact used to nominate four detours, because an untried direct path counted as unwell. That was seven
   eighths of an idle node's traffic in a large cluster.
 - Under loss in runs of 8 packets a flow made up to 8 route changes in a minute. The virtual world counts a run in packets,

@@ -93,8 +93,7 @@ final one is 23 ms longer than the direct path, which with the seal leaves nothi
 next step is in placement: fewer hops for the farthest sites.
 
 Beside those runs, `dead-detour`, `large-packets`, `two-machines`, `one-way` and `heal` of `scenarios/network` held. **`two-relays` broke a promise:** `region_health` took 2,419 ms
-in the cut. Routes through two relays are found by trial, four at each tick. In the virtual world, over 12 seeds, the worst small frame while they are sought takes 2.3 s in
-the median and 5.6 at most, against 2.2 and 4.9 before these changes, so the scenario probably held by luck. Reports say which regions each relay reaches, and could name the pair at once.
+in the cut. It had held by luck before, and [is mended](detours.md#two-relays).
 
 ## Growth with the cluster
 

@@ -18,6 +18,9 @@ public interface Detours {
     /** New one-relay routes that, with those in use, make up to {@code total} that are unlikely to fail together. */
     List<Route> nominate(Node peer, List<Route> inUse, int total, Purpose purpose);
 
+    /** Up to so many routes through two relays, each by another ordered pair of third regions, the shortest first. */
+    List<Route> pairs(Node peer, int most);
+
     /** A route through one or two random relays, for when nothing likely works. Direct if there are no relays. */
     Route gamble(Node peer);
 }

@@ -20,8 +20,10 @@ import java.util.random.RandomGenerator;
 
 /** The paths to one peer: added on suspicion, kept proven, and dropped on proof. */
 public final class PathSet {
-    private static final int MAX_PATHS = 10;
+    private static final int MAX_PATHS = 12;
     private static final int MAX_OCEAN_DETOURS = 4;
+    /** Every way through two of three other regions. */
+    private static final int MAX_RELAY_PAIRS = 6;
     /** Flows of this rate would fill the few quickest relays together, so they draw theirs by capacity. */
     private static final int HEAVY_BYTES_PER_SECOND = 60_000;
 
@@ -49,6 +51,7 @@ public final class PathSet {
     private boolean heavy;
     private long troubledAt;
     private long nominatedAt;
+    private long triedPairsAt;
     private long addedRelayAt;
     private long workedAt;
 
@@ -71,7 +74,7 @@ public final class PathSet {
         direct = create(Route.DIRECT, Route.DIRECT, now);
         primary = new PrimaryPath(direct, now);
         selector = new PathSelector(reach, all, primary, backoff, now);
-        troubledAt = nominatedAt = addedRelayAt = now - Nanos.AGES;
+        troubledAt = nominatedAt = triedPairsAt = addedRelayAt = now - Nanos.AGES;
         workedAt = now;
         failingStandbys = new WindowedMax(3 * Nanos.SECOND, now);
     }
@@ -117,6 +120,7 @@ public final class PathSet {
         if (selector.well()) return;
         if (primary.path().suspect()) {
             widen(now);
+            if (mayNeedTwoRelays(now)) tryPairs(now);
             Path lead = selector.lead(now);
             if (lead != null && lead != primary.path()) primary.path().handOver();
         }
@@ -131,8 +135,8 @@ public final class PathSet {
         int failing = 0;
         for (int i = all.size() - 1; i > 0; i--) {
             Path path = all.get(i);
-            if (path.suspect()) failing++;
-            if (path.down() && path != primary.path()) drop(path);
+            if (path.suspect() && path.forward.relays() < 2) failing++;
+            if ((path.down() || hasNeedlessRelay(path)) && path != primary.path()) drop(path);
         }
         failingStandbys.add(failing, now);
         boolean poor = direct.cost() > 2 * direct.delays.leastRoundTripNanos() + 100 * Nanos.MILLI;
@@ -172,6 +176,28 @@ public final class PathSet {
         if (direct.down()
                 && !detour.forward.isDirect()
                 && all.stream().filter(p -> p.forward.isDirect()).count() == 1) add(Route.DIRECT, detour.back, now);
+    }
+
+    /** The usual path and a detour have both fallen silent. Reports can't help yet: they are older than the cut. */
+    private boolean mayNeedTwoRelays(long now) {
+        if (reach != Reach.WORLD) return false;
+        boolean probablyLoss = primary.path().missedOnce() && direct.feedback.wantsDoubles(now);
+        if (probablyLoss) return false;
+        if (backoff.noticeable(now) || direct.feedback.nodeCongested(now)) return false;
+        boolean triedInThisSilence = now - triedPairsAt <= primary.path().missingNanos(now);
+        if (triedInThisSilence || all.stream().anyMatch(Path::sound)) return false;
+        return all.stream().anyMatch(path -> path != direct && path.suspect());
+    }
+
+    private void tryPairs(long now) {
+        triedPairsAt = now;
+        for (Route route : detours.pairs(peer, MAX_RELAY_PAIRS)) add(route, route.reversed(), now);
+    }
+
+    /** A second relay loads a third cable, so it stays only while no way through one works. */
+    private boolean hasNeedlessRelay(Path path) {
+        return path.forward.relays() == 2
+                && all.stream().anyMatch(other -> other.forward.relays() == 1 && other.sound());
     }
 
     /** Probing many detours for every flow on a jammed cable would take more bytes than their frames do. */

@@ -11,6 +11,7 @@ import dev.braid.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +88,21 @@ public final class RelayPicker implements Detours {
             weights.keySet().removeIf(node -> geography.region(node).equals(geography.region(relay)));
         }
         return routes;
+    }
+
+    @Override
+    public List<Route> pairs(Node peer, int most) {
+        var routes = new ArrayList<Route>();
+        Set<String> regions = promisingRegions(peer);
+        for (String near : regions)
+            for (String far : regions) {
+                if (near.equals(far)) continue;
+                Node first = anyNode(near), second = anyNode(far);
+                if (!isEnd(first, peer) && !isEnd(second, peer))
+                    routes.add(Route.via(first.id().code(), second.id().code()));
+            }
+        routes.sort(Comparator.comparingLong(route -> geography.guessNanos(route, peer)));
+        return routes.subList(0, Math.min(most, routes.size()));
     }
 
     @Override
