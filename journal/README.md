@@ -24,6 +24,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [ingest-log](ingest-log.md) | The log: full disks, a quick start, and work off the loop |
 | [site-path](site-path.md) | TCP or datagrams inside a site |
 | [batch-cost](batch-cost.md), [idle-cost](idle-cost.md) | What a batch and an idle node cost |
+| [whole-nodes](whole-nodes.md) | Where a whole node's CPU goes under the main job, and what the JVM can be made to save |
 | [wakings](wakings.md) | What wakes a node, and the fewest packets that it needs |
 | [busy-site](busy-site.md) | Where a restarted core goes, and why a busy site is given longer and refuses later |
 | [hedging-storm](hedging-storm.md) | What a storm of hedges costs, and what ends it |
