@@ -23,7 +23,7 @@ With a tick of T, and a sync that is short beside it:
 | Each member on its own beat, and answers ride in the next block | 3 T | 1; 1 | A block just misses the peer's sync, and its answer just misses the message. |
 | The same, with the message sent as a sync ends | 2 T | 1; 1 | |
 | A peer's block starts everyone's round | T | 1; 2 | A resting loop reads that block late, so the members' rounds stay apart. |
-| Ticks of the site's clock; sync 2 ms later, and answer at once (chosen) | T | 1; 2 | For the same delay it has as many messages as the second, and half the syncs. |
+| Ticks of the site's clock; sync 2 ms later, and answer at once (chosen at first) | T | 1; 2 | For the same delay it has as many messages as the second, and half the syncs. |
 
 The first three were compared on paper only. The sync starts sooner once both peers' blocks are in. A block that comes late gets a sync of its own, so a starved trio does no worse than the second option.
 
@@ -35,6 +35,31 @@ Two things must not wait for a tick. A window's last copies leave as soon as a m
 Copies are answered in their order, so a block's answer is a count. Before, it was a key for each batch, and a lookup.
 
 Seals still name batches, and not blocks. A hedged batch lies in two blocks, a member that merges has no blocks, and sets travel as one fingerprint anyway. Sorting, hashing and reading a window's set was under 2% of a busy node.
+
+## Ticks that a peer ends, and clients that wait
+
+[Whole nodes' profiles](whole-nodes.md) showed that the choice above was wrong for a light node. With probes that send within 50 ms of each other, it woke 238 times a second and synced about 33 times, where
+four bursts need eight. Each request woke it and ran cold, and on a busy machine blocks often missed the 2 ms of gathering.
+
+The third option had been turned down because a resting loop reads a peer's block late. That is only so if the *whole* loop rests. Clients' sockets are now in an epoll set of their own, which is a member of the loop's, so one
+system call shuts them out while datagrams and peers still wake it. Netty has no getter for a set's descriptor, so that takes one reflective read. Without epoll nothing is held.
+
+- The first batch after a quiet starts a tick, and the clients are held until it ends. Ticks no longer follow the clock: a burst of 50 ms takes two of 27 ms, where a grid of that length takes three.
+- The first member whose tick ends says so with its block. Each peer then reads its clients and sends its own. A late member thus delays the round, and doesn't get one of its own.
+- With 16 sources or more a tick is up to 27 ms, less if twice the usual round would take a receipt past 44. It is never shorter than before.
+- While a window's last batches are due, a hold lasts a third of the time since its end, and at least 2 ms. Copies that leave early for a seal start no sync: the seal's covers them.
+- A read-through marker, a long upload and a reply that had to wait for room each end a hold.
+
+| Six light nodes, side by side on a busy machine, one run | ms/s | Wakings of the loop; of the sync threads | Median receipt, ms |
+| --- | --- | --- | --- |
+| 0.4 | 121 | 273; 286 | 13 |
+| Ticks of the clock | 72 | 207; 93 | 13 |
+| **Now** | 53 | 97; 37 | 26 |
+
+The price is that last column. A sender that awaits each receipt, at a site with many other sources, gets about 35 a second.
+
+Our first rule gave a millisecond to each source, however few, and shrank to no less than 16 under slow syncs. Two tests of closing failed: a probe that sends one batch at a time to a disk
+that takes 110 ms had been just able to keep up. A slow disk gathers batches by itself, so a tick adds nothing there.
 
 ## Hedges
 
@@ -56,7 +81,7 @@ An idle window takes one sync at each member. None would need a lease on closing
 
 The first version had a hole: a calm member sent no lazy acknowledgements, so one with a slow disk, which hears every seal before it has anything to say, lost its sessions every few seconds. The once-a-second upkeep now sends them.
 
-Letting a light node's loop rest until its next tick cut its wakings from 254 to 188 a second and its CPU not at all, so only a trio with over 600 batches a second rests.
+Letting a light node's whole loop rest until its next tick, for 8 ms at most, cut its wakings from 254 to 188 a second and its CPU not at all.
 
 ## The log's first touch
 

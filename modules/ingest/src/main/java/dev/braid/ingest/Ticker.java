@@ -1,42 +1,47 @@
 package dev.braid.ingest;
 
+import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.store.Log;
 import dev.braid.platform.Loop;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Says when a member sends and syncs. A sync and the messages around it cost as much processor time as twenty small batches,
- * so the batches that a member takes in one tick go to its peers as one block. Ticks follow the site's clock, so the three
- * blocks cross, and one write and one sync at each member serve them all. See journal/ticks.md.
+ * Says when a member reads its clients, sends and syncs. A sync and the messages around it cost as much processor time as
+ * twenty small batches, so the batches of one tick go to the peers as one block. The first member whose tick ends sends its
+ * block, which ends the others' ticks. So one write and one sync at each member serve all three. See journal/ticks.md.
  */
 final class Ticker {
-    /** A receipt takes up to a tick and a sync, and probes may hedge after 50 ms. */
-    private static final long LONGEST_TICK_MILLIS = 16, SHORTEST_TICK_MILLIS = 4;
+    private enum Phase {
+        IDLE,
+        GATHERING,
+        /** The tick has ended, and its requests are being read. */
+        READING,
+        SENDING
+    }
 
-    /** A tick grows by a millisecond for so many batches a second. A sender that awaits each receipt gets no company by it. */
-    private static final int RATE_PER_MILLI = 16;
+    /** While a window's last batches are due, clients are read after a third of the time since its end, but no sooner. */
+    private static final long SHORTEST_HOLD_MILLIS = 2;
 
-    /** How long a sync waits for the rest of a tick's blocks. Members read the site's clock to about a millisecond. */
-    private static final long GATHER_NANOS = 2_000_000;
-
-    /** Beyond this many batches a second, reading each as it comes costs more in wakings than it gains. */
-    private static final int RESTING_RATE = 600;
-
-    private static final long SECOND_NANOS = 1_000_000_000, NONE = Long.MIN_VALUE;
+    private static final long MILLI_NANOS = 1_000_000, NONE = Long.MIN_VALUE;
     private static final int BOTH_PEERS = 3;
 
     private final Loop loop;
     private final Pulse pulse;
     private final Peers peers;
     private final Log log;
-    private long secondStartNanos;
-    private int batches;
-    private int lastSecondsBatches;
-    private long sendNanos = NONE;
-    private long sentNanos;
+    private final TickLength length;
+    private Phase phase = Phase.IDLE;
+    private long endNanos;
+    private long lastEndNanos;
+    private long heldUntilNanos;
     private long syncNanos = NONE;
+    private Loop.@Nullable Timer timer;
+    private long timerNanos = NONE;
+    private int taken;
+    private boolean hasCopiesToSync;
 
     /** The peers whose blocks the next sync will cover, one bit each. */
     private int blocksFrom;
@@ -46,68 +51,131 @@ final class Ticker {
         this.pulse = pulse;
         this.peers = peers;
         this.log = log;
-        secondStartNanos = sentNanos = loop.nanos();
+        lastEndNanos = heldUntilNanos = loop.nanos();
+        length = new TickLength(loop.nanos());
     }
 
-    /** Notes a batch from a source, and sees to it that a pass comes by the time that its copies are due. */
+    /** Notes a batch from a source. */
     void took() {
-        batches++;
-        if (sendNanos == NONE) pulse.wake();
+        length.countBatch();
+        taken++;
+        pulse.wake();
     }
 
-    void copiedFrom(Peer peer) {
-        batches++;
+    /** Notes a batch from a peer. */
+    void copied() {
+        length.countBatch();
+        hasCopiesToSync = true;
+    }
+
+    /** A block that only answers this member's own starts nothing, or a slow peer would keep the trio ticking without a break. */
+    void tickEndedAt(Peer peer) {
         blocksFrom |= 1 << peer.slot();
-    }
-
-    /** Sends and syncs what is due, at the end of a pass. */
-    void flush() {
         long now = loop.nanos();
-        if (now - secondStartNanos >= SECOND_NANOS) {
-            lastSecondsBatches = (int) (batches * SECOND_NANOS / (now - secondStartNanos));
-            secondStartNanos = now;
-            batches = 0;
-        }
+        if (now - lastEndNanos < length.nanos() / 2) return;
+        if (phase == Phase.IDLE) phase = Phase.GATHERING;
+        endNanos = now;
+    }
+
+    /**
+     * Sends and syncs what is due, at the end of a pass.
+     *
+     * @param awaitsAnswers whether any batch that was taken here still lacks its receipt
+     * @param isSealing whether some member has judged a window that is not sealed yet
+     */
+    void flush(boolean awaitsAnswers, boolean isSealing) {
+        long now = loop.nanos();
         for (Peer peer : peers) peer.flushUrgent();
-        if (!hasBlock()) sendNanos = NONE;
-        else if (sendNanos == NONE) sendNanos = nextTickNanos(now);
-        if (sendNanos != NONE && pulse.isDue(sendNanos)) {
-            for (Peer peer : peers) peer.flush();
-            sendNanos = NONE;
-            sentNanos = now;
+        if (!awaitsAnswers) taken = 0;
+        if (phase == Phase.IDLE && (hasBlock() || hasCopiesToSync)) begin(now);
+        if (phase == Phase.GATHERING && now - endNanos >= 0) end(now);
+        if (phase == Phase.SENDING) send(now);
+        if (phase != Phase.READING) sync(isSealing, now);
+        setTimer(now);
+    }
+
+    void countSources(int sources) {
+        length.review(sources, loop.nanos());
+    }
+
+    /**
+     * Lets requests gather in their sockets until the tick ends. Each would otherwise wake the node, and find its code cold.
+     *
+     * @param dueForMillis how long ago the first window that is not judged ended, which may be negative
+     */
+    void holdClients(long dueForMillis) {
+        long now = loop.nanos();
+        if (phase != Phase.GATHERING || now - heldUntilNanos < 0) return;
+        long mostMillis = Math.max(0, -dueForMillis) + Math.max(SHORTEST_HOLD_MILLIS, dueForMillis / 3);
+        heldUntilNanos = now + Math.min(endNanos - now, Math.min(mostMillis, 1000) * MILLI_NANOS);
+        loop.holdClientsUntil(heldUntilNanos);
+    }
+
+    private void begin(long now) {
+        phase = Phase.GATHERING;
+        endNanos = now + length.nanos();
+    }
+
+    private void end(long now) {
+        heldUntilNanos = now;
+        phase = Phase.READING;
+        loop.readClients(() -> {
+            phase = Phase.SENDING;
+            pulse.wake();
+        });
+    }
+
+    private void send(long now) {
+        phase = Phase.IDLE;
+        if (hasBlock() || hasCopiesToSync) syncAfterGathering(now);
+        hasCopiesToSync = false;
+        if (!hasBlock()) return;
+        for (Peer peer : peers) {
+            peer.send(Item.END_OF_BLOCK);
+            peer.flush();
         }
-        sync(now);
+        length.noteRound(Math.max(0, loop.nanos() - endNanos) + log.syncNanos());
+        lastEndNanos = now;
+        // Batches that came in company are probably followed by more.
+        if (taken > 1 && length.nanos() > 0) begin(Math.min(now, endNanos + length.nanos() / 2));
+        taken = 0;
     }
 
-    /** Lets the loop rest until the next tick, if batches are many and none of the last tick's is still waiting. */
-    void allowRest(long oldestWaitingNanos) {
-        boolean isSettled = oldestWaitingNanos - sentNanos > 0 && syncNanos == NONE && !log.isSyncing();
-        if (isSettled && lastSecondsBatches >= RESTING_RATE && sendNanos != NONE) loop.allowRestUntil(sendNanos);
-    }
-
-    private void sync(long now) {
+    private void sync(boolean isSealing, long now) {
+        // What the end of this tick will sync anyway needs no sync of its own.
+        boolean endsInSync = phase == Phase.GATHERING && (hasBlock() || hasCopiesToSync);
         if (log.isUrgent() || blocksFrom == BOTH_PEERS) syncNanos = now;
-        // A block that has yet to leave needs no sync yet.
-        else if (syncNanos == NONE && log.wantsSync() && (blocksFrom != 0 || !hasBlock()))
-            syncNanos = tickMillis() == 0 ? now : now + GATHER_NANOS;
-        if (syncNanos == NONE || log.isSyncing() || !pulse.isDue(syncNanos)) return;
+        else if (blocksFrom != 0) syncAfterGathering(now);
+        else if (log.wantsSync() && (isSealing || !endsInSync)) syncAfterGathering(now);
+        if (syncNanos == NONE || log.isSyncing() || now - syncNanos < 0) return;
         log.commit();
         syncNanos = NONE;
         blocksFrom = 0;
+        hasCopiesToSync = false;
     }
 
+    private void syncAfterGathering(long now) {
+        if (syncNanos == NONE) syncNanos = now + length.gatherNanos(peers.bothPrompt());
+    }
+
+    /** Its own timer, since most deadlines are overtaken by a peer's block, and a pulse's would still wake the node. */
+    private void setTimer(long now) {
+        long next = phase == Phase.GATHERING ? endNanos : NONE;
+        boolean awaitsSync = syncNanos != NONE && !log.isSyncing();
+        if (awaitsSync && (next == NONE || syncNanos - next < 0)) next = syncNanos;
+        if (next == timerNanos) return;
+        if (timer != null) timer.cancel();
+        timerNanos = next;
+        timer = next == NONE ? null : loop.schedule(Math.max(0, next - now), this::ring);
+    }
+
+    private void ring() {
+        timerNanos = NONE;
+        pulse.wake();
+    }
+
+    /** Its copies may have left already, ahead of something urgent. The peers still wait for its end. */
     private boolean hasBlock() {
-        return peers.get(0).hasBlock() || peers.get(1).hasBlock();
-    }
-
-    private long nextTickNanos(long now) {
-        long length = tickMillis();
-        return length == 0 ? now : now + (length - Math.floorMod(peers.siteMillis(), length)) * 1_000_000;
-    }
-
-    /** A power of two, so that members which count a little differently still meet at the longer one's ticks. */
-    private long tickMillis() {
-        long length = Long.highestOneBit(Math.max(lastSecondsBatches, batches) / RATE_PER_MILLI);
-        return length < SHORTEST_TICK_MILLIS ? 0 : Math.min(length, LONGEST_TICK_MILLIS);
+        return taken > 0 || peers.get(0).hasBlock() || peers.get(1).hasBlock();
     }
 }

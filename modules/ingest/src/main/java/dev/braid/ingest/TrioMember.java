@@ -419,6 +419,7 @@ final class TrioMember implements Peer.Handler {
                 store.log().urgentBarrier();
             }
             case REPEAT -> copiesFrom(peer).receiveRepeat(in, recovery.mayStore());
+            case END_OF_BLOCK -> ticker.tickEndedAt(peer);
             case SAVED -> copies[peer.slot()].receiveSaved(in);
             case HELD -> receipts.receiveHeld(peer, in);
             case LACKING -> receipts.receiveLacking(peer, in);
@@ -447,7 +448,7 @@ final class TrioMember implements Peer.Handler {
     }
 
     private Copies copiesFrom(Peer peer) {
-        ticker.copiedFrom(peer);
+        ticker.copied();
         return copies[peer.slot()];
     }
 
@@ -470,10 +471,12 @@ final class TrioMember implements Peer.Handler {
             arrivalIndex.step();
             announcer.step();
         }
-        ticker.flush();
+        ticker.countSources(roster.awaitedCount());
+        ticker.flush(!receipts.isIdle(), isSealing());
         sealed.step();
         receipts.step();
-        if (isBetweenSeals()) ticker.allowRest(receipts.oldestNanos());
+        if (readThrough.queuedNanos() < HELD_UP_NANOS)
+            ticker.holdClients(peers.siteMillis() - Windows.endMillis(ledger.judgedBefore()));
         boolean calm = isCalm();
         watchdog.follow(!calm);
         peerWatch.expectEventBy(calm ? upkeepNanos : loop.nanos() + Watchdog.PERIOD_NANOS);
@@ -493,10 +496,8 @@ final class TrioMember implements Peer.Handler {
         return peers.siteMillis() - Windows.endMillis(ledger.sealedBefore());
     }
 
-    /** Whether no window is being agreed on, and no request is held up. */
-    private boolean isBetweenSeals() {
-        return Math.max(ledger.judgedBefore(), roster.peersJudgedBefore()) <= ledger.sealedBefore()
-                && readThrough.queuedNanos() < HELD_UP_NANOS;
+    private boolean isSealing() {
+        return Math.max(ledger.judgedBefore(), roster.peersJudgedBefore()) > ledger.sealedBefore();
     }
 
     private void check() {

@@ -32,6 +32,14 @@ class TicksTest {
         assertThat(site.run(10_000).machine(0).disk().syncs - before).isLessThan(10 * 75);
     }
 
+    /** Four bursts a second, and a seal. */
+    @Test
+    void probesThatSendNearlyTogetherShareTwoSyncs() {
+        for (int probe = 0; probe < 48; probe++) site.addProbe(probe % 3, false).clockMillis = probe - 24;
+        long before = site.run(3000).machine(0).disk().syncs;
+        assertThat(site.run(10_000).machine(0).disk().syncs - before).isLessThanOrEqualTo(10 * 10);
+    }
+
     @Test
     void aHedgeOfASavedBatchIsAnsweredWithNoWordToThePeers() {
         Probe probe = site.addProbe(0, false);

@@ -94,6 +94,7 @@ public final class RunningNode implements AutoCloseable {
             var server = new HttpServer(loop.eventLoop(), loop, shell.limits(), certificate, metrics);
             listen(peerAddress, () -> network.bind(peerAddress));
             loop.execute(() -> start(boot.apply(new Platform(loop, network, disk, metrics)), server, certificate));
+            loop.clientsUse(httpAddress.getPort());
             // Only now, since a probe that is refused moves on sooner than one that is kept waiting.
             listen(httpAddress, () -> server.bind(shell.sockets().serverChannels(), httpAddress));
 

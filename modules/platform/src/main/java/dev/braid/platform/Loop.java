@@ -50,11 +50,16 @@ public interface Loop {
     /** Runs a task once the events that are already waiting have been handled: the place to flush a batch. */
     void defer(Runnable task);
 
-    /**
-     * Says that input is coming steadily and nothing urgent is expected before some time, so the loop may rest for some
-     * milliseconds after this pass, and then handle more at once.
-     */
-    default void allowRestUntil(long nanos) {}
+    /** Lets the loop leave its clients' sockets unread until some time, so as to handle more at once. It still hears nodes. */
+    default void holdClientsUntil(long nanos) {}
+
+    /** Ends such a hold, and runs a task once what was held has been read. */
+    default void readClients(Runnable then) {
+        then.run();
+    }
+
+    /** Rules out holds for a moment, as they would slow a client that is in the middle of a long transfer. */
+    default void hurryClients() {}
 
     /**
      * Runs a task once all that has reached this loop's sockets by now has been read. A timer that is due at once runs

@@ -29,6 +29,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Replies gather up to this size before they leave. */
     private static final int FULL_OUTPUT_BYTES = 16 << 10;
 
+    /** An upload that brings this much at once may be waiting for room in the socket. */
+    private static final int LARGE_READ_BYTES = 8 << 10;
+
     /** How long a client may leave large replies unread while the room for them is short. */
     private static final int CROWDING_SECONDS = 3;
 
@@ -84,16 +87,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         silentSeconds = 0;
         var bytes = (ByteBuf) message;
+        boolean isLarge = bytes.readableBytes() >= LARGE_READ_BYTES;
         try {
             consume(input.isReadable() ? input.discardReadBytes().writeBytes(bytes) : bytes);
         } finally {
             bytes.release();
         }
+        if (isLarge && conversation.newest() instanceof Exchange upload && !upload.received()) loop.loop.hurryClients();
     }
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         if (!channel.isWritable()) return;
+        loop.loop.hurryClients();
         stalledSeconds = 0;
         conversation.writable();
         consume(input);

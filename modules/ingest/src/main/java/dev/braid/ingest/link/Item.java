@@ -51,7 +51,9 @@ public enum Item {
     /** The sender's full disk can make room only if the held windows are sealed, so sources that are gone must not hold them. */
     RELEASE_GONE(false),
     /** What the sender's disk may lack, how far it has closed windows, and how far all three disks have. */
-    REACH(false);
+    REACH(false),
+    /** The sender's tick has ended, and it is about to sync. */
+    END_OF_BLOCK(false, Pace.WITH_THE_BLOCK);
 
     /** When an item leaves. */
     enum Pace {

@@ -29,6 +29,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
     /** The same for other threads' tasks, which a flood of requests on client loops would never let run out. */
     private static final long TASK_SLICE_NANOS = 10_000_000;
 
+    /** A transfer that moves this often is never held. */
+    private static final long HURRY_NANOS = 20_000_000;
+
     /** How often the scheduler hears from the loop while there are tasks. */
     private static final long TICK_NANOS = 10_000_000;
 
@@ -50,8 +53,10 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private Runnable afterSample = () -> {};
     private @Nullable Timer schedulerTick;
     private int offloaded;
-    private long restUntilNanos = System.nanoTime();
-    private boolean hurried;
+    private int markers;
+    private @Nullable ClientGate gate;
+    private @Nullable Timer endOfHold;
+    private long hurriedUntilNanos = System.nanoTime();
     private volatile double load;
 
     /** Netty logs an exception and carries on, so every callback here is guarded, and {@code fatal} gets what escapes. */
@@ -66,7 +71,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
         isNodesOwn = nodes == null;
         scheduler = nodes == null ? new Scheduler(cores()) : nodes.scheduler;
         thread = new FastThreadLocalThread(this::run, name);
-        io = new ManualIoEventLoop(thread, sockets.ioHandler());
+        io = new ManualIoEventLoop(
+                thread, sockets == Sockets.EPOLL ? loop -> gate = new ClientGate(loop) : sockets.ioHandler());
         thread.start();
     }
 
@@ -119,13 +125,46 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     @Override
+    public void afterPendingInput(Runnable task) {
+        markers++;
+        endHold();
+        Loop.super.afterPendingInput(() -> {
+            markers--;
+            task.run();
+        });
+    }
+
+    @Override
     public void defer(Runnable task) {
         deferred.add(task);
     }
 
     @Override
-    public void allowRestUntil(long nanos) {
-        restUntilNanos = nanos;
+    public void holdClientsUntil(long nanos) {
+        long now = System.nanoTime();
+        if (gate == null || now - hurriedUntilNanos < 0 || markers > 0) return;
+        if (endOfHold != null) endOfHold.cancel();
+        gate.setOpen(false);
+        endOfHold = schedule(nanos - now, this::serveHeldClients);
+    }
+
+    @Override
+    public void readClients(Runnable then) {
+        defer(() -> {
+            serveHeldClients();
+            defer(then);
+        });
+    }
+
+    @Override
+    public void hurryClients() {
+        hurriedUntilNanos = System.nanoTime() + HURRY_NANOS;
+        endHold();
+    }
+
+    /** Says whose connections may be held. */
+    public void clientsUse(int port) {
+        if (gate != null) gate.guard(port);
     }
 
     @Override
@@ -184,11 +223,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
         io.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
 
-    /** Rules out a long rest after this pass. */
-    void hurry() {
-        hurried = true;
-    }
-
     void atEndOfPass(Runnable task) {
         endOfPass = task;
     }
@@ -202,6 +236,19 @@ public final class NettyLoop implements Loop, AutoCloseable {
             T result = work.get();
             execute(() -> done.accept(result));
         });
+    }
+
+    private void serveHeldClients() {
+        if (gate == null || endOfHold == null) return;
+        endHold();
+        gate.serveClients();
+    }
+
+    private void endHold() {
+        if (gate == null || endOfHold == null) return;
+        endOfHold.cancel();
+        endOfHold = null;
+        gate.setOpen(true);
     }
 
     private void tickScheduler() {
@@ -242,9 +289,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     private void rest() {
         long now = System.nanoTime();
-        if (hurried) restUntilNanos = now;
-        hurried = false;
-        long restNanos = pacer.restNanos(now, restUntilNanos - now);
+        long restNanos = pacer.restNanos(now);
         if (restNanos > 0) LockSupport.parkNanos(Math.min(restNanos, timers.sleepNanos(now)));
     }
 

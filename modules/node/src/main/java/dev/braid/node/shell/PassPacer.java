@@ -9,9 +9,6 @@ final class PassPacer {
     /** A loop that stays busy settles at one pass in this time. */
     static final long CYCLE_NANOS = 3_000_000;
 
-    /** The overlay shares the loop, and its datagrams wait for a rest to end. */
-    static final long LONGEST_REST_NANOS = 8_000_000;
-
     /** The rest reaches its full length only after so many passes too many, which leaves short bursts alone. */
     private static final int ONSET_PASSES = 50;
 
@@ -25,11 +22,11 @@ final class PassPacer {
         lastPassNanos = nowNanos;
     }
 
-    /** Call at the end of each pass, with how long nothing urgent is expected, if that is known. */
-    long restNanos(long nowNanos, long calmNanos) {
+    /** Call at the end of each pass. */
+    long restNanos(long nowNanos) {
         aheadNanos = Math.clamp(aheadNanos + CYCLE_NANOS - (nowNanos - lastPassNanos), 0, ONSET_PASSES * CYCLE_NANOS);
         lastPassNanos = nowNanos;
-        long rest = calmNanos > 0 ? Math.min(calmNanos, LONGEST_REST_NANOS) : aheadNanos / ONSET_PASSES;
+        long rest = aheadNanos / ONSET_PASSES;
         return rest < SHORTEST_NANOS ? 0 : rest;
     }
 }

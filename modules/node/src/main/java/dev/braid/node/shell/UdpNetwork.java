@@ -166,8 +166,6 @@ public final class UdpNetwork implements Network {
 
     private void flush() {
         if (unflushed.isEmpty()) return;
-        // The overlay paces its datagrams, and takes a late acknowledgement for a queue.
-        loop.hurry();
         for (int i = 0; i < unflushed.size(); i++) writeRun(unflushed.get(i));
         unflushed.clear();
         channel.flush();

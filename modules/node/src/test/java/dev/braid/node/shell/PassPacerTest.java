@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 class PassPacerTest {
     private final PassPacer pacer = new PassPacer(0);
     private long now;
-    private long calmUntil;
 
     @Test
     void aQuietLoopNeverRestsEvenInAnExchangeOfAFewPasses() {
@@ -30,17 +29,9 @@ class PassPacerTest {
         assertThat(pass(2 * PassPacer.CYCLE_NANOS)).isZero();
     }
 
-    @Test
-    void aLongRestEndsWithTheCalm() {
-        calmUntil = PassPacer.LONGEST_REST_NANOS + 5_000_000;
-        assertThat(pass(1_000_000)).isEqualTo(PassPacer.LONGEST_REST_NANOS);
-        assertThat(pass(1_000_000)).isEqualTo(3_000_000);
-        assertThat(pass(200_000)).isZero();
-    }
-
     private long pass(long workNanos) {
         now += workNanos;
-        long rest = pacer.restNanos(now, calmUntil - now);
+        long rest = pacer.restNanos(now);
         now += rest;
         return rest;
     }

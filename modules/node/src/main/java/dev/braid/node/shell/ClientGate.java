@@ -1,0 +1,128 @@
+package dev.braid.node.shell;
+
+import io.netty.channel.Channel;
+import io.netty.channel.IoEvent;
+import io.netty.channel.IoHandle;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.unix.FileDescriptor;
+import io.netty.util.concurrent.ThreadAwareExecutor;
+import java.lang.reflect.Field;
+import java.net.InetSocketAddress;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a loop sleep through its clients' requests, and still wake for other nodes. The clients' sockets are in an epoll set of
+ * their own, which is itself a member of the loop's. So one system call shuts all of them out. See journal/ticks.md.
+ */
+final class ClientGate implements IoHandler {
+    private static final IoHandlerContext WITHOUT_WAITING = new IoHandlerContext() {
+        @Override
+        public boolean canBlock() {
+            return false;
+        }
+
+        @Override
+        public long delayNanos(long nowNanos) {
+            return 0;
+        }
+
+        @Override
+        public long deadlineNanos() {
+            return -1;
+        }
+    };
+
+    private final IoHandler all;
+    private final IoHandler clients;
+    private @Nullable IoRegistration gate;
+    private volatile int clientsPort;
+    private boolean open = true;
+
+    ClientGate(ThreadAwareExecutor loop) {
+        all = EpollIoHandler.newFactory().newHandler(loop);
+        clients = EpollIoHandler.newFactory().newHandler(loop);
+    }
+
+    /** Connections to this port count as clients from now on. */
+    void guard(int port) {
+        clientsPort = port;
+    }
+
+    void setOpen(boolean now) {
+        if (gate == null || open == now) return;
+        open = now;
+        gate.submit(open ? EpollIoOps.EPOLLIN : EpollIoOps.EPOLLERR);
+    }
+
+    /** Serves the clients that are ready, whether or not it is open. */
+    void serveClients() {
+        clients.run(WITHOUT_WAITING);
+    }
+
+    @Override
+    public IoRegistration register(IoHandle handle) throws Exception {
+        if (!isClient(handle)) return all.register(handle);
+        if (gate == null) {
+            gate = all.register(new ClientSet(descriptorOf(clients), this));
+            gate.submit(EpollIoOps.EPOLLIN);
+        }
+        return clients.register(handle);
+    }
+
+    @Override
+    public int run(IoHandlerContext context) {
+        return all.run(context);
+    }
+
+    @Override
+    public void wakeup() {
+        all.wakeup();
+    }
+
+    @Override
+    public boolean isCompatible(Class<? extends IoHandle> type) {
+        return all.isCompatible(type);
+    }
+
+    @Override
+    public void prepareToDestroy() {
+        clients.prepareToDestroy();
+        all.prepareToDestroy();
+    }
+
+    @Override
+    public void destroy() {
+        clients.destroy();
+        all.destroy();
+    }
+
+    private boolean isClient(IoHandle handle) {
+        return handle instanceof Channel.Unsafe socket
+                && socket.remoteAddress() != null
+                && socket.localAddress() instanceof InetSocketAddress local
+                && local.getPort() == clientsPort;
+    }
+
+    /** Netty has no getter for it. */
+    private static FileDescriptor descriptorOf(IoHandler set) throws ReflectiveOperationException {
+        Field field = EpollIoHandler.class.getDeclaredField("epollFd");
+        field.setAccessible(true);
+        return (FileDescriptor) Objects.requireNonNull(field.get(set));
+    }
+
+    private record ClientSet(FileDescriptor fd, ClientGate owner) implements EpollIoHandle {
+        @Override
+        public void handle(IoRegistration registration, IoEvent event) {
+            owner.serveClients();
+        }
+
+        @Override
+        public void close() {}
+    }
+}
