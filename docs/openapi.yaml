@@ -202,8 +202,8 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/sql:
     post:
-      summary: Runs a script that may also declare streams
-      x-role: admin
+      summary: Runs a script, in which an admin may also declare streams
+      x-role: analyst
       parameters:
         - $ref: "#/components/parameters/dry_run"
         - {name: from, in: query, description: "The first window, or minus some seconds.", schema: {type: string}}
@@ -555,6 +555,7 @@ components:
               role: {type: string, enum: [read, analyst, admin]}
               expires: {type: integer, format: int64}
               read_token: {type: string}
+              tenant: {description: "The token's tenant, or null."}
               node: {type: string}
               site: {type: string}
               other_gateways: {type: array, items: {type: string}}

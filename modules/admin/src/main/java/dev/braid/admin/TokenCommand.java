@@ -8,6 +8,7 @@ import dev.braid.gateway.access.Tokens;
 import dev.braid.platform.Tool;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -15,6 +16,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -26,6 +28,9 @@ import picocli.CommandLine.Option;
 public final class TokenCommand implements Tool {
 
     private static final Pattern LIFETIME = Pattern.compile("([1-9]\\d{0,5})([smhd])");
+
+    /** U+FFFD stands for any letter that the terminal's encoding has lost. */
+    private static final Pattern TENANT = Pattern.compile("[^\\p{Cc}\\uFFFD]{1,200}");
 
     @Mixin
     ClusterOption clusterFile;
@@ -45,6 +50,17 @@ public final class TokenCommand implements Tool {
     List<String> sites = new ArrayList<>();
 
     @Option(
+            names = "--stream",
+            split = ",",
+            paramLabel = "STREAM",
+            description = "Only to send or export these streams' batches.")
+    List<String> streams = new ArrayList<>();
+
+    @Option(names = "--tenant", description = "Only for the rows that have this text in their tenant_column.")
+    @Nullable
+    String tenant;
+
+    @Option(
             names = "--expires",
             paramLabel = "WHEN",
             description = "Such as 90d, 12h or 2027-12-31. By default, never.")
@@ -60,16 +76,36 @@ public final class TokenCommand implements Tool {
             throw new MalformedException("--name takes up to 64 letters, digits and the signs . _ @ -");
         if (!sites.isEmpty() && role.includes(Role.ANALYST))
             throw new MalformedException("--site is for the roles ingest and read: queries concern all sites");
+        if (!streams.isEmpty() && role.includes(Role.ANALYST))
+            throw new MalformedException("--stream is for the roles ingest and read: queries concern all streams");
+        if (tenant != null) checkTenant(tenant);
         for (String site : sites)
             if (cluster.topology().findSite(site) == null)
                 throw new MalformedException(clusterFile.path + " has no site named " + site);
         long expiresMillis = expires == null
                 ? Token.NEVER
                 : parseExpiry(expires, Instant.now()).toEpochMilli();
-        Token token = Token.create(name == null ? role.toString() : name, role, sites, expiresMillis);
+        Token token = Token.create(name == null ? defaultName() : name, role, sites, expiresMillis)
+                .limitedTo(streams, tenant);
         System.out.println(new Tokens(cluster.secrets()).sign(token));
         if (name != null) System.err.println("The token's id is " + token.id() + ".");
         return 0;
+    }
+
+    private void checkTenant(String given) {
+        if (role != Role.READ && role != Role.ANALYST)
+            throw new MalformedException("--tenant is for the roles read and analyst");
+        if (!sites.isEmpty() || !streams.isEmpty())
+            throw new MalformedException("a tenant can't send or export batches, so leave out --site and --stream");
+        if (!TENANT.matcher(given).matches())
+            throw new MalformedException("--tenant takes 1 to 200 characters of UTF-8, and no control characters");
+    }
+
+    /** So that one revocation ends all of a tenant's tokens, and nobody else's. */
+    private String defaultName() {
+        if (tenant == null) return role.toString();
+        if (TokenNames.isName(tenant) && !tenant.equals(TokenNames.COMMAND_LINE)) return tenant;
+        return "tenant-" + UUID.nameUUIDFromBytes(tenant.getBytes(StandardCharsets.UTF_8));
     }
 
     static Instant parseExpiry(String text, Instant now) {

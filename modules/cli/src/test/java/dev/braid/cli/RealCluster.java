@@ -80,6 +80,10 @@ public final class RealCluster implements AutoCloseable {
         return outputOf("token", "--role", role).strip();
     }
 
+    public String tenantToken(String role, String tenant) throws IOException, InterruptedException {
+        return outputOf("token", "--role", role, "--tenant", tenant).strip();
+    }
+
     /** Starts those that aren't running, and waits until all are ready. */
     public void startAll() throws IOException, InterruptedException {
         launch();

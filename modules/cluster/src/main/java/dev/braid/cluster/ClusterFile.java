@@ -28,6 +28,7 @@ public record ClusterFile(
         @Nullable Tls tls,
         Map<NodeId, Bind> binds,
         @Nullable AlertmanagerSettings alertmanager,
+        TenantQuotas tenantQuotas,
         @Nullable Path secretFile) {
     public static final long DEFAULT_KEEP_WINDOWS = 24 * 3600;
     public static final long LEAST_KEEP_WINDOWS = 60;
@@ -58,6 +59,7 @@ public record ClusterFile(
                 null,
                 Map.of(),
                 null,
+                TenantQuotas.DEFAULT,
                 null);
     }
 

@@ -39,6 +39,7 @@ final class ClusterFileReader {
                         "retention_size",
                         "relay_mbit",
                         "alertmanager",
+                        "tenant_quotas",
                         "sites");
         Topology topology = topology(root.get("sites"));
         Setting tls = root.find("tls");
@@ -61,6 +62,7 @@ final class ClusterFileReader {
                 tls == null ? null : tls(tls),
                 Collections.unmodifiableMap(binds),
                 alertmanager(root.find("alertmanager")),
+                root.find("tenant_quotas") instanceof Setting quotas ? TenantQuotas.read(quotas) : TenantQuotas.DEFAULT,
                 secretFile);
     }
 

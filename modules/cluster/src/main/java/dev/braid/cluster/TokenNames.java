@@ -32,6 +32,11 @@ public final class TokenNames {
         return head[0] == 16 && id.matches("[0-9a-f]{16}") ? id : text;
     }
 
+    /** A text with no token in it, nor a part of one. */
+    public static String masked(String text) {
+        return text.replaceAll(PREFIX + "[\\w-]+", PREFIX + "...");
+    }
+
     /** Cleans a stored list. Release 0.2 kept any text that it was given, and a token's then revoked nothing. */
     public static List<String> idsAndNames(List<String> stored) {
         return stored.stream()

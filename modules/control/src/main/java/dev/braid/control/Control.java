@@ -16,10 +16,15 @@ public interface Control {
      * @param allowed whether its token is still good, by this node's newest catalog
      */
     record Request(
-            String method, List<String> path, Map<String, String> parameters, byte[] body, BooleanSupplier allowed) {
+            String method,
+            List<String> path,
+            Map<String, String> parameters,
+            byte[] body,
+            Caller caller,
+            BooleanSupplier allowed) {
         /** From a node, which needs no token. */
         public Request(String method, List<String> path, Map<String, String> parameters, byte[] body) {
-            this(method, path, parameters, body, () -> true);
+            this(method, path, parameters, body, Caller.NODE, () -> true);
         }
     }
 

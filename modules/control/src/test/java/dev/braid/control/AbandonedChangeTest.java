@@ -75,6 +75,7 @@ class AbandonedChangeTest {
                 UNDO.path(),
                 Map.of(),
                 UNDO.body(),
+                Caller.NODE,
                 () -> !control.catalog().revokedTokens().contains("leaked"));
         var statuses = new ArrayList<Integer>();
         rig.machine(gateway).run(() -> control.handle(request, response -> statuses.add(response.status())));

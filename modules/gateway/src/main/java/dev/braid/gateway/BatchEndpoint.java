@@ -1,6 +1,6 @@
 package dev.braid.gateway;
 
-import dev.braid.gateway.access.Role;
+import dev.braid.gateway.access.Right;
 import dev.braid.gateway.http.Exchange;
 import dev.braid.gateway.http.Request;
 import dev.braid.gateway.inlet.Inlet;
@@ -21,7 +21,7 @@ final class BatchEndpoint {
     void serve(Exchange exchange) {
         Request request = exchange.request();
         Gateway.allowAnyOrigin(exchange);
-        Doorkeeper.Pass pass = doorkeeper.admit(exchange).require(Role.INGEST);
+        Doorkeeper.Pass pass = doorkeeper.admit(exchange, Right.SEND_BATCHES).requireStream(streamOf(request));
         BatchHeaders headers = BatchHeaders.of(request, streamOf(request));
         if (request.header(HttpHeaderNames.ORIGIN) == null)
             request.routeRepeatsTo(repeat -> intake.serve(repeat, doorkeeper.admitAgain(repeat, pass), headers));

@@ -1,7 +1,7 @@
 package dev.braid.gateway;
 
 import dev.braid.cluster.TokenNames;
-import dev.braid.gateway.access.Role;
+import dev.braid.gateway.access.Right;
 import dev.braid.gateway.access.Token;
 import dev.braid.gateway.access.Tokens;
 import dev.braid.gateway.http.Exchange;
@@ -29,20 +29,12 @@ final class Doorkeeper {
 
     /** A token that has been let in, with the text that proved it. */
     record Pass(Token token, String text) {
-        Pass require(Role needed) {
-            if (!token.role().includes(needed))
-                throw new Refusal(403, "this needs the role " + needed + ", and the token has " + token.role());
-            return this;
-        }
-
         void requireSite(String site) {
             if (!token.covers(site)) throw new Refusal(403, "the token is not for the site " + site);
         }
 
-        /** Results, status and metrics mix all sites' data. */
-        Pass requireAllSites() {
-            if (!token.sites().isEmpty())
-                throw new Refusal(403, "a token for certain sites may only send or export their batches");
+        Pass requireStream(String stream) {
+            if (!token.coversStream(stream)) throw new Refusal(403, "the token is not for the stream " + stream);
             return this;
         }
     }
@@ -68,7 +60,8 @@ final class Doorkeeper {
         return new Pass(token, tokens.signLike(shown.text(), token));
     }
 
-    Pass admit(Exchange exchange) {
+    /** A tenant's connection is not trusted until it counts against a quota. */
+    Pass admit(Exchange exchange, Right needed) {
         Request request = exchange.request();
         String authorization = request.header(HttpHeaderNames.AUTHORIZATION);
         boolean bearer = authorization != null && authorization.regionMatches(true, 0, BEARER, 0, BEARER.length());
@@ -76,7 +69,15 @@ final class Doorkeeper {
                 authorization != null && bearer
                         ? authorization.substring(BEARER.length()).strip()
                         : sessionCookie(request));
-        exchange.trustClient();
+        if (pass.token().tenant() == null) exchange.trustClient();
+        needed.require(pass.token());
+        return pass;
+    }
+
+    /** For a client of another protocol. */
+    Pass admit(String text, Right needed) {
+        Pass pass = check(text);
+        needed.require(pass.token());
         return pass;
     }
 
@@ -105,7 +106,7 @@ final class Doorkeeper {
             throw new Refusal(403, "a change made with a login needs the header X-Braid-Console");
     }
 
-    Pass check(String text) {
+    private Pass check(String text) {
         Pass pass = verified.get(text);
         if (pass == null) pass = verify(text);
         Token token = pass.token();

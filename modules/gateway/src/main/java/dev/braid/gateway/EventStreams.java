@@ -1,6 +1,7 @@
 package dev.braid.gateway;
 
 import dev.braid.cluster.Site;
+import dev.braid.gateway.access.Quotas;
 import dev.braid.gateway.http.Exchange;
 import dev.braid.gateway.http.Refusal;
 import dev.braid.gateway.http.ReplyStream;
@@ -20,12 +21,17 @@ import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Queries' windows as server-sent events. */
 final class EventStreams {
     private static final int MOST_QUERIES = 64;
 
+    /** About what it takes to read history from the disk and check it. A tenant's replay reads everyone's rows. */
+    private static final long REPLAY_NANOS_PER_BYTE = 4;
+
     private final Backend backend;
+    private final Quotas quotas;
     private final Doorkeeper doorkeeper;
     private final WindowSubscriptions subscriptions;
     private final LargeWindows largeWindows;
@@ -33,7 +39,8 @@ final class EventStreams {
     private final Metrics.Counter windowsOnTime;
     private final Metrics.Counter windowsLate;
 
-    EventStreams(Backend backend, Doorkeeper doorkeeper, Metrics metrics) {
+    EventStreams(Backend backend, Doorkeeper doorkeeper, Quotas quotas, Metrics metrics) {
+        this.quotas = quotas;
         this.backend = backend;
         this.doorkeeper = doorkeeper;
         subscriptions = new WindowSubscriptions(backend.loop());
@@ -48,7 +55,7 @@ final class EventStreams {
 
     /** {@code GET /v1/queries/QUERY/windows}. */
     void serveOne(Exchange exchange, Doorkeeper.Pass pass, String query) {
-        Start start = start(query, firstWindow(exchange.request()));
+        Start start = start(pass, query, firstWindow(exchange.request()));
         new EventStream(exchange, pass, true).subscribe(start);
     }
 
@@ -58,7 +65,7 @@ final class EventStreams {
         var refused = new LinkedHashMap<String, Refusal>();
         askedQueries(exchange.request()).forEach((query, from) -> {
             try {
-                starts.add(start(query, from));
+                starts.add(start(pass, query, from));
             } catch (Refusal refusal) {
                 if (refusal.status() != 404 && refusal.status() != 410) throw refusal;
                 refused.put(query, refusal);
@@ -71,11 +78,14 @@ final class EventStreams {
 
     private record Start(String query, ResultFeed feed, long window) {}
 
-    private Start start(String query, OptionalLong asked) {
-        ResultFeed feed = findFeed(query);
+    private Start start(Doorkeeper.Pass pass, String query, OptionalLong asked) {
+        long openFrom = pass.token().tenant() == null
+                ? Long.MIN_VALUE
+                : TenantFeed.openFrom(backend.catalog(), query).orElseThrow(() -> noFeed(query));
+        if (!(backend.results().feed(query) instanceof ResultFeed feed)) throw noFeed(query);
         if (asked.isEmpty() && !backend.results().ready(query)) throw backend.notReady();
-        long from = asked.orElse(WindowSubscriptions.newest(feed));
-        long oldest = feed.oldestKeptFor(from);
+        long from = asked.orElse(Math.max(openFrom, WindowSubscriptions.newest(feed)));
+        long oldest = Math.max(openFrom, feed.oldestKeptFor(from));
         if (from < oldest) throw backend.onceReady(gone("window " + from + " is no longer kept", oldest));
         return new Start(query, feed, from);
     }
@@ -104,11 +114,9 @@ final class EventStreams {
         return from == null ? OptionalLong.empty() : OptionalLong.of(WindowNumbers.parse("from", from));
     }
 
-    private ResultFeed findFeed(String query) {
-        ResultFeed feed = backend.results().feed(query);
-        if (feed != null) return feed;
+    private Refusal noFeed(String query) {
         Site site = backend.site();
-        throw backend.onceReady(
+        return backend.onceReady(
                 site.consoles()
                         ? new Refusal(404, "there is no query named " + query)
                         : new Refusal(421, "the site " + site.name() + " has no consoles; ask a node of one that has"));
@@ -121,6 +129,7 @@ final class EventStreams {
     /** One reply, which its subscriptions share. It ends with the last of them. */
     private final class EventStream implements ReplyStream.Listener, LargeWindows.Client {
         private final Doorkeeper.Pass pass;
+        private final Exchange exchange;
         private final boolean single;
         private final ReplyStream reply;
         private final SequencedMap<String, Subscription> open = new LinkedHashMap<>();
@@ -128,14 +137,16 @@ final class EventStreams {
         EventStream(Exchange exchange, Doorkeeper.Pass pass, boolean single) {
             this.pass = pass;
             this.single = single;
+            this.exchange = exchange;
+            exchange.onOver(quotas.connect(pass.token())::release);
             reply = exchange.stream("text/event-stream", this);
         }
 
         void subscribe(Start start) {
-            var subscriber = new QuerySubscriber(
-                    start.query(),
-                    start.feed(),
-                    encoders.computeIfAbsent(start.feed(), _ -> new EventEncoder(start.query())));
+            exchange.trustClient();
+            QuerySubscriber subscriber = pass.token().tenant() instanceof String tenant
+                    ? new TenantSubscriber(start, tenant)
+                    : new QuerySubscriber(start);
             open.put(start.query(), subscriptions.subscribe(start.feed(), start.window(), subscriber));
         }
 
@@ -174,15 +185,15 @@ final class EventStreams {
             else reply.flush();
         }
 
-        private final class QuerySubscriber implements WindowSubscriber {
-            private final String query;
-            private final ResultFeed feed;
+        private class QuerySubscriber implements WindowSubscriber {
+            final String query;
+            final ResultFeed feed;
             private final EventEncoder encoder;
 
-            QuerySubscriber(String query, ResultFeed feed, EventEncoder encoder) {
-                this.feed = feed;
-                this.query = query;
-                this.encoder = encoder;
+            QuerySubscriber(Start start) {
+                feed = start.feed();
+                query = start.query();
+                encoder = encoders.computeIfAbsent(feed, _ -> new EventEncoder(query));
             }
 
             @Override
@@ -201,7 +212,11 @@ final class EventStreams {
 
             @Override
             public void window(ResultWindow window, boolean late) {
-                encoder.window(largeWindows.hold(EventStream.this, feed, window), late, reply);
+                send(largeWindows.hold(EventStream.this, feed, window), late);
+            }
+
+            void send(ResultWindow held, boolean late) {
+                encoder.window(held, late, reply);
                 (late ? windowsLate : windowsOnTime).add(1);
             }
 
@@ -210,9 +225,14 @@ final class EventStreams {
                 encoder.status(
                         stale,
                         waitingFor,
-                        stale ? feed.pausedBecause() : null,
+                        stale ? pausedBecause() : null,
                         feed.latenessWindows(feed.nextWindow()),
                         reply);
+            }
+
+            @Nullable
+            String pausedBecause() {
+                return feed.pausedBecause();
             }
 
             @Override
@@ -225,12 +245,54 @@ final class EventStreams {
                 finish(gone(reason, oldestKept));
             }
 
-            private void finish(Refusal cause) {
+            void finish(Refusal cause) {
                 Subscription subscription = open.remove(query);
                 if (subscription == null) return;
                 subscription.cancel();
                 if (single && !reply.begun()) reply.fail(cause);
                 else tellEnds(Map.of(query, cause));
+            }
+        }
+
+        private final class TenantSubscriber extends QuerySubscriber {
+            private final String tenant;
+
+            TenantSubscriber(Start start, String tenant) {
+                super(start);
+                this.tenant = tenant;
+            }
+
+            /** A replay slows down to its tenant's quota of work. Live windows are free. */
+            @Override
+            public void read(ResultFeed feed, long from, Consumer<List<ResultWindow>> windows, Runnable gone) {
+                if (Subscription.isReplay(feed, from)) {
+                    long waitNanos = quotas.waitNanos(pass.token());
+                    if (waitNanos > 0) {
+                        backend.loop().schedule(waitNanos, () -> {
+                            if (!exchange.abandoned()) read(feed, from, windows, gone);
+                        });
+                        return;
+                    }
+                    quotas.charge(pass.token(), REPLAY_NANOS_PER_BYTE * feed.bytesToLoad(from));
+                }
+                super.read(feed, from, windows, gone);
+            }
+
+            @Override
+            public void window(ResultWindow window, boolean late) {
+                if (window.tenants() == null) finish(noFeed(query));
+                else send(largeWindows.holdPart(EventStream.this, feed, window, tenant), late);
+            }
+
+            @Override
+            @Nullable
+            String pausedBecause() {
+                return super.pausedBecause() == null ? null : TenantFeed.PAUSED;
+            }
+
+            @Override
+            public void end(String reason, long oldestKept) {
+                super.end(TenantFeed.ENDED, oldestKept);
             }
         }
     }

@@ -1,7 +1,8 @@
 package dev.braid.gateway;
 
-import dev.braid.control.Control;
-import dev.braid.gateway.access.Role;
+import dev.braid.cluster.TenantQuotas;
+import dev.braid.gateway.access.Quotas;
+import dev.braid.gateway.access.Right;
 import dev.braid.gateway.http.Exchange;
 import dev.braid.gateway.http.HttpServer;
 import dev.braid.gateway.http.Json;
@@ -14,13 +15,11 @@ import dev.braid.history.ask.Questions;
 import dev.braid.history.postgres.Admission;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /** A node's HTTP interface: sends each request to the part that serves it, once its token allows that. */
 public final class Gateway implements HttpServer.Handler {
-    private static final Set<String> ANALYSTS_PATHS = Set.of("queries", "explain", "tables");
-
     private final Backend backend;
     private final Doorkeeper doorkeeper;
     private final Sessions sessions;
@@ -29,10 +28,18 @@ public final class Gateway implements HttpServer.Handler {
     private final ExportEndpoint exports;
     private final EventStreams eventStreams;
     private final SelectEndpoint selects;
+    private final ControlEndpoint control;
+    private final Admission admission;
     private final MetricsPage metricsPage;
     private final ConsoleFiles consoleFiles;
 
-    public Gateway(Backend backend, List<byte[]> secrets, NodeMetrics metrics, Questions questions, Moves moves) {
+    public Gateway(
+            Backend backend,
+            List<byte[]> secrets,
+            TenantQuotas limits,
+            NodeMetrics metrics,
+            Questions questions,
+            Moves moves) {
         this.backend = backend;
         doorkeeper = new Doorkeeper(backend, secrets);
         sessions = new Sessions(backend, doorkeeper);
@@ -44,8 +51,12 @@ public final class Gateway implements HttpServer.Handler {
                 () -> (double) Math.max(0, backend.loop().nanos() - inlets.oldestUntakenNanos()) / 1e9);
         clientGateways = new ClientGateways(backend, inlets, secrets, metrics);
         exports = new ExportEndpoint(backend, doorkeeper);
-        eventStreams = new EventStreams(backend, doorkeeper, metrics);
-        selects = new SelectEndpoint(questions, backend.control(), doorkeeper, backend.loop()::execute);
+        var quotas = new Quotas(backend.loop(), limits, metrics);
+        control = new ControlEndpoint(backend, doorkeeper, quotas);
+        eventStreams = new EventStreams(backend, doorkeeper, quotas, metrics);
+        Executor loop = backend.loop()::execute;
+        selects = new SelectEndpoint(questions, doorkeeper, quotas, loop);
+        admission = new PostgresAdmission(doorkeeper, quotas, selects, control, loop);
         metricsPage = new MetricsPage(backend, metrics);
         consoleFiles = new ConsoleFiles(backend.loop());
     }
@@ -62,7 +73,7 @@ public final class Gateway implements HttpServer.Handler {
 
     /** The rule of {@code POST /v1/select}, for clients of another protocol. */
     public Admission admission() {
-        return selects;
+        return admission;
     }
 
     /** Sources that were refused must not be taken for silent. */
@@ -86,7 +97,7 @@ public final class Gateway implements HttpServer.Handler {
             case "v1" -> serveApi(exchange, path.subList(1, path.size()));
             case "ready" -> serveReady(exchange);
             case "metrics" -> {
-                doorkeeper.admit(exchange).require(Role.READ).requireAllSites();
+                doorkeeper.admit(exchange, Right.READ_CLUSTER);
                 metricsPage.serve(exchange);
             }
             default -> consoleFiles.serve(exchange, path);
@@ -121,27 +132,28 @@ public final class Gateway implements HttpServer.Handler {
         } else if (path.equals(List.of("windows"))) {
             eventStreams.serveSeveral(exchange, admitListener(exchange));
         } else if (path.equals(List.of("select"))) {
-            selects.serve(exchange, doorkeeper.admit(exchange));
+            selects.serve(exchange, doorkeeper.admit(exchange, Right.READ_ROWS));
         } else if (path.equals(List.of("session"))) {
             sessions.serve(exchange);
         } else {
-            passToControl(exchange, path);
+            control.serve(exchange, path);
         }
     }
 
     private Doorkeeper.Pass admitListener(Exchange exchange) {
-        Doorkeeper.Pass pass = doorkeeper.admit(exchange).require(Role.READ).requireAllSites();
+        Doorkeeper.Pass pass = doorkeeper.admit(exchange, Right.READ_ROWS);
         if (!exchange.request().method().equals("GET")) throw onlyMethods(exchange, "GET");
         return pass;
     }
 
     private void serveBatches(Exchange exchange, String stream) {
-        Doorkeeper.Pass pass = doorkeeper.admit(exchange);
+        Function<Right, Doorkeeper.Pass> admit =
+                needed -> doorkeeper.admit(exchange, needed).requireStream(stream);
         switch (exchange.request().method()) {
             case "POST" -> batches.serve(exchange);
             case String _
-            when exchange.request().asksForWebSocket() -> share(exchange, pass.require(Role.INGEST), stream);
-            case "GET" -> exports.serve(exchange, pass.require(Role.READ), stream);
+            when exchange.request().asksForWebSocket() -> share(exchange, admit.apply(Right.SEND_BATCHES), stream);
+            case "GET" -> exports.serve(exchange, admit.apply(Right.EXPORT_BATCHES), stream);
             default -> throw onlyMethods(exchange, "GET, POST");
         }
     }
@@ -153,33 +165,6 @@ public final class Gateway implements HttpServer.Handler {
         if (headers.site() != null) pass.requireSite(headers.site());
         IngestTarget.findStream(backend, stream);
         exchange.shareConnection(BatchHeaders.BINARY_TYPE);
-    }
-
-    private void passToControl(Exchange exchange, List<String> path) {
-        Doorkeeper.Pass pass = doorkeeper.admit(exchange);
-        String method = exchange.request().method();
-        String subject = path.isEmpty() ? "" : path.getFirst();
-        if (!method.equals("GET"))
-            pass.require(ANALYSTS_PATHS.contains(subject) ? Role.ANALYST : Role.ADMIN)
-                    .requireAllSites();
-        else if (!subject.equals("streams")) pass.require(Role.READ).requireAllSites();
-        Map<String, String> parameters = exchange.request().parameters();
-        exchange.header(HttpHeaderNames.CACHE_CONTROL, "no-store").readBody(Control.mostBodyBytes(path), body -> {
-            var request = new Control.Request(
-                    method, List.copyOf(path), parameters, body.take(), () -> doorkeeper.stillAdmits(pass));
-            backend.loop().defer(() -> {
-                // After a pause this may be a change that its caller has since reversed.
-                if (exchange.abandoned())
-                    exchange.refuse(new Refusal(503, "the client left before its request was served"));
-                else if (!request.allowed().getAsBoolean())
-                    exchange.refuse(new Refusal(401, "the token is no longer good"));
-                else
-                    backend.control()
-                            .handle(
-                                    request,
-                                    response -> exchange.reply(response.status(), Json.CONTENT_TYPE, response.json()));
-            });
-        });
     }
 
     private static void answerPreflight(Exchange exchange) {

@@ -1,10 +1,8 @@
 package dev.braid.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.braid.control.Control;
-import dev.braid.gateway.access.Role;
+import dev.braid.gateway.access.Quotas;
+import dev.braid.gateway.access.Token;
 import dev.braid.gateway.http.Exchange;
 import dev.braid.gateway.http.Json;
 import dev.braid.gateway.http.Refusal;
@@ -14,120 +12,40 @@ import dev.braid.history.ask.Questions;
 import dev.braid.history.job.Answer;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.ValueType;
-import dev.braid.history.postgres.Admission;
-import dev.braid.history.postgres.Visit;
 import dev.braid.wire.WireReader;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** {@code POST /v1/select}. A client cancels its question by hanging up. */
-record SelectEndpoint(Questions questions, Control control, Doorkeeper doorkeeper, Executor loop) implements Admission {
+record SelectEndpoint(Questions questions, Doorkeeper doorkeeper, Quotas quotas, Executor loop) {
     /** Every row repeats the columns' names. */
     private static final long MOST_NAME_BYTES = 2L * Answer.MOST_BYTES;
 
-    private static final ObjectMapper JSON = new ObjectMapper();
-
-    @Override
-    public Visit admit(String token) {
-        onLoop(() -> {
-            requireReader(doorkeeper.check(token));
-            return token;
-        });
-        return new Visit() {
-            @Override
-            public Question ask(String sql, Questions.Wanted wanted) {
-                return onLoop(() -> {
-                    requireReader(doorkeeper.check(token));
-                    return questions.ask(sql, wanted, Asker.STAFF);
-                });
-            }
-
-            @Override
-            public long change(String script) {
-                return rowsChanged(
-                        onLoop(() -> send(script, doorkeeper.check(token))).join());
-            }
-
-            @Override
-            public void close() {}
-        };
-    }
-
-    /** As {@code POST /v1/sql} does. */
-    private CompletableFuture<Control.Response> send(String script, Doorkeeper.Pass pass) {
-        pass.require(Role.ANALYST).requireAllSites();
-        var reply = new CompletableFuture<Control.Response>();
-        control.handle(
-                new Control.Request(
-                        "POST",
-                        List.of("sql"),
-                        Map.of(),
-                        script.getBytes(StandardCharsets.UTF_8),
-                        () -> doorkeeper.stillAdmits(pass)),
-                reply::complete);
-        return reply;
-    }
-
-    private static long rowsChanged(Control.Response response) {
-        try {
-            JsonNode reply = JSON.readTree(response.json());
-            if (response.status() >= 300)
-                throw unanswered(response.status(), reply.path("error").asText());
-            return reply.path("changes")
-                    .valueStream()
-                    .mapToLong(change -> change.path("inserted").asLong()
-                            + change.path("deleted").asLong())
-                    .sum();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private <T> T onLoop(Supplier<T> step) {
-        try {
-            return CompletableFuture.supplyAsync(step, loop).join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof Refusal refusal
-                    ? unanswered(refusal.status(), String.valueOf(refusal.getMessage()))
-                    : e;
-        }
-    }
-
-    private static Unanswered unanswered(int status, String reason) {
-        Unanswered.Cause cause = switch (status) {
-            case 400, 409 -> Unanswered.Cause.BAD_SQL;
-            case 401 -> Unanswered.Cause.NOT_ADMITTED;
-            case 403 -> Unanswered.Cause.FORBIDDEN;
-            case 404 -> Unanswered.Cause.NOT_VISIBLE;
-            case 413, 422 -> Unanswered.Cause.TOO_COSTLY;
-            case 429 -> Unanswered.Cause.BUSY;
-            default -> Unanswered.Cause.UNAVAILABLE;
-        };
-        return new Unanswered(cause, reason);
-    }
-
-    private static void requireReader(Doorkeeper.Pass pass) {
-        pass.require(Role.READ).requireAllSites();
+    /** The request's place is released once the question has ended. */
+    Question ask(Token token, Quotas.Hold place, String sql, Questions.Wanted wanted) {
+        Question question = questions.ask(sql, wanted, new Asker(token.tenant()));
+        var _ = question.answer.whenCompleteAsync(
+                (_, _) -> {
+                    quotas.charge(token, question.workNanos());
+                    place.release();
+                },
+                loop);
+        return question;
     }
 
     void serve(Exchange exchange, Doorkeeper.Pass pass) {
-        requireReader(pass);
         if (!exchange.request().method().equals("POST")) throw Gateway.onlyMethods(exchange, "POST");
-        exchange.header(HttpHeaderNames.CACHE_CONTROL, "no-store").readBody(Questions.MOST_SQL_BYTES, body -> {
-            Question question = questions.ask(textOf(body.take()), Questions.Wanted.ROWS, Asker.STAFF);
+        exchange.header(HttpHeaderNames.CACHE_CONTROL, "no-store");
+        quotas.readBody(exchange, pass.token(), Questions.MOST_SQL_BYTES, (body, place) -> {
+            Question question = ask(pass.token(), place, textOf(body), Questions.Wanted.ROWS);
             exchange.onClientLeft(question::cancel);
             // Asynchronously, since an answer that has already come would be rendered on the loop.
             question.answer

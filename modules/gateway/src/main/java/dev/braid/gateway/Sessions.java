@@ -1,6 +1,7 @@
 package dev.braid.gateway;
 
 import dev.braid.cluster.Site;
+import dev.braid.gateway.access.Right;
 import dev.braid.gateway.access.Role;
 import dev.braid.gateway.access.Token;
 import dev.braid.gateway.http.Exchange;
@@ -34,7 +35,7 @@ final class Sessions {
     }
 
     private Doorkeeper.Pass admit(Exchange exchange) {
-        Doorkeeper.Pass shown = doorkeeper.admit(exchange).require(Role.READ).requireAllSites();
+        Doorkeeper.Pass shown = doorkeeper.admit(exchange, Right.READ_ROWS);
         Token token = shown.token();
         return doorkeeper.derive(
                 shown, token.asSession(token.role(), backend.loop().wallMillis() + LIFETIME_MILLIS));
@@ -74,6 +75,7 @@ final class Sessions {
         exchange.header(HttpHeaderNames.CACHE_CONTROL, "no-store").reply(200, Json.CONTENT_TYPE, Json.object(out -> {
             out.writeStringField("name", session.name());
             out.writeStringField("role", session.role().toString());
+            out.writeStringField("tenant", session.tenant());
             out.writeNumberField("expires", session.expiresMillis());
             out.writeStringField(
                     "read_token",

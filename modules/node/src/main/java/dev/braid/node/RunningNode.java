@@ -139,7 +139,8 @@ public final class RunningNode implements AutoCloseable {
                 () -> warmUp.isOver() && member.ready(),
                 () -> warnings(member));
         History past = startHistory(member);
-        var gateway = new Gateway(backend, cluster.secrets(), metrics, past.questions(), server.moves());
+        var gateway = new Gateway(
+                backend, cluster.secrets(), cluster.tenantQuotas(), metrics, past.questions(), server.moves());
         server.serveWith(gateway);
         var clients = new ClientLoops(loop, server, gateway.clientGateways(), metrics);
         loop.afterEachSample(clients::review);

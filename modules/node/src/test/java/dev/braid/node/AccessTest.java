@@ -56,7 +56,7 @@ class AccessTest {
         "POST, /v1/queries, analyst admin",
         "DELETE, /v1/queries/slow, analyst admin",
         "DELETE, /v1/streams/pings, admin",
-        "POST, /v1/sql, admin"
+        "POST, /v1/sql, analyst admin"
     })
     void eachAddressAdmitsItsRolesOnly(String method, String path, String roles) throws IOException {
         assertThat(status(method, path, null)).isEqualTo(401);

@@ -3,6 +3,7 @@ package dev.braid.results;
 import dev.braid.operators.Result;
 import dev.braid.operators.TenantLayout;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,10 +31,9 @@ public record ResultWindow(
         this(window, missingSources, leftOutSites, rowsJson, 0, List.of(), List.of(), false, 0, null);
     }
 
-    /** As a tenant sees it. Null if its version doesn't say whose the rows are. */
-    public @Nullable ResultWindow partOf(String tenant) {
-        if (tenants == null) return null;
-        Result own = tenants.slice(rowsJson, tenant);
+    /** As a tenant sees it. It must have {@link #tenants}. */
+    public ResultWindow partOf(String tenant) {
+        Result own = Objects.requireNonNull(tenants).slice(rowsJson, tenant);
         return new ResultWindow(
                 window,
                 missingSources,

@@ -12,24 +12,28 @@ import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.TableChange;
 import dev.braid.operators.plan.TableDefinition;
 import dev.braid.operators.vector.Limits;
+import dev.braid.sql.algebra.Lists;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns statements into one batch of changes to a table with a primary key. It is first given what the table holds, if a statement
  * {@linkplain #readsRows reads that}. One thread at a time, and not the loop. See journal/keyed-tables.md.
  */
-public final class TableEdit {
+public final class TableEdit implements TableView {
     /** A number begins with its window, so a writer need only look at the windows that are still open. */
     private static final int WINDOW_SHIFT = 30;
 
     private static final String SOURCE = "sql";
 
-    private final TableDefinition table;
+    final TableDefinition table;
+
     private final long window;
     private final long writer;
     private final long roomBytes;
@@ -37,6 +41,7 @@ public final class TableEdit {
     private final List<byte[]> frames = new ArrayList<>();
     private final Rows changes;
     private long number;
+    private @Nullable Rows found;
 
     /** The changes will be of this window. {@code writer} tells them from others that are made at the same time.
      * Reading the table may take {@code roomBytes} of the heap. */
@@ -82,8 +87,33 @@ public final class TableEdit {
         return changes.size() - before;
     }
 
+    @Override
+    public List<Integer> applyAll(List<TableChange> statements) {
+        return wholeOrNothing(() -> Lists.map(statements, this::apply));
+    }
+
+    <T> T wholeOrNothing(Supplier<T> statements) {
+        int before = changes.size();
+        try {
+            return statements.get();
+        } catch (RuntimeException e) {
+            changes.truncate(before);
+            throw e;
+        }
+    }
+
+    @Override
     public Rows rows() {
-        Rows selected = select(table.plan());
+        return withoutOrder(select(table.plan()));
+    }
+
+    /** The table before any statement, as its plan gives it. */
+    Rows foundRows() {
+        if (found == null) found = select(table.plan(), frames);
+        return found;
+    }
+
+    Rows withoutOrder(Rows selected) {
         return new Rows(
                 table.columns(),
                 IntStream.range(0, table.columns().size())
@@ -93,14 +123,29 @@ public final class TableEdit {
 
     /** All that the statements did. It may have no rows. */
     public Batch batch() {
+        return batchOf(changes);
+    }
+
+    private Batch batchOf(Rows some) {
         long start = Windows.startMillis(window);
-        return Batch.of(SOURCE, start, start + 1, true, changes)
+        return Batch.of(SOURCE, start, start + 1, true, some)
                 .asOneOff(new OneOff(OneOff.Timing.GIVEN, new Digest(writer, number)));
     }
 
     /** The table after the statements so far. */
     public List<byte[]> frames() {
-        return Stream.concat(frames.stream(), Stream.of(frameOf(batch()))).toList();
+        return Stream.concat(frames.stream(), Stream.of(frameOfChanges())).toList();
+    }
+
+    byte[] frameOfChanges() {
+        return frameOf(batch());
+    }
+
+    /** A table with just these rows, which have their order. */
+    byte[] frameOf(Rows selected) {
+        var insertions = new Rows(table.changes());
+        for (int row = 0; row < selected.size(); row++) repeat(selected, row, true, insertions);
+        return frameOf(batchOf(insertions));
     }
 
     private byte[] frameOf(Batch batch) {
@@ -108,6 +153,10 @@ public final class TableEdit {
     }
 
     private Rows select(QueryPlan selection) {
+        return select(selection, frames());
+    }
+
+    Rows select(QueryPlan selection, List<byte[]> from) {
         var run = new ReferenceRun(selection, List.of(), window);
         run.meter(bytes -> {
             if (bytes > roomBytes)
@@ -116,39 +165,43 @@ public final class TableEdit {
         });
         // Only the room bounds it, or a table that has outgrown its queries' limits could never shrink.
         return Limits.lifted(() -> {
-            run.fillTable(table.name(), frames());
+            run.fillTable(table.name(), from);
             return run.next(List.of());
         });
     }
 
     private void insert(Rows rows) {
         for (int row = 0; row < rows.size(); row++) {
-            begin(number, writer, -changes.size(), true);
+            begin(changes, number, writer, -changes.size(), true);
             for (int column = 0; column < table.columns().size(); column++)
                 changes.column(TableDefinition.FIRST_COLUMN + column).addFrom(rows.column(column), row);
         }
     }
 
     /** A deletion takes the place of the very row that was seen, so it can't undo an insertion that raced with it. */
-    private void delete(Rows selected) {
+    int delete(Rows selected) {
+        for (int row = 0; row < selected.size(); row++) repeat(selected, row, false, changes);
+        return selected.size();
+    }
+
+    /** Adds a change with a row's own order. One that is not live has only the key. */
+    private void repeat(Rows selected, int row, boolean live, Rows into) {
         int order = table.columns().size();
-        for (int row = 0; row < selected.size(); row++) {
-            begin(
-                    selected.longs(order).get(row),
-                    selected.longs(order + 1).get(row),
-                    selected.longs(order + 2).get(row),
-                    false);
-            for (int column = 0; column < table.columns().size(); column++) {
-                Column values = changes.column(TableDefinition.FIRST_COLUMN + column);
-                if (table.key().contains(column)) values.addFrom(selected.column(column), row);
-                else values.addNull();
-            }
+        begin(
+                into,
+                selected.longs(order).get(row),
+                selected.longs(order + 1).get(row),
+                selected.longs(order + 2).get(row),
+                live);
+        for (int column = 0; column < table.columns().size(); column++) {
+            Column values = into.column(TableDefinition.FIRST_COLUMN + column);
+            if (live || table.key().contains(column)) values.addFrom(selected.column(column), row);
+            else values.addNull();
         }
     }
 
-    private void begin(long itsNumber, long itsWriter, long step, boolean live) {
+    private void begin(Rows into, long itsNumber, long itsWriter, long step, boolean live) {
         long[] head = {Windows.startMillis(window), itsNumber, itsWriter, step, live ? 1 : 0};
-        for (int column = 0; column < head.length; column++)
-            changes.longs(column).add(head[column]);
+        for (int column = 0; column < head.length; column++) into.longs(column).add(head[column]);
     }
 }

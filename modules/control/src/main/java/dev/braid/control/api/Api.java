@@ -1,11 +1,13 @@
 package dev.braid.control.api;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.control.Caller;
 import dev.braid.control.Control;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.messaging.Seconds;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -14,6 +16,18 @@ import java.util.stream.Collectors;
 public final class Api {
     private static final int READ_SECONDS = 4;
     private static final int CHANGE_SECONDS = 30;
+
+    /** All that a tenant may call. Each of their handlers shows and changes only what {@link Caller} allows. */
+    private static final Set<String> TENANTS_ROUTES = Set.of(
+            "GET queries",
+            "GET queries/*",
+            "GET tables",
+            "GET tables/*",
+            "GET tables/*/rows",
+            "POST tables/*/rows",
+            "PUT tables/*/rows",
+            "POST sql",
+            "POST queries");
 
     private enum Where {
         HERE,
@@ -27,6 +41,10 @@ public final class Api {
     private record Route(String method, List<String> pattern, Where where, Consumer<Call> handler) {
         boolean isScript() {
             return method.equals("POST") && (pattern.equals(List.of("sql")) || pattern.equals(List.of("queries")));
+        }
+
+        boolean admits(Caller caller) {
+            return caller.tenant() == null || TENANTS_ROUTES.contains(method + " " + String.join("/", pattern));
         }
 
         boolean isRestore() {
@@ -45,6 +63,7 @@ public final class Api {
     private final RpcForwarder forwarder;
     private final Staleness staleness;
     private final TableRequests tables;
+    private final ChangeLog changeLog = new ChangeLog();
     private final List<Route> routes = new ArrayList<>();
 
     public Api(ApiContext context) {
@@ -72,9 +91,10 @@ public final class Api {
     }
 
     public void handle(Control.Request request, Consumer<Control.Response> reply) {
-        Call call = call(Call.LOCAL, request, reply);
+        Call call = call(Call.LOCAL, request, changeLog.record(request, reply));
         call.attempt(() -> {
             Route route = find(request);
+            if (!route.admits(request.caller())) throw new Refusal(403, "a tenant's token may not do this");
             if (context.store().encoded() == null)
                 throw new Refusal(503, context.warnings().get().getFirst().problem());
             int mostBytes = Control.mostBodyBytes(request.path());
@@ -84,9 +104,10 @@ public final class Api {
                 throw new Refusal(
                         503,
                         "this node has just stood still, so the request may be an old one; nothing was changed, so try again");
-            if (route.isScript() && TableRequests.mayChangeRows(request)) tables.script(call);
+            if (route.isScript() && request.caller().tenant() != null) tables.tenantsScript(call);
+            else if (route.isScript() && TableRequests.mayChangeRows(request)) tables.script(call);
             else if (route.isRestore()) tables.restore(call);
-            else dispatch(request, reply);
+            else dispatch(request, call.reply());
         });
     }
 
@@ -181,7 +202,7 @@ public final class Api {
         var explanations = new Explanations(context, scripts);
         var queries = new QueryChanges(context, scripts, explanations);
         add("POST queries", Where.PLACER, call -> queries.apply(call, false));
-        add("POST sql", Where.PLACER, call -> queries.apply(call, true));
+        add("POST sql", Where.PLACER, call -> queries.apply(call, call.caller().isAdmin()));
         add("DELETE queries/*", Where.PLACER, queries::drop);
         add("PUT priorities/*", Where.PLACER, queries::setPriority);
         add("PUT slices/*", Where.PLACER, queries::orderSlices);

@@ -6,6 +6,7 @@ import dev.braid.catalog.Query;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
+import dev.braid.control.Caller;
 import dev.braid.control.Control;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Refusal;
@@ -30,6 +31,10 @@ record Call(long id, Control.Request request, Consumer<Control.Response> reply, 
     @Nullable
     String parameter(String name) {
         return request.parameters().get(name);
+    }
+
+    Caller caller() {
+        return request.caller();
     }
 
     boolean isForced() {
@@ -84,8 +89,11 @@ record Call(long id, Control.Request request, Consumer<Control.Response> reply, 
 
     static Query query(ClusterState state, String name) {
         Query query = state.newest(name);
-        if (query == null || (!query.isOpen() && query.stoppedBecause() == null))
-            throw new Refusal(404, "no query is named " + name);
+        if (query == null || (!query.isOpen() && query.stoppedBecause() == null)) throw noQuery(name);
         return query;
+    }
+
+    static Refusal noQuery(String name) {
+        return new Refusal(404, "no query is named " + name);
     }
 }

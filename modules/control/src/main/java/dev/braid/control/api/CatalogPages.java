@@ -65,12 +65,23 @@ final class CatalogPages {
         ObjectNode page = ApiJson.object();
         ArrayNode queries = page.putArray("queries");
         for (Query query : context.state().existingQueries())
-            if (!query.isRegionalFeed()) queries.add(describe(context.state(), query));
+            if (!query.isRegionalFeed() && call.caller().sees(query.tenantColumn()))
+                queries.add(describeFor(call, query));
         call.answer(page);
     }
 
     void query(Call call) {
-        call.answer(describe(context.state(), Call.query(context.state(), call.name())));
+        Query query = Call.query(context.state(), call.name());
+        if (!call.caller().sees(query.tenantColumn())) throw Call.noQuery(call.name());
+        call.answer(describeFor(call, query));
+    }
+
+    /** A query's text, and the reasons why it stopped, may name other tenants. */
+    private ObjectNode describeFor(Call call, Query query) {
+        ObjectNode page = describe(context.state(), query);
+        return call.caller().tenant() == null
+                ? page
+                : page.retain("name", "state", "first_window", "columns", "tenant_column");
     }
 
     void revocations(Call call) {
@@ -141,7 +152,7 @@ final class CatalogPages {
             putLacks(line, state.topology(), query.plan(), region);
         }
         putColumns(page, query.plan().output());
-        return page.put("sql", query.sql());
+        return page.put("tenant_column", query.tenantColumn()).put("sql", query.sql());
     }
 
     /** The rows from elsewhere that the whole query would mix into a region's result rows, and that its feed doesn't read. */

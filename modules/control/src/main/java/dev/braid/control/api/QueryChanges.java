@@ -73,6 +73,7 @@ final class QueryChanges {
             context.change(
                     call,
                     draft -> {
+                        checkReplacements(call, script);
                         firstId.set(draft.nextQueryId());
                         context.placer().scripts().apply(context.state(), draft, script, from, refusals::add);
                     },
@@ -85,6 +86,24 @@ final class QueryChanges {
                         });
                     });
         });
+    }
+
+    /** Sending a running query's own text again changes nothing, so anyone may. */
+    private void checkReplacements(Call call, PlannedScript script) {
+        for (Planner.Declaration declaration : script.declarations()) {
+            if (!(declaration instanceof Planner.DeclaredQuery declared) || !declared.replace()) continue;
+            for (Query old : context.state().existingQueries())
+                if (old.name().equals(declared.name()) && !staysAsItIs(old, declared)) checkProtection(call, old);
+        }
+    }
+
+    private boolean staysAsItIs(Query query, Planner.DeclaredQuery declared) {
+        return query.isOpen() && isSettled(List.of(query.name())) && ScriptEditor.isSame(query, declared);
+    }
+
+    private static void checkProtection(Call call, Query query) {
+        if (query.priority() == Priority.PROTECTED && !call.caller().isAdmin())
+            throw new Refusal(403, query.name() + " is protected, so only an admin may drop or replace it");
     }
 
     private boolean dropsData(Planner.Declaration declaration) {
@@ -114,6 +133,7 @@ final class QueryChanges {
                 call,
                 draft -> {
                     Query query = Call.query(context.state(), name);
+                    checkProtection(call, query);
                     if (query.isRegionalFeed())
                         throw new Refusal(
                                 409, name + " is a regional feed, and goes with its query's `regional_feeds`");

@@ -1,6 +1,7 @@
 package dev.braid.control.api;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.control.Caller;
 import dev.braid.control.Control;
 import dev.braid.control.catalog.Fields;
 import dev.braid.control.catalog.Refusal;
@@ -57,6 +58,7 @@ final class RpcForwarder {
             int seconds,
             Consumer<Control.Response> reply,
             Runnable unanswered) {
+        if (request.caller().tenant() != null) throw new Refusal(403, "a tenant's request is never passed on");
         if (open.size() >= MOST_OPEN)
             throw new Refusal(429, "too many requests are waiting at this node; try again shortly");
         // Tries are counted, and a node that stood still has some left long after its caller has gone.
@@ -84,7 +86,7 @@ final class RpcForwarder {
         message.list(
                 new TreeMap<>(request.parameters()).entrySet(),
                 (out, entry) -> out.text(entry.getKey()).text(entry.getValue()));
-        return message.bytes(request.body());
+        return message.bytes(request.body()).bool(request.caller().isAdmin());
     }
 
     private void serve(ControlChannel.Message received, Server server) {
@@ -99,7 +101,9 @@ final class RpcForwarder {
         List<String> path = Fields.readTexts(in);
         var parameters = new TreeMap<String, String>();
         for (int left = in.bounded(in.remaining()); left > 0; left--) parameters.put(in.text(), in.text());
-        var request = new Control.Request(method, path, parameters, in.bytes());
+        byte[] body = in.bytes();
+        var caller = new Caller(received.from().name(), in.bool(), null);
+        var request = new Control.Request(method, path, parameters, body, caller, () -> true);
         served.put(id, Optional.empty());
         if (served.size() > REMEMBERED) served.pollFirstEntry();
         boolean taken = server.serve(id, request, received.version(), response -> {

@@ -21,6 +21,7 @@ import dev.braid.operators.plan.TableDefinition;
 import dev.braid.wire.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,6 +36,8 @@ final class TableRequests {
 
     /** How long this node may take to hear of a table that another request has just created. */
     private static final double CATALOG_SECONDS = 2;
+
+    private static final int MOST_TENANTS_STATEMENTS = 50;
 
     /** Has the placer serve a request. */
     interface ToPlacer extends BiConsumer<Control.Request, Consumer<Control.Response>> {}
@@ -73,10 +76,48 @@ final class TableRequests {
         });
     }
 
+    /** It is planned on the tenant's tables alone, so no condition or error can tell of anything else. */
+    void tenantsScript(Call call) {
+        if (call.parameter("dry_run") != null) throw new Refusal(403, "a tenant's token can't make a dry run");
+        String sql = PlanningQueue.scriptOf(call);
+        ClusterState state = context.state();
+        work.run(
+                call,
+                () -> editsOf(sql, tenantsDefinitions(call, context.planner().outline(sql), state), state),
+                edits -> apply(call, edits, emptyAnswer(), call::answer));
+    }
+
+    /** Others' changes wait for a tenant's, so its work must be no more than linear in its own rows. */
+    private static List<String> tenantsDefinitions(Call call, List<Outline> statements, ClusterState state) {
+        if (statements.size() > MOST_TENANTS_STATEMENTS)
+            throw new Refusal(
+                    413,
+                    "a tenant's script has " + MOST_TENANTS_STATEMENTS
+                            + " statements at most; one INSERT takes many rows");
+        Definitions definitions = state.definitions();
+        var places = new BitSet();
+        for (Outline statement : statements) {
+            if (statement.kind() != Outline.Kind.CHANGE)
+                throw new Refusal(403, "a tenant's token may only INSERT and DELETE its own rows here");
+            if (statement.mentions().contains("select") || statement.mentions().contains("table"))
+                throw new Refusal(403, "a tenant's DELETE can have no subquery");
+            KeyedTable table = visibleTable(call, state, statement.name());
+            places.set(definitions.find(table.name(), definitions.all().size()));
+        }
+        return definitions.texts(places);
+    }
+
+    private static KeyedTable visibleTable(Call call, ClusterState state, String name) {
+        if (state.catalog().findTable(name) instanceof KeyedTable table
+                && call.caller().sees(table.tenantColumn())) return table;
+        throw new Refusal(404, "no table with a primary key is named " + name);
+    }
+
     void list(Call call) {
         ObjectNode page = ApiJson.object();
         ArrayNode tables = page.putArray("tables");
-        for (KeyedTable table : context.state().catalog().keyedTables()) tables.add(describe(table));
+        for (KeyedTable table : context.state().catalog().keyedTables())
+            if (call.caller().sees(table.tenantColumn())) tables.add(describe(table));
         call.answer(page);
     }
 
@@ -128,6 +169,7 @@ final class TableRequests {
                     sent.path(),
                     sent.parameters(),
                     backup.toString().getBytes(StandardCharsets.UTF_8),
+                    sent.caller(),
                     sent.allowed());
             viaPlacer(
                     call,
@@ -199,22 +241,22 @@ final class TableRequests {
     }
 
     private void withTable(Call call, Consumer<KeyedTable> then) {
-        awaitTables(call, List.of(call.name()), () -> {
-            if (!(context.state().catalog().findTable(call.name()) instanceof KeyedTable table))
-                throw new Refusal(404, "no table with a primary key is named " + call.name());
-            then.accept(table);
-        });
+        // The wait would tell a tenant which names are hidden, and which unused.
+        List<String> awaited = call.caller().tenant() == null ? List.of(call.name()) : List.of();
+        awaitTables(call, awaited, () -> then.accept(visibleTable(call, context.state(), call.name())));
     }
 
     private void plan(Call call, String sql, List<Outline> changes, ObjectNode answer) {
         awaitTables(call, changes.stream().map(Outline::name).toList(), () -> {
             ClusterState state = context.state();
-            work.run(call, () -> editsOf(sql, changes, state), edits -> apply(call, edits, answer, call::answer));
+            work.run(
+                    call,
+                    () -> editsOf(sql, state.definitions().usedBy(changes, new Outliner(context.planner())), state),
+                    edits -> apply(call, edits, answer, call::answer));
         });
     }
 
-    private List<Edit> editsOf(String sql, List<Outline> statements, ClusterState state) {
-        List<String> earlier = state.definitions().usedBy(statements, new Outliner(context.planner()));
+    private List<Edit> editsOf(String sql, List<String> earlier, ClusterState state) {
         var edits = new LinkedHashMap<String, Edit>();
         for (Planner.DeclaredChange declared : context.planner().planChanges(earlier, sql))
             edits.computeIfAbsent(
@@ -237,6 +279,7 @@ final class TableRequests {
         access.change(
                 edit.table(),
                 edit.changes(),
+                call.caller(),
                 call.request().body().length,
                 call.deadlineNanos(),
                 outcome -> call.attempt(() -> {
@@ -284,6 +327,7 @@ final class TableRequests {
     private void read(Call call, KeyedTable table, ObjectNode page, Consumer<ObjectNode> then) {
         access.read(
                 table,
+                call.caller(),
                 call.deadlineNanos(),
                 outcome -> call.attempt(() -> {
                     switch (outcome) {
@@ -307,6 +351,6 @@ final class TableRequests {
                 definition.key().stream()
                         .map(column -> definition.columns().field(column).name())
                         .toList());
-        return page;
+        return page.put("tenant_column", table.tenantColumn());
     }
 }

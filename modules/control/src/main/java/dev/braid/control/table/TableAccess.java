@@ -1,6 +1,7 @@
 package dev.braid.control.table;
 
 import dev.braid.catalog.KeyedTable;
+import dev.braid.control.Caller;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.ingest.Ingest;
@@ -20,7 +21,7 @@ public final class TableAccess {
 
     private static final long LEAST_TIME_NANOS = Seconds.nanos(3);
 
-    /** Larger requests, and reads, go alone. */
+    /** Larger requests, and reads of a whole table, go alone. */
     private static final int SMALL_BYTES = 16 << 10;
 
     public record Parts(Loop loop, Ingest ingest, Replicas replicas, BooleanSupplier hasJustWoken, long heapBytes) {}
@@ -36,18 +37,26 @@ public final class TableAccess {
 
     public record Refused(Refusal refusal) implements Outcome {}
 
-    private record Request(
-            KeyedTable table, List<TableChange> changes, int bytes, long deadlineNanos, Consumer<Outcome> reply) {
+    record Request(
+            KeyedTable table,
+            List<TableChange> changes,
+            Caller caller,
+            int bytes,
+            long deadlineNanos,
+            Consumer<Outcome> reply) {
         boolean isRead() {
             return changes.isEmpty();
         }
 
         boolean goesWith(Request other) {
-            return table.table().equals(other.table.table()) && isSmallChange() && other.isSmallChange();
+            return table.table().equals(other.table.table())
+                    && isRead() == other.isRead()
+                    && isSmall()
+                    && other.isSmall();
         }
 
-        private boolean isSmallChange() {
-            return !isRead() && bytes <= SMALL_BYTES;
+        private boolean isSmall() {
+            return isRead() ? caller.tenant() != null : bytes <= SMALL_BYTES;
         }
     }
 
@@ -61,20 +70,25 @@ public final class TableAccess {
 
     /** The changes take effect in one window, or not at all. {@code bytes} is the size of their request. No try begins after the deadline. */
     public void change(
-            KeyedTable table, List<TableChange> changes, int bytes, long deadlineNanos, Consumer<Outcome> reply) {
+            KeyedTable table,
+            List<TableChange> changes,
+            Caller caller,
+            int bytes,
+            long deadlineNanos,
+            Consumer<Outcome> reply) {
         if (waiting.size() >= MOST_WAITING
                 || waiting.stream().mapToLong(Request::bytes).sum() + bytes > MOST_WAITING_BYTES) {
             reply.accept(new Refused(new Refusal(
                     429, "too many changes to tables are waiting here; nothing was changed, so try again shortly")));
             return;
         }
-        waiting.add(new Request(table, changes, bytes, deadlineNanos, reply));
+        waiting.add(new Request(table, changes, caller, bytes, deadlineNanos, reply));
         next();
     }
 
     /** It sees every change that was acknowledged before. */
-    public void read(KeyedTable table, long deadlineNanos, Consumer<Outcome> reply) {
-        change(table, List.of(), 0, deadlineNanos, reply);
+    public void read(KeyedTable table, Caller caller, long deadlineNanos, Consumer<Outcome> reply) {
+        change(table, List.of(), caller, 0, deadlineNanos, reply);
     }
 
     /** One at a time, since each may hold a whole table. */
@@ -89,13 +103,12 @@ public final class TableAccess {
         waiting.removeIf(first::goesWith);
 
         busy = true;
-        List<TableChange> changes =
-                group.stream().flatMap(request -> request.changes().stream()).toList();
+
         long deadlineNanos =
                 group.stream().mapToLong(Request::deadlineNanos).min().orElseThrow();
-        new TableSession(node, first.table(), changes, deadlineNanos, outcome -> {
+        new TableSession(node, first.table(), group, deadlineNanos, outcomes -> {
             busy = false;
-            answer(group, outcome);
+            for (int i = 0; i < group.size(); i++) group.get(i).reply().accept(outcomes.get(i));
             node.loop().defer(this::next);
         });
     }
@@ -111,18 +124,5 @@ public final class TableAccess {
             request.reply()
                     .accept(new Refused(new Refusal(
                             503, "the request waited too long for its turn; nothing was changed, so try again")));
-    }
-
-    private static void answer(List<Request> group, Outcome outcome) {
-        int next = 0;
-        for (Request request : group) {
-            int end = next + request.changes().size();
-            request.reply()
-                    .accept(
-                            outcome instanceof Done done
-                                    ? new Done(done.fromWindow(), done.counts().subList(next, end), done.rows())
-                                    : outcome);
-            next = end;
-        }
     }
 }

@@ -2,6 +2,7 @@ package dev.braid.control.table;
 
 import dev.braid.catalog.KeyedTable;
 import dev.braid.cluster.Topology;
+import dev.braid.control.Caller;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.frame.Batch;
@@ -9,15 +10,16 @@ import dev.braid.frame.JsonRows;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.operators.QueryLimitException;
-import dev.braid.operators.plan.TableChange;
 import dev.braid.platform.Loop;
 import dev.braid.sql.TableEdit;
+import dev.braid.sql.TableView;
+import dev.braid.sql.TenantView;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One read of a table with a primary key, and the changes that follow from it. It reads the batches of the open windows from the table
@@ -38,18 +40,18 @@ final class TableSession {
     /** The rows are copied a few times more on their way into a reply or a batch. */
     private static final int HEAP_SHARE = 8;
 
-    /** @param rows null unless they were asked for */
-    private record Computed(List<Integer> counts, Batch batch, byte @Nullable [] rows) {}
-
     private final TableAccess.Parts node;
     private final KeyedTable table;
-    private final List<TableChange> changes;
+    private final List<TableAccess.Request> requests;
     private final boolean wantsRows;
-    private final Consumer<TableAccess.Outcome> reply;
+    private final Consumer<List<TableAccess.Outcome>> reply;
     private final Loop.Timer timeout;
     private Runnable cancelFetch = () -> {};
     private String trouble = "it does not answer";
     private long readFrom;
+
+    /** What each request gets once the batch is saved. Empty until that has been computed. */
+    private List<TableAccess.Outcome> outcomes = List.of();
 
     private long leadWindows;
     private boolean mayBeSaved;
@@ -58,13 +60,13 @@ final class TableSession {
     TableSession(
             TableAccess.Parts node,
             KeyedTable table,
-            List<TableChange> changes,
+            List<TableAccess.Request> requests,
             long deadlineNanos,
-            Consumer<TableAccess.Outcome> reply) {
+            Consumer<List<TableAccess.Outcome>> reply) {
         this.node = node;
         this.table = table;
-        this.changes = changes;
-        wantsRows = changes.isEmpty();
+        this.requests = requests;
+        wantsRows = requests.getFirst().isRead();
         this.reply = reply;
         readFrom = Math.max(table.table().firstWindow(), present() - 1);
         timeout = node.loop()
@@ -118,7 +120,7 @@ final class TableSession {
     }
 
     private void readEarlierRows(long window, List<Batch> saved) {
-        boolean needed = wantsRows || changes.stream().anyMatch(TableEdit::readsRows);
+        boolean needed = wantsRows || requests.stream().anyMatch(TableSession::readsRows);
         if (!needed || readFrom <= table.table().firstWindow()) compute(window, List.of(), saved);
         else
             cancelFetch = node.replicas().fetchTable(table.table(), readFrom, parts -> {
@@ -127,82 +129,94 @@ final class TableSession {
             });
     }
 
+    /** A tenant's rows are counted against its quota. */
+    private static boolean readsRows(TableAccess.Request request) {
+        return request.caller().tenant() != null || request.changes().stream().anyMatch(TableEdit::readsRows);
+    }
+
     private void compute(long window, List<byte[]> parts, List<Batch> saved) {
         long writer = node.loop().random().nextLong();
-        node.loop()
-                .offload(
-                        Loop.Priority.PROTECTED_QUERY,
-                        () -> {
-                            try {
-                                var edit = new TableEdit(
-                                        table.definition(), window, writer, node.heapBytes() / HEAP_SHARE);
-                                parts.forEach(edit::addPart);
-                                saved.forEach(edit::addSaved);
-                                List<Integer> counts =
-                                        changes.stream().map(edit::apply).toList();
-                                var computed = new Computed(
-                                        counts, edit.batch(), wantsRows ? JsonRows.array(edit.rows()) : null);
-                                if (computed.batch().bytes().length > Batch.MAX_BYTES)
-                                    return refusal(
-                                            413,
-                                            "these changes take over " + (Batch.MAX_BYTES >> 20)
-                                                    + " MiB; make fewer at once");
-                                return () -> begin(window, computed);
-                            } catch (QueryLimitException | MalformedException e) {
-                                return refusal(
-                                        422,
-                                        table.name()
-                                                + (wantsRows ? " can't be read: " : " was not changed: ")
-                                                + e.getMessage());
-                            }
-                        },
-                        Runnable::run);
+        node.loop().offload(Loop.Priority.PROTECTED_QUERY, () -> edit(window, writer, parts, saved), Runnable::run);
     }
 
-    private Runnable refusal(int status, String reason) {
-        return () -> end(new TableAccess.Refused(new Refusal(status, reason)));
+    /** Gives the step to take on the loop. */
+    private Runnable edit(long window, long writer, List<byte[]> parts, List<Batch> saved) {
+        try {
+            var edit = new TableEdit(table.definition(), window, writer, node.heapBytes() / HEAP_SHARE);
+            parts.forEach(edit::addPart);
+            saved.forEach(edit::addSaved);
+            List<TableAccess.Outcome> computed = requests.stream()
+                    .map(request -> request.caller().payFor(node.loop(), () -> serve(request, edit, window)))
+                    .toList();
+            Batch batch = edit.batch();
+            if (batch.bytes().length <= Batch.MAX_BYTES) return () -> begin(batch, computed);
+            return () -> fail(new Refusal(
+                    413, "these changes take over " + (Batch.MAX_BYTES >> 20) + " MiB; make fewer at once"));
+        } catch (QueryLimitException | MalformedException e) {
+            return () -> fail(refusal(422, e));
+        }
     }
 
-    private void begin(long window, Computed computed) {
-        if (computed.batch().rowCount() == 0) end(new TableAccess.Done(window + 1, computed.counts(), computed.rows()));
+    /** One request's refusal is its own: the others go on, and never see its reason. */
+    private TableAccess.Outcome serve(TableAccess.Request request, TableEdit edit, long window) {
+        TableView view = request.caller().tenant() instanceof Caller.Tenant tenant
+                ? new TenantView(edit, tenant.name(), tenant.mostRows())
+                : edit;
+        try {
+            return wantsRows
+                    ? new TableAccess.Done(window + 1, List.of(), JsonRows.array(view.rows()))
+                    : new TableAccess.Done(window + 1, view.applyAll(request.changes()), null);
+        } catch (TenantView.ForeignRowException e) {
+            return new TableAccess.Refused(refusal(403, e));
+        } catch (QueryLimitException | MalformedException e) {
+            return new TableAccess.Refused(refusal(422, e));
+        }
+    }
+
+    private Refusal refusal(int status, RuntimeException cause) {
+        return new Refusal(
+                status, table.name() + (wantsRows ? " can't be read: " : " was not changed: ") + cause.getMessage());
+    }
+
+    private void begin(Batch batch, List<TableAccess.Outcome> computed) {
+        outcomes = computed;
+        if (batch.rowCount() == 0) end(outcomes);
         else if (node.hasJustWoken().getAsBoolean())
-            refusal(
+            fail(
+                    new Refusal(
                             503,
-                            "this node has just stood still, so the request may be an old one; nothing was changed, so try again")
-                    .run();
-        else save(computed.batch(), computed.counts());
+                            "this node has just stood still, so the request may be an old one; nothing was changed, so try again"));
+        else save(batch);
     }
 
     /** The same batch counts once, however often it is sent. */
-    private void save(Batch batch, List<Integer> counts) {
+    private void save(Batch batch) {
         if (done) return;
         mayBeSaved = true;
         long window = Windows.of(batch.from());
         node.ingest().save(Topology.TABLES, table.stream(), batch, saved -> {
             switch (saved) {
-                case SaveOutcome.Saved receipt
-                when receipt.lateWindows().isEmpty() -> end(new TableAccess.Done(window + 1, counts, null));
+                case SaveOutcome.Saved receipt when receipt.lateWindows().isEmpty() -> confirm(window + 1);
                 case SaveOutcome.Saved receipt ->
-                    saveLater(batch, counts, Math.max(window + 1, Windows.of(receipt.openFromMillis())));
+                    saveLater(batch, Math.max(window + 1, Windows.of(receipt.openFromMillis())));
                 // It is too far ahead, and will fit in time. An earlier window would show it before changes that it
                 // comes after.
                 case SaveOutcome.OutOfTime(String reason, long serverMillis)
-                when batch.from() > serverMillis -> retry(reason, () -> save(batch, counts));
-                case SaveOutcome.OutOfTime(var _, long serverMillis) ->
-                    saveLater(batch, counts, Windows.of(serverMillis));
-                case SaveOutcome.Overloaded(String reason) -> retry(reason, () -> save(batch, counts));
-                case SaveOutcome.Unavailable(String reason) -> retry(reason, () -> save(batch, counts));
+                when batch.from() > serverMillis -> retry(reason, () -> save(batch));
+                case SaveOutcome.OutOfTime(var _, long serverMillis) -> saveLater(batch, Windows.of(serverMillis));
+                case SaveOutcome.Overloaded(String reason) -> retry(reason, () -> save(batch));
+                case SaveOutcome.Unavailable(String reason) -> retry(reason, () -> save(batch));
                 case SaveOutcome.Overlaps _ -> throw new IllegalStateException("a one-off overlaps nothing");
             }
         });
     }
 
     /** A large batch may take longer to copy than a window lasts, so each further try aims further ahead. */
-    private void saveLater(Batch batch, List<Integer> counts, long openWindow) {
+    private void saveLater(Batch batch, long openWindow) {
         Batch later = batch.stampedAt(Windows.startMillis(openWindow + leadWindows));
         leadWindows = Math.min(2 * leadWindows + 1, MOST_LEAD_WINDOWS);
         trouble = "it is too slow to save these changes in the present window";
-        node.loop().defer(() -> save(later, counts));
+        node.loop().defer(() -> save(later));
     }
 
     private void retry(String reason, Runnable step) {
@@ -211,18 +225,30 @@ final class TableSession {
     }
 
     private void giveUp() {
-        end(new TableAccess.Refused(new Refusal(
+        fail(new Refusal(
                 503,
                 "the trio that keeps " + table.name() + " failed, since " + trouble + "; "
                         + (mayBeSaved ? "the outcome is open" : "nothing was changed")
-                        + ". See `braid status`, and try again")));
+                        + ". See `braid status`, and try again"));
     }
 
-    private void end(TableAccess.Outcome outcome) {
+    private void confirm(long fromWindow) {
+        end(outcomes.stream()
+                .map(outcome -> outcome instanceof TableAccess.Done made
+                        ? new TableAccess.Done(fromWindow, made.counts(), null)
+                        : outcome)
+                .toList());
+    }
+
+    private void fail(Refusal refusal) {
+        end(Collections.nCopies(requests.size(), new TableAccess.Refused(refusal)));
+    }
+
+    private void end(List<TableAccess.Outcome> answers) {
         if (done) return;
         done = true;
         timeout.cancel();
         cancelFetch.run();
-        reply.accept(outcome);
+        reply.accept(answers);
     }
 }

@@ -17,16 +17,25 @@ public final class Tokens {
 
     private static final int SIGNATURE_BYTES = 32;
 
+    /** Release 0.4 would overlook a token's streams and tenant, so those that have any are signed with keys that it doesn't know. */
+    private static final List<String> PURPOSES = List.of("braid bearer token 1", "braid bearer token 2");
+
     private final List<byte[]> keys;
 
     /** The first secret signs, and any of them verifies. */
     public Tokens(List<byte[]> secrets) {
-        byte[] purpose = "braid bearer token 1".getBytes(StandardCharsets.US_ASCII);
-        keys = secrets.stream().map(secret -> Hmac.sha256(secret, purpose)).toList();
+        keys = secrets.stream()
+                .flatMap(secret -> PURPOSES.stream()
+                        .map(purpose -> Hmac.sha256(secret, purpose.getBytes(StandardCharsets.US_ASCII))))
+                .toList();
     }
 
     public String sign(Token token) {
-        return sign(token, keys.getFirst());
+        return sign(token, keys.get(hasNewerLimits(token) ? 1 : 0));
+    }
+
+    private static boolean hasNewerLimits(Token token) {
+        return token.tenant() != null || !token.streams().isEmpty();
     }
 
     /** Signs with the key of a token that has been verified, so that what is derived from it ends with that key. */
@@ -42,6 +51,8 @@ public final class Tokens {
                 .list(token.sites(), WireWriter::text)
                 .i64(token.expiresMillis())
                 .bool(token.session());
+        if (hasNewerLimits(token)) out.list(token.streams(), WireWriter::text);
+        if (token.tenant() instanceof String tenant) out.text(tenant);
         out.raw(Hmac.sha256(key, out.toBytes()));
         return TokenNames.PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
     }
@@ -51,7 +62,17 @@ public final class Tokens {
         byte[] bytes = decode(text);
         if (keyOf(bytes) == null) return null;
         var in = new WireReader(bytes, 0, bytes.length - SIGNATURE_BYTES);
-        return new Token(in.text(), in.text(), in.oneOf(Role.values()), in.list(WireReader::text), in.i64(), in.bool());
+        var token = new Token(
+                in.text(),
+                in.text(),
+                in.oneOf(Role.values()),
+                in.list(WireReader::text),
+                List.of(),
+                null,
+                in.i64(),
+                in.bool());
+        if (in.remaining() == 0) return token;
+        return token.limitedTo(in.list(WireReader::text), in.remaining() == 0 ? null : in.text());
     }
 
     private byte @Nullable [] keyOf(byte[] bytes) {

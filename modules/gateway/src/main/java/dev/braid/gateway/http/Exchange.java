@@ -37,6 +37,7 @@ public final class Exchange {
     private Consumer<byte[]> brokenOff = _ -> {};
     private int receivedBytes;
     private Runnable whenLeft = () -> {};
+    private Runnable whenOver = () -> {};
     private boolean received;
     private boolean answering;
     private boolean answered;
@@ -73,6 +74,12 @@ public final class Exchange {
     /** For work that should stop when nobody waits for it. */
     public void onClientLeft(Runnable listener) {
         whenLeft = listener;
+        if (left) listener.run();
+    }
+
+    /** For when it has been answered, and for when the client has left. */
+    public void onOver(Runnable listener) {
+        whenOver = listener;
         if (left) listener.run();
     }
 
@@ -167,6 +174,7 @@ public final class Exchange {
 
     void finishAnswer() {
         answered = true;
+        whenOver.run();
         releaseBody();
         closeStream();
         connection.answered(this);
@@ -200,6 +208,7 @@ public final class Exchange {
     void clientLeft() {
         left = true;
         whenLeft.run();
+        whenOver.run();
         if (!received && body != null) {
             brokenOff.accept(body.head());
             releaseBody();

@@ -14,6 +14,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory of large windows that clients have yet to take. Clients share one copy of each. While the room is
@@ -43,7 +44,9 @@ public final class LargeWindows {
         void reset();
     }
 
-    private record Key(ResultFeed feed, long window) {}
+    /** @param tenant null for a whole window */
+    private record Key(
+            ResultFeed feed, long window, @Nullable String tenant) {}
 
     private record Read(Client client, Key key, Consumer<List<ResultWindow>> reply, Runnable gone) {}
 
@@ -83,7 +86,7 @@ public final class LargeWindows {
 
     /** As {@link ResultFeed#read}. */
     public void read(Client client, ResultFeed feed, long from, Consumer<List<ResultWindow>> reply, Runnable gone) {
-        var read = new Read(client, new Key(feed, from), reply, gone);
+        var read = new Read(client, new Key(feed, from, null), reply, gone);
         if (!isAtHand(read.key()) && isLoad(read.key())) {
             loads.add(read);
             loadSoon();
@@ -107,10 +110,19 @@ public final class LargeWindows {
 
     /** The copy of a window that the client must send. It counts until {@link #release}. */
     public ResultWindow hold(Client client, ResultFeed feed, ResultWindow window) {
+        return hold(client, new Key(feed, window.window(), null), window, window);
+    }
+
+    /** The same for a tenant's part of it. */
+    public ResultWindow holdPart(Client client, ResultFeed feed, ResultWindow whole, String tenant) {
+        var key = new Key(feed, whole.window(), tenant);
+        return hold(client, key, whole, copies.get(key) instanceof Copy copy ? copy.window : whole.partOf(tenant));
+    }
+
+    private ResultWindow hold(Client client, Key key, ResultWindow whole, ResultWindow window) {
+        if (whole.rowsJson().length > LARGE_BYTES) largeFeeds.add(key.feed());
         if (window.rowsJson().length <= LARGE_BYTES) return window;
-        largeFeeds.add(feed);
         release(client);
-        var key = new Key(feed, window.window());
         if (!copies.containsKey(key)) heldBytes += window.rowsJson().length;
         Copy copy = copies.computeIfAbsent(key, _ -> new Copy(window));
         copy.clients.put(client, Integer.MAX_VALUE);

@@ -68,6 +68,11 @@ public final class Subscription {
     }
 
     private boolean isReplay() {
+        return isReplay(feed, next);
+    }
+
+    /** Whether a reader that wants this window next is far behind. */
+    public static boolean isReplay(ResultFeed feed, long next) {
         return next < feed.nextWindow() - LIVE_WINDOWS;
     }
 

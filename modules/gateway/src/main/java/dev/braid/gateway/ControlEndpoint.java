@@ -1,0 +1,61 @@
+package dev.braid.gateway;
+
+import dev.braid.control.Control;
+import dev.braid.gateway.access.Quotas;
+import dev.braid.gateway.access.Right;
+import dev.braid.gateway.http.Exchange;
+import dev.braid.gateway.http.Json;
+import dev.braid.gateway.http.Refusal;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Hands the calls of the control API to this node's control, saying who makes them. */
+record ControlEndpoint(Backend backend, Doorkeeper doorkeeper, Quotas quotas) {
+    void serve(Exchange exchange, List<String> path) {
+        String method = exchange.request().method();
+        Doorkeeper.Pass pass = doorkeeper.admit(exchange, Right.toCall(method, path));
+        Map<String, String> parameters = exchange.request().parameters();
+        exchange.header(HttpHeaderNames.CACHE_CONTROL, "no-store");
+        quotas.readBody(exchange, pass.token(), Control.mostBodyBytes(path), (body, place) -> {
+            Control.Request request = request(pass, method, List.copyOf(path), parameters, body);
+            Consumer<Control.Response> reply = response -> {
+                place.release();
+                exchange.reply(response.status(), Json.CONTENT_TYPE, response.json());
+            };
+            backend.loop().defer(() -> {
+                // After a pause this may be a change that its caller has since reversed.
+                if (exchange.abandoned()) reply.accept(refusal(503, "the client left before its request was served"));
+                else if (!request.allowed().getAsBoolean()) reply.accept(refusal(401, "the token is no longer good"));
+                else backend.control().handle(request, reply);
+            });
+        });
+    }
+
+    /** {@code POST /v1/sql}, for a client of another protocol. */
+    CompletableFuture<Control.Response> runScript(String token, String script) {
+        List<String> path = List.of("sql");
+        Doorkeeper.Pass pass = doorkeeper.admit(token, Right.toCall("POST", path));
+        Quotas.Hold place = quotas.request(pass.token());
+        Control.Request request = request(pass, "POST", path, Map.of(), script.getBytes(StandardCharsets.UTF_8));
+        var reply = new CompletableFuture<Control.Response>();
+        backend.control().handle(request, response -> {
+            place.release();
+            reply.complete(response);
+        });
+        return reply;
+    }
+
+    private Control.Request request(
+            Doorkeeper.Pass pass, String method, List<String> path, Map<String, String> parameters, byte[] body) {
+        return new Control.Request(
+                method, path, parameters, body, quotas.callerOf(pass.token()), () -> doorkeeper.stillAdmits(pass));
+    }
+
+    private static Control.Response refusal(int status, String error) {
+        return new Control.Response(status, new Refusal(status, error).json());
+    }
+}

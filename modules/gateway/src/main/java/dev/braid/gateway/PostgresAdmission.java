@@ -1,0 +1,93 @@
+package dev.braid.gateway;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.braid.control.Control;
+import dev.braid.gateway.access.Quotas;
+import dev.braid.gateway.access.Right;
+import dev.braid.gateway.access.Token;
+import dev.braid.gateway.http.Refusal;
+import dev.braid.history.ask.Question;
+import dev.braid.history.ask.Questions;
+import dev.braid.history.job.Unanswered;
+import dev.braid.history.postgres.Admission;
+import dev.braid.history.postgres.Visit;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** Gives a client of PostgreSQL's protocol what its token would get from {@code POST /v1/select} and {@code POST /v1/sql}. */
+record PostgresAdmission(
+        Doorkeeper doorkeeper, Quotas quotas, SelectEndpoint selects, ControlEndpoint control, Executor loop)
+        implements Admission {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    @Override
+    public Visit admit(String text) {
+        Quotas.Hold connection = onLoop(() -> quotas.connect(reader(text)));
+        return new Visit() {
+            @Override
+            public Question ask(String sql, Questions.Wanted wanted) {
+                return onLoop(() -> {
+                    Token token = reader(text);
+                    return selects.ask(token, quotas.request(token), sql, wanted);
+                });
+            }
+
+            @Override
+            public long change(String script) {
+                return rowsChanged(onLoop(() -> control.runScript(text, script)).join());
+            }
+
+            @Override
+            public void close() {
+                loop.execute(connection::release);
+            }
+        };
+    }
+
+    private Token reader(String text) {
+        return doorkeeper.admit(text, Right.READ_ROWS).token();
+    }
+
+    private static long rowsChanged(Control.Response response) {
+        try {
+            JsonNode reply = JSON.readTree(response.json());
+            if (response.status() >= 300)
+                throw unanswered(response.status(), reply.path("error").asText());
+            return reply.path("changes")
+                    .valueStream()
+                    .mapToLong(change -> change.path("inserted").asLong()
+                            + change.path("deleted").asLong())
+                    .sum();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private <T> T onLoop(Supplier<T> step) {
+        try {
+            return CompletableFuture.supplyAsync(step, loop).join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof Refusal refusal
+                    ? unanswered(refusal.status(), String.valueOf(refusal.getMessage()))
+                    : e;
+        }
+    }
+
+    private static Unanswered unanswered(int status, String reason) {
+        Unanswered.Cause cause = switch (status) {
+            case 400, 409 -> Unanswered.Cause.BAD_SQL;
+            case 401 -> Unanswered.Cause.NOT_ADMITTED;
+            case 403 -> Unanswered.Cause.FORBIDDEN;
+            case 404 -> Unanswered.Cause.NOT_VISIBLE;
+            case 413, 422 -> Unanswered.Cause.TOO_COSTLY;
+            case 429 -> Unanswered.Cause.BUSY;
+            default -> Unanswered.Cause.UNAVAILABLE;
+        };
+        return new Unanswered(cause, reason);
+    }
+}

@@ -1,0 +1,149 @@
+package dev.braid.gateway.access;
+
+import dev.braid.cluster.TenantQuotas;
+import dev.braid.control.Caller;
+import dev.braid.gateway.http.Exchange;
+import dev.braid.gateway.http.Refusal;
+import dev.braid.platform.Loop;
+import dev.braid.platform.Metrics;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps each tenant within its share of this node. Other tokens have no quotas. */
+public final class Quotas {
+    /** Few enough that one tenant fills no queue that others wait in. */
+    private static final int MOST_REQUESTS = 8;
+
+    private static final int MOST_BODY_BYTES = 1 << 20;
+
+    /** What a request costs the loop, which nothing measures. */
+    private static final long REQUEST_NANOS = 1_000_000;
+
+    private static final long MINUTE_NANOS = 60_000_000_000L;
+
+    /** A place that is taken until it is first released. */
+    public static final class Hold {
+        private Runnable giveBack;
+
+        private Hold(Runnable giveBack) {
+            this.giveBack = giveBack;
+        }
+
+        public void release() {
+            giveBack.run();
+            giveBack = () -> {};
+        }
+    }
+
+    private final class Account {
+        /** Other threads add to it. */
+        final AtomicLong chargedNanos = new AtomicLong();
+
+        /** When its work so far will have been earned. It may be a minute ahead. */
+        long earnedAtNanos = loop.nanos();
+
+        int connections;
+        int requests;
+
+        long owedNanos() {
+            long owed = Math.max(0, earnedAtNanos - loop.nanos())
+                    + (long) (60 / limits.workSeconds() * chargedNanos.getAndSet(0));
+            earnedAtNanos = loop.nanos() + owed;
+            return owed;
+        }
+
+        boolean isIdle() {
+            return owedNanos() == 0 && connections == 0 && requests == 0;
+        }
+    }
+
+    private final Loop loop;
+    private final TenantQuotas limits;
+    private final Metrics.Counter refusals;
+    private final Map<String, Account> accounts = new HashMap<>();
+
+    public Quotas(Loop loop, TenantQuotas limits, Metrics metrics) {
+        this.loop = loop;
+        this.limits = limits;
+        refusals =
+                metrics.counter("braid_tenant_refusals_total", "Requests over a tenant's quota of connections or work");
+    }
+
+    /** Takes a place for an event stream or a session, or throws 429. */
+    public Hold connect(Token token) {
+        if (!(accountOf(token) instanceof Account account)) return new Hold(() -> {});
+        if (account.connections >= limits.connections())
+            throw over(token, limits.connections() + " connections", "close one");
+        account.connections++;
+        return new Hold(() -> account.connections--);
+    }
+
+    /** Takes a place for a request until its work has ended, or throws 429. */
+    public Hold request(Token token) {
+        if (!(accountOf(token) instanceof Account account)) return new Hold(() -> {});
+        if (account.requests >= MOST_REQUESTS)
+            throw over(token, MOST_REQUESTS + " requests at once", "wait for their answers");
+        long waitNanos = waitNanos(token);
+        if (waitNanos > 0)
+            throw over(
+                    token,
+                    limits.workSeconds() + " s of work a minute",
+                    "try again in " + Math.ceilDiv(waitNanos, 1_000_000_000) + " s");
+        account.requests++;
+        return new Hold(() -> {
+            account.requests--;
+            charge(token, REQUEST_NANOS);
+        });
+    }
+
+    /** Reads a body, for which it takes a {@link #request}'s place. The reader must release that, unless it refuses the request at once. */
+    public void readBody(Exchange exchange, Token token, int mostBytes, BiConsumer<byte[], Hold> reader) {
+        Hold place = request(token);
+        Hold unread = new Hold(place::release);
+        exchange.onOver(unread::release);
+        exchange.readBody(token.tenant() == null ? mostBytes : Math.min(mostBytes, MOST_BODY_BYTES), body -> {
+            reader.accept(body.take(), place);
+            unread.giveBack = () -> {};
+        });
+    }
+
+    public void charge(Token token, long workNanos) {
+        if (!(accountOf(token) instanceof Account account)) return;
+        account.chargedNanos.addAndGet(workNanos);
+        account.owedNanos();
+    }
+
+    /** How long until the token's tenant may have more work done. */
+    public long waitNanos(Token token) {
+        return accountOf(token) instanceof Account account ? Math.max(0, account.owedNanos() - MINUTE_NANOS) : 0;
+    }
+
+    /** For a request that has a place. */
+    public Caller callerOf(Token token) {
+        Caller.Tenant tenant = accountOf(token) instanceof Account account
+                ? new Caller.Tenant(
+                        Objects.requireNonNull(token.tenant()), limits.rows(), account.chargedNanos::addAndGet)
+                : null;
+        return new Caller(token.label(), tenant == null && token.role() == Role.ADMIN, tenant);
+    }
+
+    private @Nullable Account accountOf(Token token) {
+        if (token.tenant() == null) return null;
+        if (accounts.isEmpty()) loop.schedule(MINUTE_NANOS, this::forgetIdle);
+        return accounts.computeIfAbsent(token.tenant(), _ -> new Account());
+    }
+
+    private void forgetIdle() {
+        accounts.values().removeIf(Account::isIdle);
+        if (!accounts.isEmpty()) loop.schedule(MINUTE_NANOS, this::forgetIdle);
+    }
+
+    private Refusal over(Token token, String quota, String advice) {
+        refusals.add(1);
+        return new Refusal(429, "the quota of " + token.tenant() + " at each node is " + quota + "; " + advice);
+    }
+}
