@@ -40,3 +40,17 @@ The same check serves for the digests that 0.3 and 0.4 would have given a one-of
 That replaced the window from which one-offs were sorted, and with it the race at that window.
 
 A one-off with no good row gets 400. A batch with a span can't: a 4xx saves nothing, and its site would wait for that time.
+
+## Columns that come after the request
+
+Two holes were left, both because a resend was read only with the present columns. A keyed request of 0.4 has an id from the columns of that time. And a value that a later column can't hold
+takes its row out of the resend, or all its rows.
+
+| Option | Why, or why not |
+| --- | --- |
+| A digest of the rows as sent, for batches with a span too | It hashes every value of every batch that has an added column or a relayed source. |
+| Take an unfit value for a null | It would change what new batches save, in silence. |
+| A span: all its good rows are in the stored batch, which has no more others than were rejected (chosen) | Nothing that this request could save is lost by the answer, and it costs a count. |
+| A one-off: read it again with each earlier set of columns (chosen) | That gives exactly what 0.3 and 0.4 stored, and replaces a projection that missed rejected rows. Only one-offs with values in added columns pay, for up to 32 MiB of rereading. |
+
+A one-off with no good row now asks the trio for an earlier receipt before it gets 400. A reordered span with a row that the *earlier* columns rejected still gets 409, rightly: that row is good now, and was never saved.

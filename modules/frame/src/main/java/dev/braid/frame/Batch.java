@@ -42,23 +42,30 @@ public final class Batch {
     /**
      * The stored batches that may hold these very rows already. It is no part of the batch, and is not stored.
      *
-     * @param formerDigests what earlier releases made of the same request
+     * @param formerDigests what earlier releases made of the same request, or the ids that they gave it if it is stamped once
      * @param savedAs the batch that an export's line says that it came from
+     * @param rejectedRows how many of its rows a node that knew fewer columns may have saved besides
+     * @param onlyIfSaved the present columns reject all its rows, so it may get an earlier receipt, and no new one
      */
-    public record Kin(List<Digest> formerDigests, @Nullable Digest savedAs) {
-        public static final Kin NONE = new Kin(List.of(), null);
+    public record Kin(List<Digest> formerDigests, @Nullable Digest savedAs, int rejectedRows, boolean onlyIfSaved) {
+        public static final Kin NONE = new Kin(List.of(), null, 0, false);
 
         public static Kin read(WireReader in) {
-            return new Kin(in.list(WireReader::digest), in.bool() ? in.digest() : null);
+            return new Kin(
+                    in.list(WireReader::digest),
+                    in.bool() ? in.digest() : null,
+                    in.bounded(Integer.MAX_VALUE),
+                    in.bool());
         }
 
         public void write(WireWriter out) {
             out.list(formerDigests, WireWriter::digest).bool(savedAs != null);
             if (savedAs != null) out.digest(savedAs);
+            out.varint(rejectedRows).bool(onlyIfSaved);
         }
 
         public boolean isEmpty() {
-            return formerDigests.isEmpty() && savedAs == null;
+            return formerDigests.isEmpty() && savedAs == null && rejectedRows == 0 && !onlyIfSaved;
         }
     }
 
@@ -154,6 +161,10 @@ public final class Batch {
             @Nullable Digest request) {
         Head of(String otherSource) {
             return new Head(otherSource, from, until, last, mark, request);
+        }
+
+        Head spanning(long otherFrom, long otherUntil) {
+            return new Head(source, otherFrom, otherUntil, last, mark, request);
         }
 
         WireWriter write(boolean relay, int rowCount, WireWriter out) {

@@ -27,6 +27,9 @@ public final class BatchParser {
     /** A column that a row leaves out still takes memory, so a wide stream's batches have fewer rows. */
     private static final int MAX_VALUES = 5_000_000;
 
+    /** How much of a one-off is read again, over all its earlier columns. */
+    private static final int REREAD_BYTES = 32 << 20;
+
     /** Python writes NaN, which must cost only its row. */
     static final JsonFactory JSON = JsonFactory.builder()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
@@ -85,22 +88,51 @@ public final class BatchParser {
         // Any other body with these rows overlaps this one, and is then compared row by row.
         Batch.Head head = header.head(null, notes.hasLaterFields ? Digest.of(body) : null);
         Batch batch = notes.toBatch(head, good, null, Batch.MAX_BYTES);
-        return parsed(header, batch.with(new Batch.Kin(List.of(), header.savedAs)), null, sieve);
+        int rejected = notes.hasLaterFields && hasAddedColumns(rows.schema()) ? sieve.rejectedRows() : 0;
+        return parsed(header, batch.with(new Batch.Kin(List.of(), header.savedAs, rejected, false)), null, sieve);
     }
 
+    /** A one-off as some columns make it. */
+    private record Reading(OneOffRequest request, long noTime, boolean hasRows) {}
+
+    /** It may have been saved before its stream gained the fields that it has as columns, so it is read without those too. */
     private ParsedBatch oneOff(byte[] body, BatchHeader header, RowSieve sieve, @Nullable String key, Digest nonce) {
+        var former = new OneOffRequest.Former(new ArrayList<>(), new ArrayList<>());
+        Reading present = readOneOff(body, header, sieve, key, former);
+        Reading newestWithRows = present;
+        Schema schema = rows.schema();
+        for (int left = REREAD_BYTES / body.length;
+                left > 0 && notes.hasLaterFields && hasAddedColumns(schema);
+                left--) {
+            schema = new Schema(schema.fields().subList(0, schema.size() - 1));
+            var parser = new BatchParser(schema);
+            var itsSieve = new RowSieve();
+            Reading earlier = parser.readOneOff(body, parser.read(body, itsSieve), itsSieve, key, former);
+            if (!newestWithRows.hasRows) newestWithRows = earlier;
+        }
+        // A batch with a span is saved even so, or its site would wait for that time.
+        boolean isRejected = !present.hasRows && !sieve.rejections().isEmpty();
+        if (isRejected && !newestWithRows.hasRows)
+            throw new MalformedException(ParsedBatch.allRejected(sieve.rejections()));
+        OneOffRequest.Batches batches =
+                newestWithRows.request.split(newestWithRows.noTime, key, nonce, former, isRejected);
+        return parsed(header, batches.first(), batches.untimed(), sieve);
+    }
+
+    private Reading readOneOff(
+            byte[] body, BatchHeader header, RowSieve sieve, @Nullable String key, OneOffRequest.Former former) {
         long noTime = 0;
         for (int row = 0; row < rows.size(); row++)
             if (!rows.column(0).isNull(row) && RowSieve.isTime(rows.longs(0).get(row)))
                 noTime = Math.max(noTime, rows.longs(0).get(row) + 1);
         cover(header, noTime);
-        Rows good = goodRows(header, sieve);
-        // A batch with a span is saved even so, or its site would wait for that time.
-        if (good.size() == 0 && !sieve.rejections().isEmpty())
-            throw new MalformedException("every row was rejected; row 0: "
-                    + sieve.rejections().getFirst().error());
-        OneOffRequest.Batches batches = new OneOffRequest(header, good, notes, body).split(noTime, key, nonce);
-        return parsed(header, batches.first(), batches.untimed(), sieve);
+        var request = new OneOffRequest(header, goodRows(header, sieve), notes, body);
+        request.addTo(former, noTime, key);
+        return new Reading(request, noTime, rows.size() > 0);
+    }
+
+    private static boolean hasAddedColumns(Schema schema) {
+        return schema.field(schema.size() - 1).added();
     }
 
     /** Reads the binary form, which is {@link Batch#bytes()}, and keeps the array. */

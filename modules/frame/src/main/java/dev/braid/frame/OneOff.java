@@ -18,16 +18,8 @@ public record OneOff(Timing timing, Digest id) {
         STAMPED_ONCE
     }
 
-    /**
-     * The mark of rows to be stamped once. Only the high half of a stored id tells such requests apart. Until the rows are
-     * stamped, that half has the id that an earlier release gave the request, and the low half the present one.
-     */
-    static OneOff keyed(Digest formerId, Digest presentId) {
-        return new OneOff(Timing.STAMPED_ONCE, new Digest(formerId.high(), presentId.high()));
-    }
-
-    /** A {@linkplain #keyed keyed} mark as it is stored. */
-    public OneOff withPresentId() {
-        return new OneOff(timing, new Digest(id.low(), id.low()));
+    /** The mark of rows to be stamped once. Only the high half of its id tells such requests apart. */
+    static OneOff keyed(Digest id) {
+        return new OneOff(Timing.STAMPED_ONCE, new Digest(id.high(), id.high()));
     }
 }

@@ -20,12 +20,16 @@ final class OneOffRequest {
     /** The rows with times, or else those with none, and then the rest. */
     record Batches(Batch first, @Nullable Batch untimed) {}
 
+    /** What releases 0.3 and 0.4 may have stored of a request: the digests of its rows with times, and the ids of those with none. */
+    record Former(List<Digest> digests, List<Digest> ids) {}
+
     private final BatchHeader header;
     private final Rows rows;
     private final RowNotes notes;
     private final int[] sent;
     private final int[] sorted;
-    private final @Nullable Digest rowsAsSent;
+    private final byte[] body;
+    private @Nullable Digest rowsAsSent;
 
     OneOffRequest(BatchHeader header, Rows goodRows, RowNotes notes, byte[] body) {
         this.header = header;
@@ -33,7 +37,12 @@ final class OneOffRequest {
         rows = goodRows;
         sent = IntStream.range(0, rows.size()).toArray();
         sorted = RowOrder.of(rows);
-        rowsAsSent = notes.hasLaterFields ? RequestDigest.ofRows(body) : null;
+        this.body = body;
+    }
+
+    private Digest rowsAsSent() {
+        if (rowsAsSent == null) rowsAsSent = RequestDigest.ofRows(body);
+        return rowsAsSent;
     }
 
     /** For an export's line, which has its span and its id. */
@@ -42,69 +51,74 @@ final class OneOffRequest {
         // A line of release 0.4 doesn't say that the trio stamped its rows.
         Batch.Head stamped = header.head(new OneOff(OneOff.Timing.STAMPED, mark.id()), null);
         return encode(
-                mark,
+                header.head(mark, requestOf(mark)),
                 sorted,
                 List.of(
                         Batch.digestOf(former, rows, sorted),
                         Batch.digestOf(former, rows, sent),
-                        Batch.digestOf(stamped, rows, sent)));
+                        Batch.digestOf(stamped, rows, sent)),
+                false);
     }
 
-    /** @param noTime what stands for the time of the rows that have none */
-    Batches split(long noTime, @Nullable String key, Digest nonce) {
+    /**
+     * Adds what those releases made of the request, if the stream then had these columns.
+     *
+     * @param noTime what stands for the time of the rows that have none
+     */
+    void addTo(Former former, long noTime, @Nullable String key) {
+        int[] timed = select(sorted, time -> time != noTime);
+        if (key == null && timed.length < rows.size()) return;
+        Digest idIn03 = key == null ? NO_ID : idOf(sent, key), idIn04 = key == null ? NO_ID : idOf(sorted, key);
+        if (key != null) former.ids.addAll(List.of(idIn04, idIn03));
+        if (timed.length == 0) return;
+        former.digests.add(Batch.digestOf(spanning(timed, given(idIn04), null), rows, timed));
+        // Release 0.3 kept the rows' order, and let rejected rows widen the span.
+        Batch.Head in03 = header.head(given(idIn03), null).spanning(header.from, Math.min(header.until, noTime));
+        former.digests.add(Batch.digestOf(in03, rows, select(sent, time -> time != noTime)));
+    }
+
+    /** @param onlyIfSaved see {@link Batch.Kin} */
+    Batches split(long noTime, @Nullable String key, Digest nonce, Former former, boolean onlyIfSaved) {
         int[] untimed = select(sorted, time -> time == noTime);
         int[] timed = select(sorted, time -> time != noTime);
-        Digest idIn03 = untimed.length == 0 ? NO_ID : nonce, idIn04 = idIn03, id = idIn03;
+        Digest id = untimed.length == 0 ? NO_ID : nonce;
         Batch.Head toStamp = header.head(new OneOff(OneOff.Timing.STAMPED, nonce), null);
         if (key != null) {
-            idIn03 = Digest.of(Batch.digestOf(header.head(null, null), rows, sent) + key);
-            idIn04 = Digest.of(Batch.digestOf(header.head(null, null), rows, sorted) + key);
-            id = rowsAsSent == null
-                    ? idIn04
-                    : Digest.of(rowsAsSent + Digest.of(toStamp.source()).toString() + key);
-            OneOff mark = OneOff.keyed(rowsAsSent == null ? idIn03 : idIn04, id);
-            toStamp = header.head(mark, requestOf(mark.withPresentId()));
+            id = !notes.hasLaterFields
+                    ? idOf(sorted, key)
+                    : Digest.of(rowsAsSent() + Digest.of(toStamp.source()).toString() + key);
+            toStamp = header.head(OneOff.keyed(id), requestOf(OneOff.keyed(id)));
         }
-        Batch stamped = notes.toBatch(toStamp, rows, untimed, Batch.MAX_BYTES);
+        Batch stamped = notes.toBatch(toStamp, rows, untimed, Batch.MAX_BYTES)
+                .with(new Batch.Kin(former.ids, null, 0, onlyIfSaved));
         if (timed.length == 0) return new Batches(stamped, null);
+        Batch first = encode(spanning(timed, given(id), requestOf(given(id))), timed, former.digests, onlyIfSaved);
+        return new Batches(first, untimed.length == 0 ? null : stamped);
+    }
 
-        // Release 0.3 kept the rows' order, and let rejected rows widen the span.
-        header.until = Math.min(header.until, noTime);
-        Digest in03 = Batch.digestOf(header.head(given(idIn03), null), rows, select(sent, time -> time != noTime));
+    private Digest idOf(int[] order, String key) {
+        return Digest.of(Batch.digestOf(header.head(null, null), rows, order) + key);
+    }
+
+    private Batch.Head spanning(int[] timed, OneOff mark, @Nullable Digest request) {
         LongSummaryStatistics times =
                 Arrays.stream(timed).mapToLong(rows.longs(0)::get).summaryStatistics();
-        header.from = times.getMin();
-        header.until = times.getMax() + 1;
-        Digest in04 = Batch.digestOf(header.head(given(idIn04), null), rows, timed);
-        Digest beforeAlter =
-                rowsAsSent == null ? in04 : digestWithFirstColumns(header.head(given(idIn04), null), noTime);
-        return new Batches(
-                encode(given(id), timed, List.of(in04, in03, beforeAlter)), untimed.length == 0 ? null : stamped);
+        return header.head(mark, request).spanning(times.getMin(), times.getMax() + 1);
     }
 
-    /** What release 0.4 made of the rows with times, before their stream gained any column. */
-    private Digest digestWithFirstColumns(Batch.Head head, long noTime) {
-        List<Field> fields =
-                rows.schema().fields().stream().filter(field -> !field.added()).toList();
-        var narrow = new Rows(
-                new Schema(fields),
-                IntStream.range(0, fields.size()).mapToObj(rows::column).toArray(Column[]::new));
-        return Batch.digestOf(head, narrow, select(RowOrder.of(narrow), time -> time != noTime));
-    }
-
-    private Batch encode(OneOff mark, int[] chosen, List<Digest> formerDigests) {
-        Batch batch = notes.toBatch(header.head(mark, requestOf(mark)), rows, chosen, Batch.MAX_BYTES);
+    private Batch encode(Batch.Head head, int[] chosen, List<Digest> formerDigests, boolean onlyIfSaved) {
+        Batch batch = notes.toBatch(head, rows, chosen, Batch.MAX_BYTES);
         List<Digest> former = formerDigests.stream()
                 .distinct()
                 .filter(each -> !each.equals(batch.digest()))
                 .toList();
-        return batch.with(new Batch.Kin(former, header.savedAs));
+        return batch.with(new Batch.Kin(former, header.savedAs, 0, onlyIfSaved));
     }
 
     private @Nullable Digest requestOf(OneOff mark) {
-        return rowsAsSent == null
+        return !notes.hasLaterFields
                 ? null
-                : Digest.of(mark.timing().ordinal() + ":" + mark.id() + rowsAsSent + header.source);
+                : Digest.of(mark.timing().ordinal() + ":" + mark.id() + rowsAsSent() + header.source);
     }
 
     private static OneOff given(Digest id) {

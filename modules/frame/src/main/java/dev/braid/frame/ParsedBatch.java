@@ -31,6 +31,11 @@ public record ParsedBatch(
                 && batch.kin().isEmpty();
     }
 
+    /** Why a one-off with no good row is refused. */
+    public static String allRejected(List<Rejection> rejected) {
+        return "every row was rejected; row 0: " + rejected.getFirst().error();
+    }
+
     public long storedBytes() {
         return batch.bytes().length + (untimed == null ? 0L : untimed.bytes().length);
     }

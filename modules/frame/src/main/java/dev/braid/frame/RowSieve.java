@@ -18,6 +18,7 @@ final class RowSieve {
     private final TreeMap<Integer, String> problems = new TreeMap<>();
     private final BitSet unread = new BitSet(0);
     private int sifted;
+    private int broken;
 
     /** Whether a batch could span this time, and a later one for its rows that have none. */
     static boolean isTime(long millis) {
@@ -60,11 +61,17 @@ final class RowSieve {
         });
         sifted += rows.size();
         if (bad.isEmpty()) return rows;
+        broken += bad.cardinality();
         int[] kept =
                 IntStream.range(0, rows.size()).filter(row -> !bad.get(row)).toArray();
         rows.keep(kept);
         onKept.accept(kept);
         return rows;
+    }
+
+    /** All of them, listed or not. */
+    int rejectedRows() {
+        return unread.cardinality() + broken;
     }
 
     List<ParsedBatch.Rejection> rejections() {

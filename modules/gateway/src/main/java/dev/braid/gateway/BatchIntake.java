@@ -328,6 +328,9 @@ final class BatchIntake {
                 savedRows.add(parsed.rowCount());
                 rejectedRows.add(parsed.rejected().size());
             }
+            case SaveOutcome.Overlaps _
+            when parsed.batch().kin().onlyIfSaved() ->
+                exchange.refuse(new Refusal(400, ParsedBatch.allRejected(parsed.rejected())));
             case SaveOutcome.Overlaps(long coveredUntil) ->
                 exchange.refuse(new Refusal(
                         409, "it overlaps a different batch of this source", "covered_until", coveredUntil));

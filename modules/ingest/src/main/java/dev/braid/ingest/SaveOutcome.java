@@ -23,7 +23,7 @@ public sealed interface SaveOutcome {
         }
     }
 
-    /** It overlaps a different batch of its source, and was not saved. */
+    /** It overlaps a different batch of its source, or asked {@linkplain dev.braid.frame.Batch.Kin only} for an earlier receipt, and was not saved. */
     record Overlaps(long coveredUntilMillis) implements SaveOutcome {}
 
     /** It is too long, too far ahead or too old, and was not saved. */

@@ -14,6 +14,7 @@ import dev.braid.platform.Loop;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -25,8 +26,7 @@ import java.util.function.Consumer;
  *
  * <p>A request with an idempotency key may be under way at several members. Each stamps it only for the first unsealed
  * window, and only if no earlier seal holds it, so one window at most counts it. Within a window all make the same batch,
- * or else rivals. Such a request has two ids, the one that an earlier release gave it and the present one, and either may be in
- * a seal.
+ * or else rivals. A seal may also have such a request by an id that an earlier release gave it.
  */
 final class Stamper {
     /** How long a key is remembered, from when its window was sealed. A seal is kept for at least so long after its window. */
@@ -77,6 +77,7 @@ final class Stamper {
     void save(String stream, Batch batch, Saver saver, Consumer<SaveOutcome> reply) {
         Saver checked = (stamped, outcome) -> saveStamped(stamped, saver, outcome);
         if (batch.isStampedOnce()) new Keyed(stream, batch, checked, reply).step();
+        else if (batch.kin().onlyIfSaved()) reply.accept(new SaveOutcome.Overlaps(0));
         else saveUnkeyed(batch, 0, checked, reply);
     }
 
@@ -137,8 +138,7 @@ final class Stamper {
         private final Batch batch;
         private final Saver saver;
         private final Consumer<SaveOutcome> reply;
-        private final long formerId;
-        private final long presentId;
+        private final List<Long> ids = new ArrayList<>();
         private final long arrivalWindow = Windows.of(peers.siteMillis());
         private long deadlineNanos = loop.nanos() + TIMEOUT_NANOS;
         private long triedWindow;
@@ -148,20 +148,28 @@ final class Stamper {
         private boolean answered;
 
         Keyed(String stream, Batch keyed, Saver saver, Consumer<SaveOutcome> reply) {
-            batch = keyed.asOneOff(Objects.requireNonNull(keyed.oneOff()).withPresentId());
+            batch = keyed;
             this.saver = saver;
             this.reply = reply;
-            formerId = Label.of(stream, Digest.of(stream), keyed).key().high();
-            presentId = Label.of(stream, Digest.of(stream), batch).key().high();
+            Digest streamDigest = Digest.of(stream);
+            ids.add(Label.batchKey(Objects.requireNonNull(keyed.oneOff()).id(), streamDigest)
+                    .high());
+            for (Digest former : keyed.kin().formerDigests())
+                ids.add(Label.batchKey(former, streamDigest).high());
         }
 
         void step() {
             if (answered) return;
             if (copyingPieces) deadlineNanos = loop.nanos() + TIMEOUT_NANOS;
             else if (indexSeals()) {
-                Counted counted = countedIn.getOrDefault(presentId, countedIn.get(formerId));
-                if (counted == null) tryFirstUnsealed();
-                else answerAs(counted);
+                Counted counted = ids.stream()
+                        .map(countedIn::get)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null);
+                if (counted != null) answerAs(counted);
+                else if (!batch.kin().onlyIfSaved()) tryFirstUnsealed();
+                else if (ledger.sealedBefore() > arrivalWindow) answer(new SaveOutcome.Overlaps(0));
             }
             if (answered) return;
             if (loop.nanos() - deadlineNanos < 0) loop.schedule(POLL_NANOS, this::step);

@@ -88,35 +88,41 @@ class IdentityTest {
     @EnumSource(names = {"SPAN", "TIMED"})
     void aResendOfWhatRelease04StoredWithoutItsOtherFieldsCountsOnce(Kind kind) {
         Batch stored = parse(BEFORE, kind, "{TS'v':1},{TS'v':2}");
-        Label now = Label.of(TestSite.STREAM, Digest.of(TestSite.STREAM), stored);
-        var earlier = new World(1);
-        Machine old = earlier.add("old", "old:1", platform -> {
-            var store = new Store(platform, TestSite.SITE, () -> {});
-            assertThat(store.log().hasRoomForBatch(1000)).isTrue();
-            store.add(
-                    new Label(
-                            now.kind(),
-                            now.key(),
-                            now.source(),
-                            now.from(),
-                            now.until(),
-                            true,
-                            Label.Era.COLUMNS_ONLY,
-                            null,
-                            now.marks()),
-                    stored.bytes());
-            store.log().commit();
-        });
-        old.start();
-        earlier.runFor(Duration.ofMillis(100));
-        for (Machine machine : site.world.machines())
-            machine.disk().restore(old.disk().copy());
+        storeAsRelease04(stored);
         start(AFTER);
         for (Schema schema : List.of(BEFORE, AFTER)) {
             Batch again = parse(schema, kind, "{TS'v':2,'errors':7,'source':'other'},{TS'v':1,'note':'x'}");
             assertThat(savedRows(again, site.save(1, again))).isEqualTo(2);
         }
         assertThat(exported()).singleElement().returns(stored.digest(), Batch::digest);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aResendOfWhatRelease04SavedCountsOnceThoughItsFieldsAreNowColumnsThatRejectRows(Kind kind) {
+        Batch stored = parse(BEFORE, kind, "{TS'v':1},{TS'v':2}");
+        if (kind != Kind.KEYED) storeAsRelease04(stored);
+        start(AFTER);
+        if (kind == Kind.KEYED) SavingTest.late(site.save(0, stored));
+        for (String values : List.of("7 8", "7 'many'", "'few' 'many'")) {
+            String rows = "{TS'v':2,'errors':%s},{TS'v':1,'errors':%s}".formatted((Object[]) values.split(" ", -1));
+            Batch again = parse(AFTER, kind, rows);
+            assertThat(savedRows(again, site.save(1, again))).isEqualTo(2);
+        }
+        assertThat(exported()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aReorderedResendGetsItsReceiptThoughALaterColumnRejectsItsRows(Kind kind) {
+        start(BEFORE);
+        SavingTest.late(site.save(0, parse(BEFORE, kind, "{TS'v':1,'errors':'few'},{TS'v':2,'errors':'many'}")));
+        alter();
+        Batch again = parse(AFTER, kind, "{TS'v':2,'errors':'many'},{TS'v':1,'errors':'few'}");
+        assertThat(savedRows(again, site.save(1, again))).isEqualTo(2);
+        String others = kind == Kind.SPAN ? "{TS'v':3},{TS'v':2,'errors':'many'}" : "{TS'v':3,'errors':'many'}";
+        assertThat(site.save(2, parse(AFTER, kind, others))).isInstanceOf(SaveOutcome.Overlaps.class);
+        assertThat(exported()).hasSize(1);
     }
 
     @Test
@@ -177,6 +183,32 @@ class IdentityTest {
         String line = lineOf(exported().getFirst(), BEFORE).replace("\"v\":1", "\"v\":2");
         SavingTest.late(site.save(1, request(BEFORE, line, null)));
         assertThat(exported()).hasSize(2);
+    }
+
+    private void storeAsRelease04(Batch stored) {
+        Label now = Label.of(TestSite.STREAM, Digest.of(TestSite.STREAM), stored);
+        var earlier = new World(1);
+        Machine old = earlier.add("old", "old:1", platform -> {
+            var store = new Store(platform, TestSite.SITE, () -> {});
+            assertThat(store.log().hasRoomForBatch(1000)).isTrue();
+            store.add(
+                    new Label(
+                            now.kind(),
+                            now.key(),
+                            now.source(),
+                            now.from(),
+                            now.until(),
+                            true,
+                            Label.Era.COLUMNS_ONLY,
+                            null,
+                            now.marks()),
+                    stored.bytes());
+            store.log().commit();
+        });
+        old.start();
+        earlier.runFor(Duration.ofMillis(100));
+        for (Machine machine : site.world.machines())
+            machine.disk().restore(old.disk().copy());
     }
 
     private void assertCountsOnce(int saved) {

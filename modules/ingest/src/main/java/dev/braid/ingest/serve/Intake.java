@@ -49,6 +49,9 @@ public final class Intake {
 
     private static final String BEING_REPAIRED = "a batch that this one overlaps is being repaired";
 
+    /** A batch that a source has sent. */
+    private record Offer(Label label, Content content, Batch.Kin kin) {}
+
     private final Loop loop;
     private final Pulse pulse;
     private final Disputes disputes;
@@ -115,7 +118,7 @@ public final class Intake {
         Label label = Label.of(stream, streamDigest, batch);
         Batch.Kin kin = batch.kin();
         // A batch that was exported is on two members, which need not include this one.
-        if (kin.isEmpty()) save(label, Content.of(batch.bytes()), false, reply);
+        if (kin.isEmpty()) save(new Offer(label, Content.of(batch.bytes()), batch.kin()), false, reply);
         else if (kin.savedAs() != null || history.isInDoubt(label.firstWindow()))
             vouchFirst(label, reply, () -> saveUnlessHeld(label, batch, streamDigest, true, reply));
         else saveUnlessHeld(label, batch, streamDigest, false, reply);
@@ -126,19 +129,21 @@ public final class Intake {
             Label label, Batch batch, Digest streamDigest, boolean vouched, Consumer<SaveOutcome> reply) {
         Label kin = store.find(label.firstWindow(), label.key()) == null ? findKin(label, batch, streamDigest) : null;
         if (kin == null || disputes.standing(kin) == Disputes.Standing.LOST) {
-            save(label, Content.of(batch.bytes()), vouched, reply);
+            save(new Offer(label, Content.of(batch.bytes()), batch.kin()), vouched, reply);
             return;
         }
         confirm(kin, (kinContent, outcome) -> {
-            Runnable saveAnew = () -> save(label, Content.of(batch.bytes()), vouched, reply);
+            Runnable saveAnew = () -> save(new Offer(label, Content.of(batch.bytes()), batch.kin()), vouched, reply);
             if (outcome instanceof SaveOutcome.Overlaps) saveAnew.run();
+            else if (outcome instanceof SaveOutcome.Saved saved && isFormer(kin, batch, streamDigest))
+                reply.accept(saved.of(store.batch(kinContent), batch));
             else if (outcome instanceof SaveOutcome.Saved saved)
                 compare(kin, store.batch(kinContent), batch, reply, () -> reply.accept(saved), saveAnew);
             else reply.accept(outcome);
         });
     }
 
-    /** A stored batch of the kin whose span contains this one's. */
+    /** A stored batch of the kin that may have this one's rows. */
     private @Nullable Label findKin(Label label, Batch batch, Digest streamDigest) {
         var keys = new ArrayList<Digest>();
         Digest savedAs = batch.kin().savedAs();
@@ -147,11 +152,20 @@ public final class Intake {
             keys.addAll(Label.stampedOnceKeys(
                     mark, savedAs == null ? batch.digest() : savedAs, streamDigest, label.firstWindow()));
         for (Digest former : batch.kin().formerDigests()) keys.add(Label.batchKey(former, streamDigest));
-        for (Digest key : keys)
-            if (store.find(label.firstWindow(), key) instanceof Entry entry
-                    && entry.label().from() <= label.from()
-                    && entry.label().until() >= label.until()) return entry.label();
+        for (long window = label.firstWindow(); Page.of(window) <= Page.of(label.lastWindow()); window += Page.WINDOWS)
+            for (Digest key : keys)
+                if (store.find(window, key) instanceof Entry entry) {
+                    Label kin = entry.label();
+                    if (isFormer(kin, batch, streamDigest)
+                            || (kin.from() <= label.from() && kin.until() >= label.until())) return kin;
+                }
         return null;
+    }
+
+    /** Whether an earlier release made just these bytes of the same request. Its rows may differ, since the columns did. */
+    private static boolean isFormer(Label stored, Batch batch, Digest streamDigest) {
+        return stored.era() != Label.Era.PRESENT
+                && batch.kin().formerDigests().contains(Label.batchKey(stored.key(), streamDigest));
     }
 
     /** Saves a notice of late batches. Those have passed the limits for it. */
@@ -180,7 +194,9 @@ public final class Intake {
         return batch.until() - batch.from() > Label.MAX_SPAN_MILLIS ? "the batch spans over 5 minutes" : null;
     }
 
-    private void save(Label batch, Content content, boolean vouched, Consumer<SaveOutcome> reply) {
+    private void save(Offer offer, boolean vouched, Consumer<SaveOutcome> reply) {
+        Label batch = offer.label;
+        Content content = offer.content;
         if (admission.isStuck()) {
             reply.accept(new SaveOutcome.Unavailable("this node's disk does not answer"));
             return;
@@ -204,9 +220,9 @@ public final class Intake {
         if (repeat) {
             if (disputes.standing(batch) == Disputes.Standing.LOST) {
                 Label rival = disputes.latestRival(batch);
-                if (rival != null) yieldTo(rival, batch, content, reply);
+                if (rival != null) yieldTo(rival, offer, reply);
                 // A verdict can overtake its winner, which may have the same rows.
-                else if (!vouched) vouchFirst(batch, content, reply);
+                else if (!vouched) vouchFirst(offer, reply);
                 else refuse(batch, batch.from(), reply);
                 return;
             }
@@ -217,12 +233,16 @@ public final class Intake {
             }
             Label overlapped = disputes.latestRival(batch);
             // This very batch may have been saved through another member, or one that it overlaps.
-            if (!vouched && (overlapped != null || history.isInDoubt(batch.firstWindow()))) {
-                vouchFirst(batch, content, reply);
+            if (!vouched && (overlapped != null || offer.kin.onlyIfSaved() || history.isInDoubt(batch.firstWindow()))) {
+                vouchFirst(offer, reply);
                 return;
             }
             if (overlapped != null) {
-                yieldTo(overlapped, batch, content, reply);
+                yieldTo(overlapped, offer, reply);
+                return;
+            }
+            if (offer.kin.onlyIfSaved()) {
+                reply.accept(new SaveOutcome.Overlaps(batch.from()));
                 return;
             }
         }
@@ -232,22 +252,23 @@ public final class Intake {
         else if (stored.isSavedOnTime() && roster.isAwaitedSince(batch.source(), batch.firstWindow())) {
             long openFrom = roster.promise(stored.label(), ledger.closedBefore());
             reply.accept(new SaveOutcome.Saved(List.of(), Windows.startMillis(openFrom)));
-        } else if (!content.isLarge()) await(stored, content, repeat, reply);
-        else if (store.content(stored) instanceof Content inPieces) await(stored, inPieces, repeat, reply);
+        } else if (!content.isLarge()) await(stored, offer, repeat, reply);
+        else if (store.content(stored) instanceof Content inPieces)
+            await(stored, new Offer(batch, inPieces, offer.kin), repeat, reply);
         else reply.accept(new SaveOutcome.Unavailable("this node's copy of the batch is being repaired"));
     }
 
-    private void await(Entry stored, Content content, boolean repeat, Consumer<SaveOutcome> reply) {
-        receipts.await(stored.label(), content, repeat, outcome -> {
+    private void await(Entry stored, Offer offer, boolean repeat, Consumer<SaveOutcome> reply) {
+        receipts.await(stored.label(), offer.content, repeat, outcome -> {
             if (outcome instanceof SaveOutcome.Saved saved
                     && saved.lateWindows().isEmpty()) stored.noteSavedOnTime();
-            if (outcome instanceof SaveOutcome.Overlaps) save(stored.label(), content, false, reply);
+            if (outcome instanceof SaveOutcome.Overlaps) save(offer, false, reply);
             else reply.accept(outcome);
         });
     }
 
-    private void vouchFirst(Label batch, Content content, Consumer<SaveOutcome> reply) {
-        vouchFirst(batch, reply, () -> save(batch, content, true, reply));
+    private void vouchFirst(Offer offer, Consumer<SaveOutcome> reply) {
+        vouchFirst(offer.label, reply, () -> save(offer, true, reply));
     }
 
     private void vouchFirst(Label batch, Consumer<SaveOutcome> reply, Runnable then) {
@@ -269,11 +290,11 @@ public final class Intake {
      * Answers for a batch that a stored one overlaps. The source will skip what that one covers, so it must be safe on two
      * machines first. If it was made of the same request, or has the same rows, its receipt serves for both.
      */
-    private void yieldTo(Label rival, Label batch, Content content, Consumer<SaveOutcome> reply) {
+    private void yieldTo(Label rival, Offer offer, Consumer<SaveOutcome> reply) {
         confirm(rival, (rivalContent, outcome) -> {
-            if (outcome instanceof SaveOutcome.Overlaps) save(batch, content, false, reply);
+            if (outcome instanceof SaveOutcome.Overlaps) save(offer, false, reply);
             else if (outcome instanceof SaveOutcome.Saved saved)
-                answerByRival(rival, store.batch(rivalContent), saved, batch, store.batch(content), reply);
+                answerByRival(rival, store.batch(rivalContent), saved, offer, reply);
             else reply.accept(outcome);
         });
     }
@@ -287,19 +308,17 @@ public final class Intake {
     }
 
     private void answerByRival(
-            Label rival,
-            Batch stored,
-            SaveOutcome.Saved receipt,
-            Label label,
-            Batch batch,
-            Consumer<SaveOutcome> reply) {
+            Label rival, Batch stored, SaveOutcome.Saved receipt, Offer offer, Consumer<SaveOutcome> reply) {
+        Label label = offer.label;
+        Batch batch = store.batch(offer.content);
+        int moreRows = stored.rowCount() - batch.rowCount();
         Runnable refuse = () -> refuse(label, rival.until(), reply);
         boolean sameSpan =
                 rival.from() == label.from() && rival.until() == label.until() && rival.last() == label.last();
         if (batch.request() instanceof Digest request && request.equals(stored.request()))
             reply.accept(receipt.of(stored, batch));
-        else if (sameSpan && stored.rowCount() == batch.rowCount())
-            compare(rival, stored, batch, reply, () -> reply.accept(receipt), refuse);
+        else if (sameSpan && moreRows >= 0 && moreRows <= offer.kin.rejectedRows())
+            compare(rival, stored, batch, reply, () -> reply.accept(receipt.of(stored, batch)), refuse);
         else refuse.run();
     }
 

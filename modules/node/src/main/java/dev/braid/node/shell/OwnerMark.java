@@ -16,7 +16,11 @@ record OwnerMark(int format, String node) {
 
     static OwnerMark read(Path file) throws IOException {
         Matcher line = LINE.matcher(new String(Files.readAllBytes(file), StandardCharsets.UTF_8));
-        if (!line.lookingAt()) throw new IOException(file + " doesn't say whose directory this is");
+        if (!line.lookingAt())
+            throw new IOException(
+                    file
+                            + " is empty or damaged, as in a copy that was cut short or never synced, so other files may be too. "
+                            + "Restore the copy again and run `sync`, or start the node on an empty directory, which the others refill");
         return new OwnerMark(Integer.parseInt(line.group(1)), line.group(2));
     }
 
