@@ -291,7 +291,8 @@ public final class SimulatedSource {
                 .contains(node);
         cluster.<SaveOutcome>call(
                 node,
-                (running, reply) -> running.ingest().save(site.name(), sent.stream, sent.batch, failoverMillis, reply),
+                (_, reply) ->
+                        cluster.clientLoops(node).save(site.name(), sent.stream, sent.batch, failoverMillis, reply),
                 outcome -> settled.accept(sent.record(node, outcome)),
                 () -> settled.accept(false));
     }

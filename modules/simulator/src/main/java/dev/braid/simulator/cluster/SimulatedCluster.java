@@ -38,7 +38,12 @@ public final class SimulatedCluster {
 
     /** One start of a node. */
     public record Running(
-            NodeId id, Loop loop, Member member, WindowSubscriptions subscriptions, WatchedMetrics metrics) {}
+            NodeId id,
+            Loop loop,
+            Member member,
+            WindowSubscriptions subscriptions,
+            WatchedMetrics metrics,
+            SimulatedClientLoops clientLoops) {}
 
     public final World world;
     public final Census census = new Census();
@@ -98,7 +103,14 @@ public final class SimulatedCluster {
             Member member = Member.start(platform, itsFile, node.id(), planner, heapBytes);
             latest.put(
                     node.id(),
-                    new Running(node.id(), platform.loop(), member, new WindowSubscriptions(platform.loop()), metrics));
+                    new Running(
+                            node.id(),
+                            platform.loop(),
+                            member,
+                            new WindowSubscriptions(platform.loop()),
+                            metrics,
+                            new SimulatedClientLoops(
+                                    platform.loop(), member.ingest(), machine(node.id()).threads - 1)));
             member.control().watch(this::learn);
         });
     }
@@ -153,6 +165,11 @@ public final class SimulatedCluster {
     @Nullable
     public Running running(NodeId node) {
         return machine(node).isUp() && topology.contains(node) ? latest.get(node) : null;
+    }
+
+    /** Those of its last start. */
+    public SimulatedClientLoops clientLoops(NodeId node) {
+        return Objects.requireNonNull(latest.get(node)).clientLoops();
     }
 
     private @Nullable Member member(NodeId node) {

@@ -6,6 +6,7 @@ import dev.braid.catalog.Replica;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.simulator.cluster.Dice;
+import dev.braid.simulator.cluster.PausableLoop;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.world.Machine;
 import dev.braid.world.VirtualDisk;
@@ -57,6 +58,7 @@ final class NodeFaults {
                         random.nextInt(4) == 0 ? everyNode() : cluster.ingestNodes(dice.one(cluster.topology.sites())),
                         Machine::losePower),
                 () -> pause(victims()),
+                this::pauseClientLoop,
                 () -> harmDisk("empty disk", (_, disk) -> disk.wipe()),
                 () -> harmDisk("old disk", (node, disk) -> disk.restore(Objects.requireNonNull(backups.get(node)))),
                 () -> harmDisk(
@@ -152,6 +154,19 @@ final class NodeFaults {
         countVictims(nodes);
         machines.forEach(stop);
         return new Fault(how, nodes.toString(), () -> machines.forEach(Machine::start));
+    }
+
+    private @Nullable Fault pauseClientLoop() {
+        NodeId node = dice.one(everyNode());
+        List<PausableLoop> loops = cluster.running(node) == null
+                ? List.of()
+                : cluster.clientLoops(node).loops();
+        return loops.isEmpty()
+                ? null
+                : new Fault(
+                        "pause of a client loop",
+                        node.toString(),
+                        dice.one(loops).pause());
     }
 
     private Fault pause(List<NodeId> nodes) {

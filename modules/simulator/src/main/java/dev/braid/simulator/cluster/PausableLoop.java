@@ -1,0 +1,72 @@
+package dev.braid.simulator.cluster;
+
+import dev.braid.platform.Loop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** A further thread of a virtual process, which can stand still while the others run. */
+public final class PausableLoop implements Loop {
+    private final Loop process;
+    private final Queue<Runnable> due = new ArrayDeque<>();
+    private int pauses;
+
+    PausableLoop(Loop process) {
+        this.process = process;
+    }
+
+    /** Returns what ends the pause. */
+    public Runnable pause() {
+        pauses++;
+        return () -> {
+            pauses--;
+            process.schedule(0, this::runDue);
+        };
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+        return process.schedule(delayNanos, () -> whenRunning(task));
+    }
+
+    @Override
+    public void defer(Runnable task) {
+        process.defer(() -> whenRunning(task));
+    }
+
+    @Override
+    public <T> void offload(Priority priority, Supplier<T> work, Consumer<T> done) {
+        process.offload(priority, work, result -> whenRunning(() -> done.accept(result)));
+    }
+
+    @Override
+    public long nanos() {
+        return process.nanos();
+    }
+
+    @Override
+    public long wallMillis() {
+        return process.wallMillis();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return process.random();
+    }
+
+    @Override
+    public double load() {
+        return process.load();
+    }
+
+    private void whenRunning(Runnable task) {
+        due.add(task);
+        runDue();
+    }
+
+    private void runDue() {
+        while (pauses == 0 && !due.isEmpty()) due.remove().run();
+    }
+}
