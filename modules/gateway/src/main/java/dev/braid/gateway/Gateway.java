@@ -164,7 +164,7 @@ public final class Gateway implements HttpServer.Handler {
             throw new Refusal(400, "an Idempotency-Key names one request, and a WebSocket carries many");
         if (headers.site() != null) pass.requireSite(headers.site());
         IngestTarget.findStream(backend, stream);
-        exchange.shareConnection(BatchHeaders.BINARY_TYPE);
+        exchange.shareConnection(BatchHeaders.BINARY_TYPE, changed -> BatchHeaders.of(changed, stream));
     }
 
     private static void answerPreflight(Exchange exchange) {

@@ -112,9 +112,19 @@ class SharedConnectionTest {
             assertThat(reply().get("status").asInt()).isEqualTo(200);
             assertThat(node.member.failoverMillis).isEqualTo(millis);
         }
-        socket.sendText("Braid-Failover-Ms: 5001", true).join();
+        socket.sendText("Braid-Failover", false).join();
+        socket.sendText("-Ms: 70", true).join();
         socket.sendText(batch(1), true).join();
-        assertThat(replies.take()).startsWith("{\"batch\":2,\"status\":400,");
+        assertThat(replies.take()).startsWith("{\"batch\":2,\"status\":200,");
+        assertThat(node.member.failoverMillis).isEqualTo(70);
+    }
+
+    @Test
+    void aBadFailoverTimeGetsNoNumberAndEndsTheConnectionWithItsCause() throws Exception {
+        for (String value : List.of("5001", "-1", "soon", "", "1 s", "9".repeat(200))) {
+            open(INGEST).sendText("Braid-Failover-Ms: " + value, true).join();
+            assertThat(replies.take()).startsWith("closed").contains("Braid-Failover-Ms");
+        }
     }
 
     @Test
@@ -258,7 +268,7 @@ class SharedConnectionTest {
 
             @Override
             public CompletionStage<?> onClose(WebSocket socket, int code, String reason) {
-                replies.add("closed");
+                replies.add("closed" + reason);
                 return null;
             }
         };

@@ -133,11 +133,12 @@ public final class Exchange {
     /**
      * Answers a request for a WebSocket. Each message on it is then served as a POST to the same address.
      *
+     * @param headerCheck throws a {@link Refusal} if a message has given a header a bad value
      * @see SharedConversation
      */
-    public void shareConnection(String binaryType) {
+    public void shareConnection(String binaryType, Consumer<Request> headerCheck) {
         if (declaredBytes != 0) throw new Refusal(400, "a request for a WebSocket has no body");
-        connection.switchTo(SharedConversation.accept(connection, request, binaryType));
+        connection.switchTo(SharedConversation.accept(connection, request, binaryType, headerCheck));
         connection.server.countReply(101);
     }
 

@@ -19,6 +19,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -32,13 +33,14 @@ final class SharedConversation implements Conversation {
     private static final int MOST_AT_ONCE = 8192;
 
     private static final String HANDSHAKE_SUFFIX = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
-    private static final int NORMAL_CLOSURE = 1000, PROTOCOL_ERROR = 1002;
+    private static final int NORMAL_CLOSURE = 1000, PROTOCOL_ERROR = 1002, POLICY_VIOLATION = 1008;
 
     /** The one header that may change between messages. No JSON begins with its first letter. */
     private static final Pattern FAILOVER = Pattern.compile("(?i)(braid-failover-ms): *(\\p{Graph}+)");
 
     private final HttpConnection connection;
     private final String binaryType;
+    private final Consumer<Request> headerCheck;
     private final WebSocketFrames frames = new WebSocketFrames();
     private final SequencedSet<Exchange> exchanges = new LinkedHashSet<>();
     private Request textRequest;
@@ -53,7 +55,12 @@ final class SharedConversation implements Conversation {
 
     private WebSocketFrames.@Nullable Header frame;
 
-    private SharedConversation(HttpConnection connection, Request handshake, String binaryType) {
+    /** What has come of a setting, between two of its frames. */
+    private @Nullable String setting;
+
+    private SharedConversation(
+            HttpConnection connection, Request handshake, String binaryType, Consumer<Request> headerCheck) {
+        this.headerCheck = headerCheck;
         this.connection = connection;
         this.binaryType = binaryType;
         textRequest = handshake.asPost(typed(Json.CONTENT_TYPE));
@@ -61,14 +68,15 @@ final class SharedConversation implements Conversation {
     }
 
     /** Completes the handshake. */
-    static SharedConversation accept(HttpConnection connection, Request request, String binaryType) {
+    static SharedConversation accept(
+            HttpConnection connection, Request request, String binaryType, Consumer<Request> headerCheck) {
         String key = request.header(HttpHeaderNames.SEC_WEBSOCKET_KEY);
         if (key == null || !"13".equals(request.header(HttpHeaderNames.SEC_WEBSOCKET_VERSION)))
             throw new Refusal(400, "a WebSocket needs Sec-WebSocket-Key, and Sec-WebSocket-Version: 13");
         connection.send(("HTTP/1.1 101 Switching Protocols\r\nupgrade: websocket\r\nconnection: upgrade\r\n"
                         + "sec-websocket-accept: " + proofOf(key) + "\r\n\r\n")
                 .getBytes(ISO_8859_1));
-        return new SharedConversation(connection, request, binaryType);
+        return new SharedConversation(connection, request, binaryType, headerCheck);
     }
 
     @Override
@@ -80,7 +88,7 @@ final class SharedConversation implements Conversation {
             if (header != null) begin(header, input);
             return header != null;
         } catch (Refusal _) {
-            close(PROTOCOL_ERROR);
+            close(PROTOCOL_ERROR, "");
             return true;
         }
     }
@@ -90,18 +98,18 @@ final class SharedConversation implements Conversation {
         exchanges.remove(exchange);
         unanswered.decrementAndGet();
         if (exchange.takeReply() instanceof Exchange.Reply reply) write(exchange.number, reply);
-        if (exchange.endsConnection()) close(NORMAL_CLOSURE);
+        if (exchange.endsConnection()) close(NORMAL_CLOSURE, "");
     }
 
     /** A busy one always has batches unanswered. Their replies follow it. */
     @Override
     public boolean canMove() {
-        return incoming == null;
+        return incoming == null && setting == null;
     }
 
     @Override
     public Conversation handOver(HttpConnection next) {
-        var sequel = new SharedConversation(next, textRequest, binaryType);
+        var sequel = new SharedConversation(next, textRequest, binaryType, headerCheck);
         sequel.begun = begun;
         sequel.unanswered = unanswered;
         return sequel;
@@ -138,13 +146,14 @@ final class SharedConversation implements Conversation {
     private void begin(WebSocketFrames.Header header, ByteBuf input) {
         switch (header.opcode()) {
             case TEXT, BINARY -> {
-                if (incoming != null) throw WebSocketFrames.malformed();
-                if (isSetting(header, input)) changeHeader(frames.payload(input).toString(ISO_8859_1));
+                if (incoming != null || setting != null) throw WebSocketFrames.malformed();
+                if (isSetting(header, input)) readSetting("", header, input);
                 else beginMessage(header);
             }
             case CONTINUATION -> {
-                if (incoming == null) throw WebSocketFrames.malformed();
-                frame = header;
+                if (setting != null) readSetting(setting, header, input);
+                else if (incoming != null) frame = header;
+                else throw WebSocketFrames.malformed();
             }
             case PING -> {
                 ByteBuf echo = frames.payload(input);
@@ -155,21 +164,39 @@ final class SharedConversation implements Conversation {
                 if (incoming == null) connection.progressed();
             }
             case PONG -> frames.payload(input);
-            case CLOSE -> close(NORMAL_CLOSURE);
+            case CLOSE -> close(NORMAL_CLOSURE, "");
             default -> throw WebSocketFrames.malformed();
         }
     }
 
     private boolean isSetting(WebSocketFrames.Header header, ByteBuf input) {
-        if (header.opcode() != TEXT || !header.last() || !frames.isWholeAndShort(input)) return false;
-        return Character.toLowerCase((char) frames.firstByte(input)) == 'b';
+        return header.opcode() == TEXT
+                && header.length() > 0
+                && Character.toLowerCase((char) frames.firstByte(input)) == 'b';
+    }
+
+    /** A bad one ends the connection, since the batches that follow it could only be refused for good. */
+    private void readSetting(String earlier, WebSocketFrames.Header header, ByteBuf input) {
+        try {
+            if (header.length() > WebSocketFrames.SHORT_BYTES - earlier.length()) throw badSetting();
+            String line = earlier + frames.payload(input).toString(ISO_8859_1);
+            setting = header.last() ? null : line;
+            if (header.last()) changeHeader(line);
+        } catch (Refusal refusal) {
+            close(POLICY_VIOLATION, String.valueOf(refusal.getMessage()));
+        }
     }
 
     private void changeHeader(String line) {
         Matcher header = FAILOVER.matcher(line.strip());
-        if (!header.matches()) throw WebSocketFrames.malformed();
+        if (!header.matches()) throw badSetting();
         textRequest = textRequest.asPost(typed(Json.CONTENT_TYPE).set(header.group(1), header.group(2)));
         binaryRequest = textRequest.asPost(typed(binaryType));
+        headerCheck.accept(textRequest);
+    }
+
+    private static Refusal badSetting() {
+        return new Refusal(400, "a text message must be a batch in JSON, or Braid-Failover-Ms: N");
     }
 
     private void beginMessage(WebSocketFrames.Header header) {
@@ -191,10 +218,12 @@ final class SharedConversation implements Conversation {
         return true;
     }
 
-    private void close(int code) {
+    private void close(int code, String reason) {
         if (connection.isClosing()) return;
-        WebSocketFrames.writeHeader(connection.output(Short.BYTES), CLOSE, Short.BYTES)
-                .writeShort(code);
+        int length = Short.BYTES + reason.length();
+        WebSocketFrames.writeHeader(connection.output(length), CLOSE, length)
+                .writeShort(code)
+                .writeCharSequence(reason, ISO_8859_1);
         connection.closeAfterReplies();
     }
 

@@ -31,7 +31,7 @@ final class WebSocketFrames {
     private long remainingBytes;
     private int mask;
 
-    /** Null if more bytes are needed. A short frame is read only once it has all come. */
+    /** Null if more bytes are needed. A short frame is read only once it has all come, and a text once its first byte has. */
     @Nullable
     Header header(ByteBuf input) {
         if (input.readableBytes() < 2) return null;
@@ -41,7 +41,8 @@ final class WebSocketFrames {
         if ((flags & RESERVED) != 0 || (second & MASKED) == 0) throw malformed();
         int code = second & ~MASKED;
         int lengthBytes = code == LENGTH_IN_8_BYTES ? 8 : code == LENGTH_IN_2_BYTES ? 2 : 0;
-        if (input.readableBytes() < 2 + lengthBytes + Integer.BYTES + (code <= SHORT_BYTES ? code : 0)) return null;
+        int awaitedBytes = code <= SHORT_BYTES ? code : (flags & OPCODE) == TEXT ? 1 : 0;
+        if (input.readableBytes() < 2 + lengthBytes + Integer.BYTES + awaitedBytes) return null;
         input.skipBytes(2);
         remainingBytes = lengthBytes == 8 ? input.readLong() : lengthBytes == 2 ? input.readUnsignedShort() : code;
         if (remainingBytes < 0) throw malformed();
@@ -60,11 +61,6 @@ final class WebSocketFrames {
         mask = Integer.rotateLeft(mask, Byte.SIZE * length);
         remainingBytes -= length;
         return unmasked.setIndex(0, length);
-    }
-
-    /** Whether the payload is short, not empty, and has all come. */
-    boolean isWholeAndShort(ByteBuf input) {
-        return remainingBytes > 0 && remainingBytes <= Math.min(SHORT_BYTES, input.readableBytes());
     }
 
     int firstByte(ByteBuf input) {
