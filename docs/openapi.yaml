@@ -182,7 +182,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/select:
     post:
-      summary: Answers one SELECT over past results, at a node of a console site
+      summary: Answers one SELECT over past results, raw rows and tables, at a node of a console site
       x-role: read
       requestBody:
         required: true

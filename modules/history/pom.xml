@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>braid-history</artifactId>
-  <description>Past results as Parquet, and one-off SQL over them</description>
+  <description>Past results and raw rows as Parquet, and one-off SQL over them</description>
   <dependencies>
     <dependency>
       <groupId>dev.braid</groupId>
@@ -18,6 +18,22 @@
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.parquet</groupId>
+      <artifactId>parquet-format-structures</artifactId>
+      <version>1.18.2</version>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <version>1.5.7-17</version>
     </dependency>
     <dependency>
       <!-- Only the engine's process loads it, so it is optional to keep it off a node's class path. -->

@@ -13,7 +13,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code braid sql}. */
-@Command(name = "sql", description = "Answers one SELECT over the past results of queries, and tables.")
+@Command(name = "sql", description = "Answers one SELECT over past results, raw rows and tables.")
 public final class SqlCommand implements Tool {
     @Mixin
     Connection cluster;

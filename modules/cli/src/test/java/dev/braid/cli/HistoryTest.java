@@ -58,7 +58,21 @@ class HistoryTest {
             assertThat(node.post("select", "SELECT DISTINCT prices.* FROM prices JOIN kept USING (target)")
                             .body())
                     .contains("[{\"target\":\"192.0.2.7\",\"price\":9999999999999999.99}]");
-            assertThat(node.post("select", "SELECT * FROM measurements").body()).contains("is a stream");
+
+            // A row that has its receipt is in the next answer, even if it was late.
+            assertThat(node.post("sql", "ALTER STREAM measurements SET (retention = '30 d')")
+                            .statusCode())
+                    .isEqualTo(200);
+            long past = System.currentTimeMillis() - 60_000;
+            assertThat(node.post(
+                                    "streams/measurements/batches",
+                                    "{\"source\":\"q\",\"from\":%d,\"until\":%d,\"last\":true,\"rows\":[{\"ts\":%d,\"target\":\"::1\"}]}"
+                                            .formatted(past, past + 1, past))
+                            .statusCode())
+                    .isEqualTo(200);
+            assertThat(node.post("select", "SELECT DISTINCT source, late FROM measurements ORDER BY 1")
+                            .body())
+                    .contains("[{\"source\":\"p\",\"late\":false},{\"source\":\"q\",\"late\":true}]");
         }
     }
 }

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** This node's view of the catalog, and its door to the cluster's operations. */
@@ -62,6 +64,9 @@ public interface Control {
     default List<Warning> warnings() {
         return List.of();
     }
+
+    /** Adds history's state to this node's reports. A trio is not settled while its raw rows are being copied here. */
+    default void reportHistory(Supplier<List<Warning>> warnings, Predicate<String> isCopyingRows) {}
 
     /** Serves a request whose token has been checked. The reply comes once, within a bounded time. */
     void handle(Request request, Consumer<Response> reply);

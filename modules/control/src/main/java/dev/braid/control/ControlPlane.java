@@ -39,6 +39,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -195,6 +197,11 @@ public final class ControlPlane implements Control {
     }
 
     /** Call only once there is a catalog. */
+    @Override
+    public void reportHistory(Supplier<List<Warning>> warnings, Predicate<String> isCopyingRows) {
+        reportBuilder.addHistory(warnings, isCopyingRows);
+    }
+
     @Override
     public long clusterId() {
         return Objects.requireNonNull(store.encoded()).clusterId();

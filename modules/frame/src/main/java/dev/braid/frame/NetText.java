@@ -2,8 +2,12 @@ package dev.braid.frame;
 
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.Words;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,10 +15,17 @@ import org.jspecify.annotations.Nullable;
  * IPv6 into IPv4, doesn't print RFC 5952, and makes several objects for each row.
  */
 public final class NetText {
+    /** Room for any address or prefix. */
+    public static final int MOST_BYTES = 48;
+
     /** The least part of an IPv4 address that has so many digits. */
     private static final int[] LEAST_PARTS = {256, 0, 10, 100, 256, 256, 256, 256, 256};
 
     private static final byte[] HEX_DIGITS = hexDigits();
+
+    /** The digits of each number up to 255 and a dot, the first in the lowest byte. */
+    private static final int[] DOTTED_PARTS =
+            IntStream.range(0, 256).map(NetText::dotted).toArray();
 
     private NetText() {}
 
@@ -36,30 +47,52 @@ public final class NetText {
     }
 
     public static String formatPrefix(Net net) {
-        return formatAddress(net) + "/" + net.length();
+        var text = new byte[MOST_BYTES];
+        return new String(text, 0, writePrefix(net, text), StandardCharsets.US_ASCII);
     }
 
     /** Dotted decimal, or the canonical form of RFC 5952. */
     public static String formatAddress(Net net) {
-        var text = new StringBuilder(40);
-        if (!net.isV6()) {
-            for (int shift = 56; shift >= 32; shift -= 8)
-                text.append((net.high() >>> shift) & 255).append('.');
-            return text.substring(0, text.length() - 1);
-        }
+        var text = new byte[MOST_BYTES];
+        return new String(text, 0, writeAddress(net, text), StandardCharsets.US_ASCII);
+    }
+
+    /** Writes that text into an array of {@link #MOST_BYTES}, and returns its length. */
+    public static int writeAddress(Net net, byte[] text) {
+        if (net.isV6()) return writeV6(net.high(), net.low(), text);
+        int at = 0;
+        for (int shift = 56; shift >= 32; shift -= 8)
+            at = writeDecimal((int) (net.high() >>> shift) & 255, text, at) + 1;
+        return at - 1;
+    }
+
+    public static int writePrefix(Net net, byte[] text) {
+        int at = writeAddress(net, text);
+        text[at] = '/';
+        return writeDecimal(net.length(), text, at + 1);
+    }
+
+    /** Returns where the digits end, and puts a dot there. */
+    private static int writeDecimal(int part, byte[] text, int at) {
+        int word = DOTTED_PARTS[part];
+        for (int i = 0; i < Integer.BYTES; i++) text[at + i] = (byte) (word >>> (8 * i));
+        return at + 3 - Integer.numberOfLeadingZeros(word) / 8;
+    }
+
+    private static int writeV6(long high, long low, byte[] text) {
+        int zeros = 0;
+        for (int i = 0; i < 8; i++) zeros |= (group(high, low, i) == 0 ? 1 : 0) << i;
+        // Each step shortens every run of zero groups by one, so the longest are the last to go.
         int gapStart = 8;
         int gapEnd = 8;
-        for (int start = 0; start < 8; start++) {
-            int end = start;
-            while (end < 8 && group(net, end) == 0) end++;
-            if (end - start > Math.max(1, gapEnd - gapStart)) {
-                gapStart = start;
-                gapEnd = end;
-            }
+        for (int length = 2; (zeros &= zeros >>> 1) != 0; length++) {
+            gapStart = Integer.numberOfTrailingZeros(zeros);
+            gapEnd = gapStart + length;
         }
-        appendGroups(net, 0, gapStart, text);
-        if (gapStart < 8) appendGroups(net, gapEnd, 8, text.append("::"));
-        return text.toString();
+        int at = writeGroups(high, low, 0, gapStart, text, 0);
+        if (gapStart == 8) return at;
+        text[at] = text[at + 1] = ':';
+        return writeGroups(high, low, gapEnd, 8, text, at + 2);
     }
 
     /** Here and for a prefix, no digit may follow the text. */
@@ -144,12 +177,25 @@ public final class NetText {
         return new Net(high, low, Net.V6 + 128);
     }
 
-    private static int group(Net net, int index) {
-        return (int) ((index < 4 ? net.high() : net.low()) >>> (48 - 16 * (index & 3))) & 0xffff;
+    private static int group(long high, long low, int index) {
+        return (int) ((index < 4 ? high : low) >>> (48 - 16 * (index & 3))) & 0xffff;
     }
 
-    private static void appendGroups(Net net, int from, int to, StringBuilder text) {
-        for (int i = from; i < to; i++) text.append(i > from ? ":" : "").append(Integer.toHexString(group(net, i)));
+    private static int writeGroups(long high, long low, int from, int to, byte[] text, int start) {
+        int at = start;
+        for (int i = from; i < to; i++) {
+            if (i > from) text[at++] = ':';
+            int group = group(high, low, i);
+            for (int shift = (31 - Integer.numberOfLeadingZeros(group | 1)) & ~3; shift >= 0; shift -= 4)
+                text[at++] = (byte) "0123456789abcdef".charAt((group >>> shift) & 15);
+        }
+        return at;
+    }
+
+    private static int dotted(int part) {
+        return ByteBuffer.wrap(Arrays.copyOf((part + ".").getBytes(StandardCharsets.US_ASCII), Integer.BYTES))
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .getInt();
     }
 
     /** Each byte's value, or -1. */

@@ -8,44 +8,82 @@ import dev.braid.history.ask.Tables;
 import dev.braid.history.job.Caps;
 import dev.braid.history.job.Engines;
 import dev.braid.history.keep.Archivist;
+import dev.braid.history.keep.Chores;
 import dev.braid.history.keep.LiveResults;
+import dev.braid.history.keep.Packing;
+import dev.braid.history.keep.Peers;
+import dev.braid.history.link.Calls;
+import dev.braid.history.rows.LiveLogs;
+import dev.braid.history.rows.RowKeeper;
+import dev.braid.history.sites.PartMaker;
+import dev.braid.history.sites.PartServer;
+import dev.braid.history.sites.Sites;
 import dev.braid.history.store.Archives;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Warning;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 
-/** A node's history. It has no thread, file or process until some query has a retention, or someone asks a question. */
+/** A node's history. It has no thread, file or process until something has a retention, or someone asks a question. */
 public final class History implements AutoCloseable {
     /** How often the files are looked after. */
     public static final Duration PAUSE = Duration.ofSeconds(5);
 
     private static final Duration ENGINE_IDLE_TIME = Duration.ofMinutes(10);
 
+    /** Long enough to pack every query's spool with one start. */
+    private static final Duration PACKER_IDLE_TIME = Duration.ofSeconds(5);
+
     private final NodeId self;
     private final Archives archives;
+    private final boolean foundResults;
     private final Engines engines;
+    private final Engines packers;
+    private final Calls calls;
+    private final Chores chores;
     private final Archivist archivist;
+    private final RowKeeper rowKeeper;
+    private final PartServer parts;
     private final Questions questions;
 
     /** Call on the loop. */
-    public History(Path directory, LiveResults live, Tables tables, Messenger messenger, Caps caps, Duration pause) {
+    public History(
+            Path directory,
+            LiveResults live,
+            LiveLogs logs,
+            Tables tables,
+            Messenger messenger,
+            Caps caps,
+            Duration pause) {
         self = live.self();
-        engines = new Engines(Questions.AT_ONCE, caps, ENGINE_IDLE_TIME);
         archives = new Archives(directory.toAbsolutePath().normalize());
-        archivist = new Archivist(live, messenger, archives, caps, pause);
-        questions = new Questions(new Relations(live, archives, tables, archivist::start), engines, caps);
-        if (Files.exists(directory)) archivist.start();
+        foundResults = archives.hasResults();
+        engines = new Engines(Questions.AT_ONCE, caps, ENGINE_IDLE_TIME);
+        packers = new Engines(2, new Caps(caps.memoryBytes(), 1, caps.time(), caps.patience()), PACKER_IDLE_TIME);
+        calls = new Calls(live.loop(), messenger);
+        chores = new Chores(self);
+        var peers = new Peers(calls, archives);
+        var packing = new Packing(archives, packers);
+        archivist = new Archivist(live, peers, packing, chores, pause);
+        rowKeeper = new RowKeeper(logs, peers, packing, chores, pause);
+        parts = new PartServer(calls, new PartMaker(logs, rowKeeper, archives, engines, caps));
+        questions = new Questions(
+                new Relations(live, archives, tables, archivist::start),
+                new Sites(calls, archives, caps),
+                engines,
+                caps);
     }
 
+    /** Call on the loop. */
     public void catalog(long clusterId, Catalog catalog) {
         archives.belongTo(clusterId);
-        if (catalog.topology().contains(self)
-                && catalog.topology().siteOf(self).consoles()
+        if (!catalog.topology().contains(self)) return;
+        boolean keepsResults = catalog.topology().siteOf(self).consoles()
                 && catalog.queries().stream()
-                        .anyMatch(query -> query.plan().options().retentionWindows() > 0)) archivist.start();
+                        .anyMatch(query -> query.plan().options().retentionWindows() > 0);
+        if (keepsResults || foundResults) archivist.start();
+        rowKeeper.catalog(catalog);
     }
 
     public Questions questions() {
@@ -53,13 +91,21 @@ public final class History implements AutoCloseable {
     }
 
     public List<Warning> warnings() {
-        return archivist.warnings();
+        return chores.warnings();
+    }
+
+    /** Whether this node has yet to get raw rows that it should keep for a trio. */
+    public boolean isCopyingRows(String trio) {
+        return rowKeeper.isCopying(trio);
     }
 
     @Override
     public void close() {
         engines.close();
+        packers.close();
+        calls.close();
         questions.close();
-        archivist.close();
+        parts.close();
+        chores.close();
     }
 }

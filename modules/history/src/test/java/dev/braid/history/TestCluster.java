@@ -6,7 +6,9 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
+import dev.braid.cluster.Trio;
 import dev.braid.frame.Schema;
+import dev.braid.frame.StreamDefinition;
 import dev.braid.history.ask.Asker;
 import dev.braid.history.ask.Questions;
 import dev.braid.history.ask.Tables;
@@ -14,6 +16,7 @@ import dev.braid.history.job.Answer;
 import dev.braid.history.job.Caps;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.keep.LiveResults;
+import dev.braid.history.rows.LiveLogs;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.overlay.Messenger;
@@ -39,7 +42,10 @@ import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Two console sites of one node each, with real files and engines, and the query {@code pings} under a test's control. */
+/**
+ * Three sites of one node each, with real files and engines. The first two have consoles and a trio. A test controls the query
+ * {@code pings} and the stream {@code s}.
+ */
 final class TestCluster implements AutoCloseable {
     /** 2027-01-01T22:00:00Z. */
     static final long START = 1_798_840_800;
@@ -47,16 +53,8 @@ final class TestCluster implements AutoCloseable {
     static final String COLUMNS = "prefix CIDR, n BIGINT";
     static final long MONTH = 30 * 86_400;
 
-    private static final Topology TOPOLOGY = new Topology(Stream.of("a", "b")
-            .map(name -> new Site(
-                    name,
-                    "europe",
-                    null,
-                    List.of(),
-                    true,
-                    List.of(new Node(new NodeId(name), name, name + ":1", name + ":2")),
-                    List.of()))
-            .toList());
+    private static final Topology TOPOLOGY =
+            new Topology(List.of(site("a", "a", "b", "c"), site("b", "b", "c", "a"), site("c")));
 
     volatile long next = START;
     volatile long readableFrom = START;
@@ -66,16 +64,49 @@ final class TestCluster implements AutoCloseable {
     Caps caps = new Caps(256 << 20, 2, Duration.ofSeconds(60), Duration.ofSeconds(60));
 
     long clusterId = 1;
+    final Map<String, TestLog> logs = new ConcurrentHashMap<>();
 
     private final Path directory;
     private final ExecutorService loop = Executors.newSingleThreadExecutor();
     private final Map<String, History> nodes = new ConcurrentHashMap<>();
     private final Map<NodeId, Messenger.Handler> handlers = new ConcurrentHashMap<>();
     private volatile Catalog catalog;
+    private List<StreamDefinition> streams = List.of();
 
     TestCluster(Path directory, Query... versions) {
         this.directory = directory;
         versions(versions);
+    }
+
+    private static Site site(String name, String... trio) {
+        boolean ingests = trio.length > 0;
+        return new Site(
+                name,
+                "region-" + name,
+                null,
+                ingests ? List.of("s") : List.of(),
+                ingests,
+                List.of(new Node(new NodeId(name), name, name + ":1", name + ":2")),
+                ingests
+                        ? List.of(new Trio(
+                                name, name, Stream.of(trio).map(NodeId::new).toList()))
+                        : List.of());
+    }
+
+    void stream(StreamDefinition stream) {
+        streams = List.of(stream);
+        versions(catalog.queries().toArray(Query[]::new));
+    }
+
+    void moveSeat(String trio, String... members) {
+        catalog =
+                Catalog.first(TOPOLOGY.with(site(trio, members)).with(site("d")), streams, List.of(), List.of(), START);
+        nodes.values().forEach(node -> node.catalog(clusterId, catalog));
+    }
+
+    TestLog logOf(String node, String trio) {
+        if (!catalog.topology().trio(trio).members().contains(new NodeId(node))) return null;
+        return logs.computeIfAbsent(node + trio, _ -> new TestLog(this, trio));
     }
 
     static Query version(long id, String columns, long firstWindow, long retention) {
@@ -89,7 +120,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     void versions(Query... versions) {
-        catalog = Catalog.first(TOPOLOGY, List.of(), List.of(versions), List.of(), START);
+        catalog = Catalog.first(TOPOLOGY, streams, List.of(versions), List.of(), START);
     }
 
     History start(String name) {
@@ -98,6 +129,8 @@ final class TestCluster implements AutoCloseable {
         var history = new History(
                 directory.resolve(name),
                 live,
+                new LiveLogs(
+                        loop, self, () -> catalog, trio -> logOf(name, trio), _ -> true, live.wallMillis(), () -> {}),
                 new Tables(_ -> new CompletableFuture<>()),
                 new Link(self),
                 caps,
@@ -109,6 +142,7 @@ final class TestCluster implements AutoCloseable {
 
     void stop(String name) {
         nodes.remove(name).close();
+        logs.keySet().removeIf(key -> key.startsWith(name));
         handlers.remove(new NodeId(name));
     }
 

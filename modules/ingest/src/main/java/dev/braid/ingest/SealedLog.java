@@ -22,7 +22,7 @@ public interface SealedLog {
 
     long oldestKept();
 
-    /** Before the log lets the windows below some window go, it asks this for the window that it must keep from instead. */
+    /** Before the log lets the windows below some window go, it asks each of these for the window that it must keep from instead. */
     void retain(LongUnaryOperator neededFrom);
 
     /** Calls the listener whenever {@link #sealedBefore()} has grown. */

@@ -18,9 +18,11 @@ import dev.braid.history.ask.Tables;
 import dev.braid.history.job.Caps;
 import dev.braid.history.keep.LiveResults;
 import dev.braid.history.postgres.PostgresServer;
+import dev.braid.history.rows.LiveLogs;
 import dev.braid.node.shell.DataDirectory;
 import dev.braid.node.shell.HostPort;
 import dev.braid.node.shell.NettyLoop;
+import dev.braid.node.shell.Niceness;
 import dev.braid.node.shell.Sockets;
 import dev.braid.node.shell.UdpNetwork;
 import dev.braid.node.shell.WarmUp;
@@ -191,9 +193,20 @@ public final class RunningNode implements AutoCloseable {
             loop.execute(() -> control.handle(request, response -> page.complete(response.json())));
             return page;
         });
+        var logs = new LiveLogs(
+                loop::execute,
+                self,
+                control::catalog,
+                member.ingest()::sealedLog,
+                trio -> control.isCurrent()
+                        && member.ingest().trios().stream()
+                                .anyMatch(state -> state.trio().equals(trio) && state.ready()),
+                loop::wallMillis,
+                Niceness::lowerThisThread);
         var started = new History(
-                data.resolve("history"), live, tables, member.messenger(), Caps.forThisMachine(), History.PAUSE);
+                data.resolve("history"), live, logs, tables, member.messenger(), Caps.forThisMachine(), History.PAUSE);
         control.watch(catalog -> started.catalog(control.clusterId(), catalog));
+        control.reportHistory(started::warnings, started::isCopyingRows);
         history = started;
         return started;
     }

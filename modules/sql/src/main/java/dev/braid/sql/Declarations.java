@@ -143,8 +143,8 @@ final class Declarations {
             case Statement.AddedColumn(var field) -> {
                 return declareStream(statement, widened(statement, field));
             }
-            case Statement.Waits waits -> {
-                return declareStream(statement, waits.applyTo(altered(statement)));
+            case Statement.StreamOptions options -> {
+                return declareStream(statement, options.applyTo(altered(statement)));
             }
             case Statement.Query(var asked, RankingMode rankingMode, var select) -> {
                 Relation query = bind(select);

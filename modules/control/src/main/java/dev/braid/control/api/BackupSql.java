@@ -145,7 +145,8 @@ final class BackupSql {
         String name = saved.all().get(place).name();
         BitSet texts = saved.reached(List.of(name), place + 1, outliner);
         StreamDefinition theirs = streamAt(place, texts);
-        StreamDefinition ours = state.catalog().findStream(name);
+        StreamDefinition ours =
+                state.catalog().findStream(name) instanceof StreamDefinition found ? found.declared() : null;
         if (ours == null ? standing(name) < 0 : extendsColumns(theirs, ours) && hasHadOptionsOf(ours, texts)) {
             if (theirs.equals(ours)) return;
             (ours == null ? needed : widening).or(texts);

@@ -19,6 +19,7 @@ import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.CrossRegionStreams;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.wire.Digest;
+import dev.braid.wire.Windows;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -206,6 +207,11 @@ final class CatalogPages {
         return page.put("failover_ms", stream.failoverMillis() == 0 ? null : Integer.valueOf(stream.failoverMillis()))
                 .put("grace_ms", stream.graceMillis())
                 .put("failover_grace_ms", stream.failoverGraceMillis())
-                .put("outage_grace_ms", stream.outageGraceMillis());
+                .put("outage_grace_ms", stream.outageGraceMillis())
+                .put(
+                        "retention_ms",
+                        stream.retentionWindows() == 0
+                                ? null
+                                : Long.valueOf(stream.retentionWindows() * Windows.LENGTH_MILLIS));
     }
 }

@@ -173,7 +173,7 @@ public final class Draft {
     /** Adds a stream, view, table or function, unless it stands so already. A later text shadows an earlier one. */
     public void define(Planner.Declaration declaration, Outliner outliner) {
         if (declaration instanceof Planner.DeclaredStream stream) {
-            if (streams.contains(stream.stream())) return;
+            if (streams.stream().map(StreamDefinition::declared).anyMatch(stream.stream()::equals)) return;
             setStream(stream.stream());
         } else if (declaration instanceof Planner.DeclaredName name && definitions.hasAlready(name, outliner)) return;
         definitions = definitions.with(new Definitions.Definition(declaration.name(), declaration.sql()));

@@ -20,6 +20,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -44,6 +45,7 @@ final class StateCodec {
     private static final String BINDINGS = "bindings";
     private static final String HELD_FEEDS = "held-feeds";
     private static final String FAILOVERS = "failovers";
+    private static final String RETENTIONS = "retentions";
     private static final String GAINS = "gains";
     private static final String REQUESTS = "requests";
     private static final String SILENCES = "silences";
@@ -126,6 +128,9 @@ final class StateCodec {
         if (catalog.streams().stream().anyMatch(stream -> stream.failoverMillis() > 0))
             for (StreamDefinition stream : catalog.streams())
                 section.apply(FAILOVERS).varint(stream.failoverMillis());
+        if (catalog.streams().stream().anyMatch(stream -> stream.retentionWindows() > 0))
+            for (StreamDefinition stream : catalog.streams())
+                section.apply(RETENTIONS).varint(stream.retentionWindows()).varint(stream.keptFromWindow());
         section.apply(BINDINGS)
                 .list(
                         state.definitions().bindings().entrySet(),
@@ -189,7 +194,7 @@ final class StateCodec {
                 version,
                 sections.read(SITES, TopologyCodec::read),
                 sections.read(MEMBERS, in -> Fields.readList(in, Fields::readNode)),
-                sections.readOr(FAILOVERS, in -> readFailovers(in, streams.streams()), streams.streams()),
+                withOptions(streams.streams(), sections),
                 List.copyOf(queries),
                 readFeeds(sections),
                 new Placement(replicas),
@@ -234,10 +239,23 @@ final class StateCodec {
         return sections.read(QUERY + id, in -> QueryCodec.readQuery(in, plan));
     }
 
-    private static List<StreamDefinition> readFailovers(WireReader in, List<StreamDefinition> streams) {
-        return streams.stream()
-                .map(stream -> stream.withFailover(in.bounded(StreamDefinition.MOST_FAILOVER_MILLIS)))
+    /** Each section is decoded by itself, since its value is used again when only another has changed. */
+    private static List<StreamDefinition> withOptions(List<StreamDefinition> streams, Sections sections) {
+        List<Long> failovers =
+                sections.readOr(FAILOVERS, StateCodec::readNumbers, Collections.nCopies(streams.size(), 0L));
+        List<Long> retentions =
+                sections.readOr(RETENTIONS, StateCodec::readNumbers, Collections.nCopies(2 * streams.size(), 0L));
+        return IntStream.range(0, streams.size())
+                .mapToObj(i -> streams.get(i)
+                        .withFailover(Math.toIntExact(failovers.get(i)))
+                        .withRetention(retentions.get(2 * i), retentions.get(2 * i + 1)))
                 .toList();
+    }
+
+    private static List<Long> readNumbers(WireReader in) {
+        var numbers = new ArrayList<Long>();
+        while (in.remaining() > 0) numbers.add(in.varint());
+        return numbers;
     }
 
     private static List<Feed> readFeeds(Sections sections) {

@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Takes this node's report from its components. */
@@ -49,6 +50,8 @@ public final class ReportBuilder {
     private final Set<Long> running = new HashSet<>();
 
     private List<String> lentSeats = List.of();
+    private Supplier<List<Warning>> historyWarnings = List::of;
+    private Predicate<String> isCopyingRows = _ -> false;
     private long version;
     private boolean awaited;
 
@@ -73,6 +76,11 @@ public final class ReportBuilder {
         this.ownWarnings = ownWarnings;
         startNanos = platform.loop().nanos();
         stalls = new StallMeter(platform.loop());
+    }
+
+    public void addHistory(Supplier<List<Warning>> warnings, Predicate<String> copying) {
+        historyWarnings = warnings;
+        isCopyingRows = copying;
     }
 
     /** Call once the components have been given this version. */
@@ -118,7 +126,8 @@ public final class ReportBuilder {
         for (TrioState trio : ingest.trios()) {
             // A member that is still merging knows less than its trio has sealed.
             sealedBefore.put(trio.trio(), trio.ready() ? trio.sealedBefore() : 0);
-            if (hasTables && trio.ready() && trio.whole()) settledTrios.add(trio.trio());
+            if (hasTables && trio.ready() && trio.whole() && !isCopyingRows.test(trio.trio()))
+                settledTrios.add(trio.trio());
             if (trio.ready() && ingest.sealedLog(trio.trio()) instanceof SealedLog log)
                 keptFrom.put(trio.trio(), log.oldestKept());
             fenced.addAll(trio.fenced());
@@ -169,6 +178,7 @@ public final class ReportBuilder {
         warnings.addAll(replicas.warnings());
         warnings.addAll(results.warnings());
         warnings.addAll(routes.warnings());
+        warnings.addAll(historyWarnings.get());
         warnings.replaceAll(warning -> new Warning(
                 warning.code(),
                 naming(warning.problem()),

@@ -18,6 +18,7 @@ import dev.braid.control.health.NodeReport;
 import dev.braid.control.placement.Families;
 import dev.braid.control.table.KeyedTables;
 import dev.braid.control.table.TableChoice;
+import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
@@ -69,6 +70,7 @@ public final class ScriptEditor {
             throw new Refusal(409, "the views and streams changed meanwhile; try again");
         List<Query> before = List.copyOf(draft.queries);
         declare.run();
+        draft.streams.replaceAll(stream -> withPast(stream, draft));
         draft.definitions = draft.definitions.keptFor(mayBeBackedUp(draft), outliner);
         if (draft.queries.stream()
                         .filter(query -> query.isOpen() && !query.isRegionalFeed())
@@ -79,6 +81,19 @@ public final class ScriptEditor {
         checkCost(
                 draft.queries.stream().filter(query -> query.id() >= firstNewId).toList());
         checkSize(draft);
+    }
+
+    /** Notes from when a stream's history must be whole. Half of the log's time is slack for nodes to hear of a first retention. */
+    private StreamDefinition withPast(StreamDefinition stream, Draft draft) {
+        long retention = stream.retentionWindows();
+        long present = Windows.of(view.millis());
+        StreamDefinition old = state.catalog().findStream(stream.name());
+        if (retention == 0) return stream;
+        if (old == null || old.retentionWindows() == 0)
+            return stream.withRetention(
+                    retention, Math.max(present - draft.keepWindows / 2, draft.expiredBeforeWindow));
+        if (old.retentionWindows() == retention) return stream.withRetention(retention, old.keptFromWindow());
+        return stream.withRetention(retention, Math.max(old.keptFromWindow(), present - old.retentionWindows()));
     }
 
     static void checkSize(Draft draft) {

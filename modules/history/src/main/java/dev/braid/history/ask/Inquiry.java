@@ -1,31 +1,68 @@
 package dev.braid.history.ask;
 
+import dev.braid.catalog.Catalog;
+import dev.braid.cluster.Site;
 import dev.braid.history.job.Answer;
 import dev.braid.history.job.Caps;
 import dev.braid.history.job.Effort;
 import dev.braid.history.job.Job;
 import dev.braid.history.job.Outline;
+import dev.braid.history.job.Split;
+import dev.braid.history.sites.Sites;
 import dev.braid.history.store.Scratch;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The steps by which one question is answered. */
-record Inquiry(Relations relations, Seat seat, Effort effort, Asker asker, Caps caps) {
+record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker asker, Caps caps) {
     private static final long POLL_MILLIS = 10;
 
+    /** Of the progress of a question that reads raw rows. */
+    private static final double SHARE_OF_SITES = 0.9;
+
     Answer answer(Job.Text text, Questions.Wanted wanted) throws IOException, InterruptedException {
-        relations.requireReady();
+        Catalog catalog = relations.requireReady();
         Outline outline = seat.report(new Job.Check(text), Outline.class);
         if (wanted == Questions.Wanted.ROWS) awaitNewest(outline, text.nowMillis());
         // Files are gathered only with an engine in hand, which bounds how many questions hold copies.
         seat.take();
         try (Scratch scratch = relations.archives().newScratch()) {
-            List<Job.Relation> read =
-                    relations.gather(new Relations.Wish(outline, text.nowMillis(), wanted, asker), scratch, effort);
+            String directory = scratch.directory() + "/";
+            Split split = null;
+            List<List<String>> partFiles = List.of();
+            if (wanted == Questions.Wanted.ROWS
+                    && catalog.streams().stream().anyMatch(stream -> outline.find(stream.name()) != null)) {
+                List<Job.Relation> empty = relations.gather(
+                        new Relations.Wish(outline, text.nowMillis(), Questions.Wanted.COLUMNS, asker),
+                        scratch.inner(0),
+                        effort);
+                split = seat.report(new Job.Divide(text, directory, empty, placesIn(catalog)), Split.class);
+                seat.leave();
+                partFiles = fromSites(split, text, catalog, scratch);
+                seat.take();
+            }
+            double before = effort.progress();
+            List<Job.Relation> read = relations.gather(
+                    new Relations.Wish(outline, text.nowMillis(), wanted, asker), scratch.inner(1), effort);
             return seat.run(
-                    new Job.Select(text, scratch.directory() + "/", read, wanted == Questions.Wanted.COLUMNS),
-                    effort::reached);
+                    new Job.Select(text, directory, read, wanted == Questions.Wanted.COLUMNS, split, partFiles),
+                    share -> effort.reached(before + (1 - before) * share));
         }
+    }
+
+    private List<List<String>> fromSites(Split split, Job.Text text, Catalog catalog, Scratch scratch)
+            throws IOException, InterruptedException {
+        return effort.await(() -> sites.gather(
+                split, text.nowMillis(), catalog, scratch, share -> effort.reached(SHARE_OF_SITES * share)));
+    }
+
+    private static List<Job.Place> placesIn(Catalog catalog) {
+
+        var places = new ArrayList<Job.Place>();
+        for (Site site : catalog.topology().sites())
+            for (String stream : site.streams()) places.add(new Job.Place(stream, site.name(), site.region()));
+        return places;
     }
 
     /** Some console may have shown any window that had ended when the question came. Those that don't come in time are a gap. */

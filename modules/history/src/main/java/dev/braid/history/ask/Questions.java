@@ -5,6 +5,7 @@ import dev.braid.history.job.Engines;
 import dev.braid.history.job.Job;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
+import dev.braid.history.sites.Sites;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -29,6 +30,7 @@ public final class Questions implements AutoCloseable {
     }
 
     private final Relations relations;
+    private final Sites sites;
     private final Engines engines;
     private final Caps caps;
     private final Map<Question, Asker> open = new HashMap<>();
@@ -42,8 +44,9 @@ public final class Questions implements AutoCloseable {
     private final ExecutorService workers = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("question").factory());
 
-    public Questions(Relations relations, Engines engines, Caps caps) {
+    public Questions(Relations relations, Sites sites, Engines engines, Caps caps) {
         this.relations = relations;
+        this.sites = sites;
         this.engines = engines;
         this.caps = caps;
     }
@@ -91,7 +94,8 @@ public final class Questions implements AutoCloseable {
 
     private void settle(Question question, Seat seat, Job.Text text, Wanted wanted, Asker asker) {
         try (seat) {
-            question.answer.complete(new Inquiry(relations, seat, question.effort, asker, caps).answer(text, wanted));
+            question.answer.complete(
+                    new Inquiry(relations, sites, seat, question.effort, asker, caps).answer(text, wanted));
         } catch (Unanswered refusal) {
             question.answer.completeExceptionally(refusal);
         } catch (IOException | InterruptedException | RuntimeException e) {

@@ -2,6 +2,7 @@ package dev.braid.history.ask;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.KeyedTable;
+import dev.braid.frame.StreamDefinition;
 import dev.braid.history.job.Effort;
 import dev.braid.history.job.Job;
 import dev.braid.history.job.Outline;
@@ -13,6 +14,7 @@ import dev.braid.history.keep.Spooler;
 import dev.braid.history.store.Archive;
 import dev.braid.history.store.Archives;
 import dev.braid.history.store.Piece;
+import dev.braid.history.store.RawColumns;
 import dev.braid.history.store.Scratch;
 import dev.braid.history.store.Span;
 import dev.braid.history.store.StoredColumn;
@@ -41,8 +43,10 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
     /** What a question that came at some time wants. */
     record Wish(Outline outline, long nowMillis, Questions.Wanted wanted, Asker asker) {}
 
-    void requireReady() throws IOException, InterruptedException {
-        requireReady(live.view(_ -> false));
+    Catalog requireReady() throws IOException, InterruptedException {
+        LiveResults.View view = live.view(_ -> false);
+        requireReady(view);
+        return Objects.requireNonNull(view.catalog());
     }
 
     /** Whether the question could read a window that has yet to come, and may well come soon. */
@@ -73,12 +77,16 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
         List<KeyedTable> keyed = catalog.keyedTables().stream()
                 .filter(table -> asker.sees(table.tenantColumn()))
                 .toList();
+        List<StreamDefinition> streams = asker.isTenant() ? List.of() : catalog.streams();
         for (Outline.Read read : outline.reads()) {
-            long matches = Stream.concat(
-                            pasts.stream().map(Past::name), keyed.stream().map(KeyedTable::name))
+            long matches = Stream.of(
+                            pasts.stream().map(Past::name),
+                            keyed.stream().map(KeyedTable::name),
+                            streams.stream().map(StreamDefinition::name))
+                    .flatMap(names -> names)
                     .filter(read.name()::equalsIgnoreCase)
                     .count();
-            if (matches == 0) throw unknown(read.name(), asker, catalog);
+            if (matches == 0) throw unknown(read.name(), asker);
             if (matches > 1) throw new Unanswered(Cause.UNSUPPORTED, "several relations are named " + read.name());
         }
         var relations = new ArrayList<Job.Relation>();
@@ -93,6 +101,17 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
                 relations.add(tables.withRows(table, asker, scratch.inner(relations.size())));
             else if (named || outline.listsAll()) relations.add(Tables.withoutRows(table, asker));
         }
+        for (StreamDefinition stream : streams)
+            if (outline.find(stream.name()) != null || outline.listsAll())
+                relations.add(new Job.Relation(
+                        Job.Kind.RAW_ROWS,
+                        stream.name(),
+                        RawColumns.shown(stream.schema()),
+                        List.of(),
+                        Span.NEVER,
+                        List.of(),
+                        Span.NEVER,
+                        null));
         // A list of all shows one of those that differ only in capitals.
         Set<String> seen = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         relations.removeIf(relation -> !seen.add(relation.name()));
@@ -132,7 +151,7 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
                 .map(piece -> scratch.file(piece.name()).toString())
                 .toList();
         // A refusal names the whole of a gap.
-        List<Span> lost = archive.lacking(past.kept().within(new Span(0, past.readableFrom())));
+        List<Span> lost = archive.lacking(past.onlyFromPeers());
         List<Span> gaps = gapsOf(reach, pieces).stream()
                 .map(gap -> lost.stream().filter(gap::overlaps).reduce(gap, Span::around))
                 .toList();
@@ -159,14 +178,10 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
                 wish.asker.asOwner(past.newest().tenantColumn()));
     }
 
-    private static Unanswered unknown(String name, Asker asker, Catalog catalog) {
+    private static Unanswered unknown(String name, Asker asker) {
         if (asker.isTenant()) return new Unanswered(Cause.NOT_VISIBLE, "there is no query or table named " + name);
-        return catalog.streams().stream().anyMatch(stream -> stream.name().equalsIgnoreCase(name))
-                ? new Unanswered(
-                        Cause.UNSUPPORTED,
-                        name + " is a stream, which can't be read here; `braid export` gives its rows")
-                : new Unanswered(
-                        Cause.UNKNOWN_NAME, "there is no query, and no table with a primary key, named " + name);
+        return new Unanswered(
+                Cause.UNKNOWN_NAME, "there is no query, stream or table with a primary key named " + name);
     }
 
     private static void requireReady(LiveResults.View view) {

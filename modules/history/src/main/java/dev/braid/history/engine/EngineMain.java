@@ -109,6 +109,11 @@ public final class EngineMain {
                 new Selection(next, new Syntax(parser, select.text().sql()), select)
                         .answer()
                         .writeTo(result);
+            case Job.Divide divide ->
+                result.bytes(JSON.writeValueAsBytes(
+                        new Divider(next, new Syntax(parser, divide.text().sql()), divide).split()));
+            case Job.Part part ->
+                Parts.write(next, new Syntax(parser, part.text().sql()), part).writeTo(result);
             case Job.Pack pack -> Packer.pack(next, pack).writeTo(result);
         }
     }
@@ -142,6 +147,7 @@ public final class EngineMain {
     private Unanswered refusalOf(SQLException failure, Job job) {
         String message = String.valueOf(failure.getMessage());
         if (job instanceof Job.Select select) message = message.replace(select.directory(), "");
+        if (job instanceof Job.Part part) message = message.replace(part.directory(), "");
         // The driver gives no code.
         if (message.contains("Out of Memory Error"))
             return new Unanswered(

@@ -22,8 +22,9 @@ final class Packer {
     static Answer pack(Database database, Job.Pack job) throws SQLException, IOException {
         database.execute("SET temp_directory = " + text(job.target() + ".spill") + "; SET max_temp_directory_size = "
                 + text(job.spillBytes() + "B"));
-        String rows = Scans.union(
-                Scans.of(job.files(), job.span()).stream().map(Scans.Scan::sql).toList());
+        String rows = Scans.union(Scans.of(job.kind(), job.files(), job.span()).stream()
+                .map(Scans.Scan::sql)
+                .toList());
         var present = new HashSet<String>();
         // Its deltas are smaller and quicker, but it splits doubles into streams of bytes, which fewer engines read.
         String version = "V2";
@@ -37,9 +38,11 @@ final class Packer {
         var order = new ArrayList<String>();
         for (String key : job.keys()) if (present.contains(key)) order.add(Database.name(key));
         order.add(Scans.TIME + ", window_row");
-        database.execute("COPY (SELECT * FROM (" + rows + ") ORDER BY " + String.join(", ", order) + ") TO "
-                + text(job.target()) + " (FORMAT parquet, COMPRESSION snappy, PARQUET_VERSION " + version
-                + ", ROW_GROUP_SIZE " + GROUP_ROWS + ")");
+        // Raw rows come here only to be cut, and are in their order already.
+        boolean isRaw = job.kind() == Job.Kind.RAW_ROWS;
+        database.execute("COPY (SELECT * FROM (" + rows + ")" + (isRaw ? "" : " ORDER BY " + String.join(", ", order))
+                + ") TO " + text(job.target()) + " (FORMAT parquet, COMPRESSION " + (isRaw ? "zstd" : "snappy")
+                + ", PARQUET_VERSION " + version + ", ROW_GROUP_SIZE " + GROUP_ROWS + ")");
         return Answer.NONE;
     }
 }

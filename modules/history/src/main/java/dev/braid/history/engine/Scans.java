@@ -4,7 +4,9 @@ import static dev.braid.history.engine.Database.name;
 import static dev.braid.history.engine.Database.text;
 import static java.util.stream.Collectors.joining;
 
+import dev.braid.history.job.Job;
 import dev.braid.history.store.Piece;
+import dev.braid.history.store.RawColumns;
 import dev.braid.history.store.Span;
 import dev.braid.history.store.StoredColumn;
 import java.io.BufferedReader;
@@ -31,19 +33,21 @@ final class Scans {
     /** A SELECT of the files of one shape and format. */
     record Scan(int shape, String sql) {}
 
-    private record Kind(int shape, Piece.Format format) {}
+    private record Kind(int shape, Piece.Format format, boolean isWhole) {}
 
     private record Header(List<StoredColumn> columns) {}
 
     private Scans() {}
 
     /** The rows of some files in a span. The newest come first. */
-    static List<Scan> of(List<String> files, Span span) throws IOException {
+    static List<Scan> of(Job.Kind rows, List<String> files, Span span) throws IOException {
         var kinds = new LinkedHashMap<Kind, List<String>>();
         for (String file : files.reversed()) {
             Piece piece = Objects.requireNonNull(
                     Piece.named(Path.of(file).getFileName().toString()));
-            kinds.computeIfAbsent(new Kind(piece.shape(), piece.format()), _ -> new ArrayList<>())
+            kinds.computeIfAbsent(
+                            new Kind(piece.shape(), piece.format(), span.contains(piece.span())),
+                            _ -> new ArrayList<>())
                     .addFirst(file);
         }
         var scans = new ArrayList<Scan>();
@@ -52,10 +56,13 @@ final class Scans {
                 case PARQUET -> "read_parquet(" + list(kind.getValue()) + ", hive_partitioning = false)";
                 case JSONL -> spool(kind.getValue());
             };
+            String time =
+                    rows == Job.Kind.RAW_ROWS ? "coalesce(" + RawColumns.ARRIVAL + ", " + RawColumns.TIME + ")" : TIME;
+            String inSpan = " WHERE " + time + " >= to_timestamp(" + span.from() + ") AND " + time + " < to_timestamp("
+                    + span.to() + ")";
             scans.add(new Scan(
                     kind.getKey().shape(),
-                    "SELECT * FROM " + scan + " WHERE " + TIME + " >= to_timestamp(" + span.from() + ") AND " + TIME
-                            + " < to_timestamp(" + span.to() + ")"));
+                    "SELECT * FROM " + scan + (kind.getKey().isWhole() ? "" : inSpan)));
         }
         return scans;
     }

@@ -2,6 +2,7 @@ package dev.braid.history.engine;
 
 import dev.braid.history.job.Answer;
 import dev.braid.history.job.Job;
+import dev.braid.history.job.Split;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
 import dev.braid.history.job.ValueType;
@@ -22,20 +23,38 @@ import org.jspecify.annotations.Nullable;
 /** Runs one question, in a database that has a view of each relation and nothing else. */
 record Selection(Database database, Syntax syntax, Job.Select job) {
     Answer answer() throws SQLException, IOException {
-        for (Job.Relation relation : job.relations()) new View(database, relation).create();
-        Catalogs.create(database, syntax, job.relations());
-        database.stopClock(job.text());
+        furnish(database, syntax, job.text(), job.relations());
+        if (job.split() instanceof Split split)
+            for (int i = 0; i < split.parts().size(); i++)
+                Parts.createView(
+                        database, i, split.parts().get(i).sql(), job.partFiles().get(i));
         // A tenant's rows have been copied out of the files, which hold others' too.
         database.confineTo(
                 job.relations().stream().anyMatch(relation -> relation.owner() != null) ? null : job.directory());
         database.execute("BEGIN TRANSACTION READ ONLY");
         try (PreparedStatement statement = database.prepare(job.text().sql())) {
-            if (job.describeOnly()) return new Answer(columnsOf(statement.getMetaData()), 0, new byte[0]);
+            List<Answer.Column> columns = columnsOf(statement.getMetaData());
+            if (job.describeOnly()) return new Answer(columns, 0, new byte[0]);
             new GapCheck(database, job.relations()).check(syntax);
-            database.executeWatched(statement);
-            try (ResultSet rows = statement.getResultSet()) {
-                return read(rows);
+            if (!(job.split() instanceof Split split)) return run(statement, columns);
+            try (PreparedStatement merging = database.prepare(split.sql())) {
+                return run(merging, columns);
             }
+        }
+    }
+
+    /** Gives a database all that a statement may name. */
+    static void furnish(Database database, Syntax syntax, Job.Text text, List<Job.Relation> relations)
+            throws SQLException, IOException {
+        for (Job.Relation relation : relations) new View(database, relation).create();
+        Catalogs.create(database, syntax, relations);
+        database.stopClock(text);
+    }
+
+    private Answer run(PreparedStatement statement, List<Answer.Column> columns) throws SQLException {
+        database.executeWatched(statement);
+        try (ResultSet rows = statement.getResultSet()) {
+            return read(rows, columns);
         }
     }
 
@@ -50,8 +69,7 @@ record Selection(Database database, Syntax syntax, Job.Select job) {
         return columns;
     }
 
-    private Answer read(ResultSet rows) throws SQLException {
-        List<Answer.Column> columns = columnsOf(rows.getMetaData());
+    private static Answer read(ResultSet rows, List<Answer.Column> columns) throws SQLException {
         var values = new WireWriter();
         int count = 0;
         for (; rows.next(); count++) {

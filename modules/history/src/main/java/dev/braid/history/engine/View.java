@@ -3,6 +3,7 @@ package dev.braid.history.engine;
 import static dev.braid.history.engine.Database.name;
 
 import dev.braid.history.job.Job;
+import dev.braid.history.store.RawColumns;
 import dev.braid.history.store.SpoolWriter;
 import dev.braid.history.store.StoredColumn;
 import java.io.IOException;
@@ -30,21 +31,27 @@ final class View {
     }
 
     void create() throws SQLException, IOException {
-        var nulls = new ArrayList<>(List.of("NULL::TIMESTAMPTZ AS " + Scans.TIME));
+        var nulls = new ArrayList<String>();
+        if (relation.kind() == Job.Kind.RESULTS) nulls.add("NULL::TIMESTAMPTZ AS " + Scans.TIME);
         for (StoredColumn column : relation.columns())
             nulls.add("NULL::" + column.type() + " AS "
                     + name(shownName(Scans.storedName(column.name()), column.type())));
         var parts = new ArrayList<>(List.of("SELECT " + String.join(", ", nulls) + " WHERE false"));
         int shape = SpoolWriter.shapeOf(relation.columns());
-        for (Scans.Scan scan : Scans.of(relation.files(), relation.span())) {
-            String rows = "SELECT * EXCLUDE (" + String.join(", ", Scans.NOTES) + ") FROM (" + scan.sql() + ")";
-            parts.add(scan.shape() == shape ? rows : renamed(rows));
-        }
+        String notes = String.join(", ", Scans.NOTES);
         String shown = switch (relation.kind()) {
-            case RESULTS -> "*";
-            case TABLE -> "* EXCLUDE (" + Scans.TIME + ")";
+            case RESULTS -> "* EXCLUDE (" + notes + ")";
+            case TABLE -> "* EXCLUDE (" + Scans.TIME + ", " + notes + ")";
+            case RAW_ROWS ->
+                "* EXCLUDE (" + RawColumns.ARRIVAL + "), " + RawColumns.ARRIVAL + " IS NOT NULL AS " + RawColumns.LATE;
         };
-        String named = name(relation.name()) + " AS SELECT " + shown + " FROM (" + Scans.union(parts) + ")";
+        for (Scans.Scan scan : Scans.of(relation.kind(), relation.files(), relation.span())) {
+            String rows = "SELECT " + shown + " FROM (" + scan.sql() + ")";
+            // A stream only ever gains columns.
+            parts.add(scan.shape() == shape || relation.kind() == Job.Kind.RAW_ROWS ? rows : renamed(rows));
+        }
+
+        String named = name(relation.name()) + " AS SELECT * FROM (" + Scans.union(parts) + ")";
         // In a view, the optimiser could try the question's expressions on others' rows, and an error would show them.
         if (relation.owner() instanceof Job.Owner(String column, String tenant))
             database.execute("CREATE TABLE " + named + " WHERE " + name(Scans.storedName(column)) + " = "

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @JsonSubTypes({
     @JsonSubTypes.Type(Job.Check.class),
+    @JsonSubTypes.Type(Job.Divide.class),
+    @JsonSubTypes.Type(Job.Part.class),
     @JsonSubTypes.Type(Job.Select.class),
     @JsonSubTypes.Type(Job.Pack.class)
 })
@@ -24,11 +26,12 @@ public sealed interface Job {
     /** What a name in {@code FROM} stands for. */
     enum Kind {
         RESULTS,
-        TABLE
+        TABLE,
+        RAW_ROWS
     }
 
     /**
-     * A query's results, or a table's rows as if they were one window.
+     * A query's results, a stream's raw rows, or a table's rows as if they were one window.
      *
      * @param columns those of its newest version
      * @param span the files' other rows don't count
@@ -53,8 +56,25 @@ public sealed interface Job {
      *
      * @param directory holds the files, and all else is out of reach
      * @param describeOnly asks for the answer's columns alone
+     * @param partFiles for each part of the split, the results that trios have sent
      */
-    record Select(Text text, String directory, List<Relation> relations, boolean describeOnly) implements Job {}
+    record Select(
+            Text text,
+            String directory,
+            List<Relation> relations,
+            boolean describeOnly,
+            @Nullable Split split,
+            List<List<String>> partFiles)
+            implements Job {}
+
+    /** Reports a {@link Split} of a question that reads raw rows. The relations need no rows. */
+    record Divide(Text text, String directory, List<Relation> relations, List<Place> places) implements Job {}
+
+    /** A site that ingests a stream. */
+    record Place(String stream, String site, String region) {}
+
+    /** Runs a part over one trio's rows. The target becomes a database of DuckDB's own, since Parquet lacks some of its types. */
+    record Part(Text text, String directory, Relation rows, String target) implements Job {}
 
     /**
      * Writes the rows that some files have in a span as one Parquet file.
@@ -62,5 +82,6 @@ public sealed interface Job {
      * @param keys the columns to sort by before the time, if the files have them
      * @param spillBytes the most that it may put beside the target meanwhile
      */
-    record Pack(List<String> files, Span span, List<String> keys, String target, long spillBytes) implements Job {}
+    record Pack(Kind kind, List<String> files, Span span, List<String> keys, String target, long spillBytes)
+            implements Job {}
 }

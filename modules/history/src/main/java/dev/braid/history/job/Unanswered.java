@@ -18,6 +18,10 @@ public final class Unanswered extends RuntimeException {
         CANCELLED(422, "57014"),
         BUSY(429, "53000"),
         LACKS_A_SPAN(503, "58030"),
+        /** No member of a trio can do better. */
+        UNSEALED(503, "58030"),
+        /** Another member would be quicker. */
+        BEHIND(503, "57P03"),
         UNAVAILABLE(503, "57P03");
 
         public final int status;

@@ -5,6 +5,7 @@ import dev.braid.catalog.Query;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
+import dev.braid.history.link.OnLoop;
 import dev.braid.results.ResultFeed;
 import dev.braid.results.ResultWindow;
 import dev.braid.results.Results;
@@ -13,13 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -37,7 +33,6 @@ public record LiveResults(
         Supplier<@Nullable Catalog> catalog,
         BooleanSupplier current,
         LongSupplier wallMillis) {
-    private static final long WAIT_SECONDS = 15;
 
     /**
      * The node at a moment.
@@ -57,13 +52,13 @@ public record LiveResults(
 
     /** @param wanted picks, by their newest versions, the queries whose pasts it gives */
     public View view(Predicate<Query> wanted) throws IOException, InterruptedException {
-        return await(reply -> reply.complete(look(wanted)));
+        return OnLoop.await(loop, reply -> reply.complete(look(wanted)));
     }
 
     /** Consecutive windows, or none if the first is no longer kept or can't be had just now. */
     List<ResultWindow> read(String query, long from) throws InterruptedException {
         try {
-            return await(reply -> {
+            return OnLoop.await(loop, reply -> {
                 if (results.feed(query) instanceof ResultFeed feed && from < feed.nextWindow())
                     feed.read(from, reply::complete, () -> reply.complete(List.of()));
                 else reply.complete(List.of());
@@ -97,15 +92,5 @@ public record LiveResults(
                 .toList();
         boolean sure = current.getAsBoolean() && results.ready();
         return new View(here.consoles(), sure, List.copyOf(named.keySet()), pasts, peers, now.keepWindows(), now);
-    }
-
-    private <T> T await(Consumer<CompletableFuture<T>> onLoop) throws IOException, InterruptedException {
-        var reply = new CompletableFuture<T>();
-        loop.execute(() -> onLoop.accept(reply));
-        try {
-            return reply.get(WAIT_SECONDS, TimeUnit.SECONDS);
-        } catch (ExecutionException | TimeoutException e) {
-            throw new IOException("the node gave no reply in " + WAIT_SECONDS + " s", e);
-        }
     }
 }

@@ -1,7 +1,5 @@
 package dev.braid.history.keep;
 
-import dev.braid.frame.Field;
-import dev.braid.frame.Type;
 import dev.braid.history.job.Engines;
 import dev.braid.history.job.Job;
 import dev.braid.history.job.Unanswered;
@@ -14,10 +12,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Has an engine turn small pieces into large Parquet files. */
-record Packing(Archives archives, Engines engines) {
+public record Packing(Archives archives, Engines engines) {
     private static final Duration MOST_TIME = Duration.ofMinutes(30);
 
     void packDue(Past past) throws IOException, InterruptedException {
@@ -40,20 +37,29 @@ record Packing(Archives archives, Engines engines) {
     }
 
     /** Installs the part of some pieces that lies in a span. Their files are in the scratch directory. */
-    void pack(Past past, Scratch scratch, List<Piece> run, Span span, List<Piece> replaced)
+    void pack(Holding holding, Scratch scratch, List<Piece> run, Span span, List<Piece> replaced)
             throws IOException, InterruptedException {
         List<String> files =
                 run.stream().map(piece -> scratch.file(piece.name()).toString()).toList();
         Path target = scratch.file("packed");
         try (Engines.Turn turn = engines.take()) {
             long spill = Math.max(archives.spareBytes() / 2, 0);
-            turn.engine.run(new Job.Pack(files, span, keysOf(past), target.toString(), spill), MOST_TIME, _ -> {});
+            turn.engine.run(
+                    new Job.Pack(holding.kind(), files, span, holding.keys(), target.toString(), spill),
+                    MOST_TIME,
+                    _ -> {});
         } catch (Unanswered failure) {
             throw new IOException("packing failed: " + failure.reason(), failure);
         }
         Piece last = run.getLast();
-        var packed = new Piece(span, last.version(), last.shape(), Archive.checksumOf(target), Piece.Format.PARQUET);
-        archives.of(past.name()).install(target, packed, replaced);
+        var packed = new Piece(
+                span,
+                last.version(),
+                last.shape(),
+                Archive.checksumOf(target),
+                Piece.Format.PARQUET,
+                holding.kind() == Job.Kind.RAW_ROWS ? last.earliest() : span.from());
+        archives.of(holding.shelf()).install(target, packed, replaced);
     }
 
     private void replace(Past past, List<Piece> run, Span span) throws IOException, InterruptedException {
@@ -69,15 +75,5 @@ record Packing(Archives archives, Engines engines) {
         try (Scratch scratch = archives.newScratch()) {
             if (archive.linkInto(scratch.directory(), run::contains).equals(run)) pack(past, scratch, run, span, run);
         }
-    }
-
-    /** Questions mostly pick rows by an address or a name. */
-    private static List<String> keysOf(Past past) {
-        List<Field> fields = past.newest().plan().output().fields();
-        return Stream.of(Type.CIDR, Type.INET, Type.VARCHAR)
-                .flatMap(type -> fields.stream().filter(field -> field.type().equals(type)))
-                .map(Field::name)
-                .limit(1)
-                .toList();
     }
 }

@@ -2,10 +2,15 @@ package dev.braid.history.keep;
 
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
+import dev.braid.frame.Field;
+import dev.braid.frame.Type;
+import dev.braid.history.job.Job;
 import dev.braid.history.store.Piece;
+import dev.braid.history.store.Shelf;
 import dev.braid.history.store.Span;
 import dev.braid.results.ResultFeed;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What one query's history should hold at a moment.
@@ -17,9 +22,8 @@ import java.util.List;
  * @param awaited the windows after those that have ended. Other nodes may have them.
  * @param ended whether no more windows will come unless its text is replaced
  */
-public record Past(List<Query> versions, long firstVersion, Span kept, long readableFrom, Span awaited, boolean ended) {
-    /** A node may hear late that a retention has grown. */
-    private static final long EXPIRY_SLACK_WINDOWS = 30;
+public record Past(List<Query> versions, long firstVersion, Span kept, long readableFrom, Span awaited, boolean ended)
+        implements Holding {
 
     /** @param named every version with the name, oldest first */
     public static Past of(List<Query> named, ResultFeed feed, long nowMillis) {
@@ -65,11 +69,38 @@ public record Past(List<Query> versions, long firstVersion, Span kept, long read
         return !newest().isOpen() && newest().stoppedBecause() == null;
     }
 
+    @Override
+    public Shelf shelf() {
+        return new Shelf(name(), null);
+    }
+
+    @Override
+    public Span onlyFromPeers() {
+        return kept.before(readableFrom);
+    }
+
+    @Override
+    public Job.Kind kind() {
+        return Job.Kind.RESULTS;
+    }
+
+    /** Questions mostly pick rows by an address or a name. */
+    @Override
+    public List<String> keys() {
+        List<Field> fields = newest().plan().output().fields();
+        return Stream.of(Type.CIDR, Type.INET, Type.VARCHAR)
+                .flatMap(type -> fields.stream().filter(field -> field.type().equals(type)))
+                .map(Field::name)
+                .limit(1)
+                .toList();
+    }
+
     boolean hasLost(Piece piece) {
         return piece.version() < firstVersion || piece.span().to() <= kept.from() - EXPIRY_SLACK_WINDOWS;
     }
 
     /** The part of a piece that counts. It is less than all if this node ran past the end that the cluster then gave its version, or past a disputed window. */
+    @Override
     public Span validPart(Piece piece) {
         long end = piece.version() < firstVersion ? 0 : piece.span().to();
         for (Query version : versions) if (version.id() == piece.version()) end = Math.min(end, validEnd(version));

@@ -1,6 +1,7 @@
 package dev.braid.history.keep;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.history.link.Calls;
 import dev.braid.history.store.Archive;
 import dev.braid.history.store.Archives;
 import dev.braid.history.store.Piece;
@@ -12,9 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Fetches the spans that a node lacks, and that consoles can no longer read, from other nodes' files. The newest come first. */
-final class Refill {
+/** Fetches the spans that a node lacks, and can no longer make by itself, from other nodes' files. The newest come first. */
+public final class Refill {
     private static final int PEERS_IN_A_ROUND = 6;
 
     /** The wait grows while rounds meet silence, which a narrow link causes as well as a dead node. */
@@ -34,36 +36,47 @@ final class Refill {
     private long waitSeconds = LEAST_WAIT_SECONDS;
     private int rounds;
 
-    Refill(Archives archives, Peers peers, Packing packing) {
+    public Refill(Archives archives, Peers peers, Packing packing) {
         this.archives = archives;
         this.peers = peers;
         this.packing = packing;
     }
 
-    List<Span> lacking(Past past) throws IOException {
-        return archives.of(past.name()).lacking(past.kept().within(new Span(0, past.readableFrom())));
+    /** Returns what is still wrong afterwards, if anything is. */
+    public @Nullable String fetchFrom(Holding holding, List<NodeId> nodes) throws IOException, InterruptedException {
+        if (lacking(holding).isEmpty()) return null;
+        round(holding, nodes);
+        return lacking(holding).stream()
+                .reduce(Span::around)
+                .map(span -> "it has gaps " + span.inWords())
+                .orElse(null);
+    }
+
+    private List<Span> lacking(Holding holding) throws IOException {
+        return archives.of(holding.shelf()).lacking(holding.onlyFromPeers());
     }
 
     /** Asks the nearest peers, and in each round some more of the others. */
-    void round(Past past, List<NodeId> all) throws IOException, InterruptedException {
+    private void round(Holding holding, List<NodeId> all) throws IOException, InterruptedException {
         int half = PEERS_IN_A_ROUND / 2;
         var asked = new ArrayList<>(all.subList(0, Math.min(all.size(), half)));
         for (int i = 0; i < half && i < all.size() - half; i++)
             asked.add(all.get(half + Math.floorMod(rounds * half + i, all.size() - half)));
         rounds++;
         boolean allHeard = true;
-        for (NodeId peer : asked) allHeard &= takeAll(past, peer);
-        waitSeconds =
-                allHeard || lacking(past).isEmpty() ? LEAST_WAIT_SECONDS : Math.min(2 * waitSeconds, MOST_WAIT_SECONDS);
+        for (NodeId peer : asked) allHeard &= takeAll(holding, peer);
+        waitSeconds = allHeard || lacking(holding).isEmpty()
+                ? LEAST_WAIT_SECONDS
+                : Math.min(2 * waitSeconds, MOST_WAIT_SECONDS);
     }
 
     /** False if the peer falls silent. */
-    private boolean takeAll(Past past, NodeId peer) throws IOException, InterruptedException {
-        var gaps = new ArrayList<>(lacking(past));
+    private boolean takeAll(Holding holding, NodeId peer) throws IOException, InterruptedException {
+        var gaps = new ArrayList<>(lacking(holding));
         while (!gaps.isEmpty() && archives.hasRoom()) {
             Span gap = gaps.removeLast();
-            switch (fetch(past, gap, peer)) {
-                case FETCHED -> gaps.addAll(archives.of(past.name()).lacking(gap));
+            switch (fetch(holding, gap, peer)) {
+                case FETCHED -> gaps.addAll(archives.of(holding.shelf()).lacking(gap));
                 case NOT_THERE -> {}
                 case SILENCE -> {
                     return false;
@@ -73,31 +86,35 @@ final class Refill {
         return true;
     }
 
-    private Outcome fetch(Past past, Span span, NodeId peer) throws IOException, InterruptedException {
-        Peers.Chunk chunk = peers.ask(peer, new Peers.Request(past.name(), past.firstVersion(), span, 0), waitSeconds);
+    private Outcome fetch(Holding holding, Span span, NodeId peer) throws IOException, InterruptedException {
+        Peers.Chunk chunk =
+                peers.ask(peer, new Peers.Request(holding.shelf(), holding.firstVersion(), span, 0), waitSeconds);
         if (chunk == null) return Outcome.SILENCE;
         if (!(chunk.piece() instanceof Piece piece)) return Outcome.NOT_THERE;
-        Span useful = past.validPart(piece).within(span);
+        Span useful = holding.validPart(piece).within(span);
         if (!useful.hasWindows()) return Outcome.NOT_THERE;
         try (Scratch scratch = archives.newScratch()) {
             Path file = scratch.file(piece.name());
             try (OutputStream out = Files.newOutputStream(file)) {
                 out.write(chunk.bytes());
-                for (long offset = Peers.CHUNK_BYTES;
-                        chunk.bytes().length == Peers.CHUNK_BYTES;
-                        offset += Peers.CHUNK_BYTES) {
+                for (long offset = Calls.CHUNK_BYTES;
+                        chunk.bytes().length == Calls.CHUNK_BYTES;
+                        offset += Calls.CHUNK_BYTES) {
                     chunk = peers.ask(
-                            peer, new Peers.Request(past.name(), past.firstVersion(), span, offset), waitSeconds);
+                            peer,
+                            new Peers.Request(holding.shelf(), holding.firstVersion(), span, offset),
+                            waitSeconds);
                     if (chunk == null) return Outcome.SILENCE;
                     if (!piece.equals(chunk.piece()) || !archives.hasRoom()) return Outcome.NOT_THERE;
                     out.write(chunk.bytes());
                 }
             }
             if (Archive.checksumOf(file) != piece.checksum()) return Outcome.NOT_THERE;
-            Archive archive = archives.of(past.name());
-            if (past.isValid(piece) && archive.lacking(piece.span()).equals(List.of(piece.span())))
+            Archive archive = archives.of(holding.shelf());
+            if (holding.validPart(piece).equals(piece.span())
+                    && archive.lacking(piece.span()).equals(List.of(piece.span())))
                 archive.install(file, piece, List.of());
-            else packing.pack(past, scratch, List.of(piece), useful, List.of());
+            else packing.pack(holding, scratch, List.of(piece), useful, List.of());
             return Outcome.FETCHED;
         }
     }

@@ -8,15 +8,19 @@ import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -31,9 +35,13 @@ import org.slf4j.LoggerFactory;
 public final class Archive {
     private static final Logger LOG = LoggerFactory.getLogger(Archive.class);
 
+    private static final Duration SCRUB_EVERY = Duration.ofDays(7);
+    private static final long SCRUB_STEP_BYTES = 64 << 20;
+
     private final Path packed;
     private final Path spool;
     private final TreeMap<Long, Piece> pieces = new TreeMap<>();
+    private final Map<Piece, Long> verifiedAtNanos = new ConcurrentHashMap<>();
     private boolean loaded;
 
     Archive(Path packed, Path spool) {
@@ -84,6 +92,7 @@ public final class Archive {
             sync(parentOf(target));
             for (Piece old : replaced) pieces.remove(old.span().from());
             pieces.put(piece.span().from(), piece);
+            verifiedAtNanos.put(piece, System.nanoTime());
             for (Piece old : replaced) if (!old.equals(piece)) deleteFile(old);
         }
     }
@@ -96,8 +105,28 @@ public final class Archive {
         }
     }
 
-    /** Links some pieces into a directory, where they outlast their replacement or expiry. */
-    public synchronized List<Piece> linkInto(Path directory, Predicate<Piece> wanted) throws IOException {
+    /** Links some pieces into a directory, where they outlast their replacement or expiry. Damaged ones are left out. */
+    public List<Piece> linkInto(Path directory, Predicate<Piece> wanted) throws IOException {
+        var sound = new ArrayList<Piece>();
+        for (Piece piece : linkUnverified(directory, wanted))
+            if (verifiedAtNanos.containsKey(piece) || verify(piece, directory.resolve(piece.name()))) sound.add(piece);
+        return sound;
+    }
+
+    /** Verifies a few of the pieces that have not been lately. */
+    public void scrub() throws IOException {
+        List<Piece> all = pieces();
+        verifiedAtNanos.keySet().retainAll(new HashSet<>(all));
+        long bytes = 0;
+        for (Piece piece : all) {
+            if (verifiedAtNanos.get(piece) instanceof Long nanos && System.nanoTime() - nanos < SCRUB_EVERY.toNanos())
+                continue;
+            if (verify(piece)) bytes += pathOf(piece).toFile().length();
+            if (bytes >= SCRUB_STEP_BYTES) return;
+        }
+    }
+
+    private synchronized List<Piece> linkUnverified(Path directory, Predicate<Piece> wanted) throws IOException {
         var linked = new ArrayList<Piece>();
         for (Piece piece : pieces()) {
             if (!wanted.test(piece)) continue;
@@ -111,8 +140,15 @@ public final class Archive {
 
     /** Forgets a piece whose file is damaged or gone, so that its span is fetched again. A damaged file is set aside. */
     public boolean verify(Piece piece) throws IOException {
+        return verify(piece, pathOf(piece));
+    }
+
+    private boolean verify(Piece piece, Path link) throws IOException {
+        if (Files.exists(link) && checksumOf(link) == piece.checksum()) {
+            verifiedAtNanos.put(piece, System.nanoTime());
+            return true;
+        }
         Path file = pathOf(piece);
-        if (Files.exists(file) && checksumOf(file) == piece.checksum()) return true;
         synchronized (this) {
             if (pieces.remove(piece.span().from(), piece) && Files.exists(file)) setAside(file);
         }
@@ -121,7 +157,7 @@ public final class Archive {
 
     private void load() throws IOException {
         if (loaded) return;
-        var found = new TreeMap<Piece, Path>(
+        var found = new TreeSet<Piece>(
                 Comparator.<Piece>comparingLong(piece -> piece.span().from())
                         .thenComparingLong(piece -> -piece.span().to())
                         .thenComparing(Piece::format, Comparator.reverseOrder())
@@ -131,15 +167,13 @@ public final class Archive {
             try (Stream<Path> files = Files.walk(directory)) {
                 for (Path file : files.toList())
                     if (Piece.named(file.getFileName().toString()) instanceof Piece piece && file.equals(pathOf(piece)))
-                        found.put(piece, file);
+                        found.add(piece);
             }
         }
         pieces.clear();
         long covered = 0;
-        for (Map.Entry<Piece, Path> each : found.entrySet()) {
-            Piece piece = each.getKey();
+        for (Piece piece : found) {
             if (piece.span().from() < covered) deleteFile(piece);
-            else if (checksumOf(each.getValue()) != piece.checksum()) setAside(each.getValue());
             else {
                 pieces.put(piece.span().from(), piece);
                 covered = piece.span().to();

@@ -1,5 +1,6 @@
 package dev.braid.history.store;
 
+import java.io.File;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
@@ -8,11 +9,14 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,14 +27,17 @@ public final class Archives {
     private static final Logger LOG = LoggerFactory.getLogger(Archives.class);
     private static final String MARK = "cluster-";
     private static final String PACKED = "results";
+    private static final String RAW = "rows";
     private static final String SPOOL = "spool";
     private static final long MOST_RESERVED_BYTES = 2L << 30;
 
     private final Path root;
-    private final Map<String, Archive> archives = new HashMap<>();
+    private final Map<Shelf, Archive> archives = new HashMap<>();
     private volatile @Nullable Path mark;
     private boolean claimed;
     private boolean swept;
+    private long othersBytes;
+    private long measuredMinute = Long.MIN_VALUE;
     private long scratches;
 
     public Archives(Path root) {
@@ -42,49 +49,89 @@ public final class Archives {
         mark = root.resolve(MARK + Long.toHexString(clusterId));
     }
 
-    public boolean knowsItsCluster() {
-        return mark != null;
+    public boolean hasResults() {
+        return Files.exists(root.resolve(PACKED)) || Files.exists(root.resolve(SPOOL));
     }
 
-    public synchronized Archive of(String query) throws IOException {
+    public boolean hasRows() {
+        return Files.exists(root.resolve(RAW));
+    }
+
+    public Archive of(String query) throws IOException {
+        return of(new Shelf(query, null));
+    }
+
+    public synchronized Archive of(Shelf shelf) throws IOException {
         claim();
-        String name = URLEncoder.encode(query, StandardCharsets.UTF_8);
-        return archives.computeIfAbsent(
-                query,
-                _ -> new Archive(
-                        root.resolve(PACKED).resolve(name), root.resolve(SPOOL).resolve(name)));
+        String name = encode(shelf.name());
+        if (shelf.trio() == null)
+            return archives.computeIfAbsent(
+                    shelf, _ -> new Archive(root.resolve(PACKED, name), root.resolve(SPOOL, name)));
+        Path directory = root.resolve(RAW, name, encode(shelf.trio()));
+        return archives.computeIfAbsent(shelf, _ -> new Archive(directory, directory));
     }
 
     /** The queries that have files. */
     public Set<String> names() throws IOException {
         claim();
         var names = new TreeSet<String>();
-        for (Path directory : List.of(root.resolve(PACKED), root.resolve(SPOOL))) {
-            if (!Files.isDirectory(directory)) continue;
-            try (Stream<Path> children = Files.list(directory)) {
-                children.forEach(
-                        child -> names.add(URLDecoder.decode(child.getFileName().toString(), StandardCharsets.UTF_8)));
-            }
-        }
+        for (String part : List.of(PACKED, SPOOL)) names.addAll(namesIn(root.resolve(part)));
         return names;
     }
 
+    /** Those of raw rows that have a directory. */
+    public List<Shelf> rowShelves() throws IOException {
+        claim();
+        var shelves = new ArrayList<Shelf>();
+        for (String stream : namesIn(root.resolve(RAW)))
+            for (String trio : namesIn(root.resolve(RAW, encode(stream)))) shelves.add(new Shelf(stream, trio));
+        return shelves;
+    }
+
+    private static List<String> namesIn(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) return List.of();
+        try (Stream<Path> children = Files.list(directory)) {
+            return children.map(child -> URLDecoder.decode(child.getFileName().toString(), StandardCharsets.UTF_8))
+                    .toList();
+        }
+    }
+
+    private static String encode(String name) {
+        return URLEncoder.encode(name, StandardCharsets.UTF_8).replace(".", "%2E");
+    }
+
     public synchronized void delete(String query) throws IOException {
-        archives.remove(query);
-        String name = URLEncoder.encode(query, StandardCharsets.UTF_8);
+        archives.remove(new Shelf(query, null));
+        String name = encode(query);
         for (String part : List.of(PACKED, SPOOL))
             Scratch.deleteTree(root.resolve(part).resolve(name));
     }
 
-    /** Whether history may grow. It leaves a tenth of the disk, up to 2 GiB, to live windows. */
+    /** Whether history may grow. */
     public boolean hasRoom() throws IOException {
         return spareBytes() > 0;
     }
 
+    /** What is left beyond the room for live windows, which includes twice what the log needs free to go on saving. */
     public long spareBytes() throws IOException {
         FileStore disk = Files.getFileStore(root.getParent());
         if (disk.getTotalSpace() == 0) return MOST_RESERVED_BYTES; // a volume that reports no size
-        return disk.getUsableSpace() - Math.min(disk.getTotalSpace() / 10, MOST_RESERVED_BYTES);
+        return disk.getUsableSpace() - Math.min(disk.getTotalSpace() / 10, MOST_RESERVED_BYTES) - othersBytes() / 8;
+    }
+
+    /** What the rest of the data directory holds, as of the last minute. */
+    private synchronized long othersBytes() {
+        long minute = TimeUnit.NANOSECONDS.toMinutes(System.nanoTime());
+        if (minute != measuredMinute) othersBytes = bytesIn(root.toFile().getParentFile());
+        measuredMinute = minute;
+        return othersBytes;
+    }
+
+    private long bytesIn(File file) {
+        if (file.toPath().equals(root)) return 0;
+        return file.listFiles() instanceof File[] children
+                ? Arrays.stream(children).mapToLong(this::bytesIn).sum()
+                : file.length();
     }
 
     public synchronized Scratch newScratch() throws IOException {
@@ -108,7 +155,7 @@ public final class Archives {
             try (Stream<Path> children = Files.list(root)) {
                 for (Path child : children.toList()) {
                     String name = child.getFileName().toString();
-                    if (name.startsWith(MARK) || List.of(PACKED, SPOOL).contains(name))
+                    if (name.startsWith(MARK) || List.of(PACKED, SPOOL, RAW).contains(name))
                         Files.move(child, Files.createDirectories(former).resolve(name));
                 }
             }

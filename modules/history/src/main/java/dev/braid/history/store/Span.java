@@ -1,5 +1,8 @@
 package dev.braid.history.store;
 
+import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,6 +12,27 @@ public record Span(long from, long to) {
     public static final Span ALWAYS = new Span(0, 999_999_999_999L);
 
     public static final Span NEVER = new Span(0, 0);
+
+    public static Span read(WireReader in) {
+        return new Span(in.i64(), in.i64());
+    }
+
+    public WireWriter writeTo(WireWriter out) {
+        return out.i64(from).i64(to);
+    }
+
+    public Span before(long window) {
+        return new Span(from, Math.min(to, window));
+    }
+
+    public Span since(long window) {
+        return new Span(Math.max(from, window), to);
+    }
+
+    /** For messages. */
+    public String inWords() {
+        return "from " + Instant.ofEpochSecond(from) + " to " + Instant.ofEpochSecond(to);
+    }
 
     public boolean hasWindows() {
         return from < to;

@@ -86,7 +86,8 @@ public final class SealedWindows implements SealedLog {
 
     @Override
     public void retain(LongUnaryOperator given) {
-        neededFrom = given;
+        LongUnaryOperator others = neededFrom;
+        neededFrom = wish -> Math.min(others.applyAsLong(wish), given.applyAsLong(wish));
     }
 
     /** Where the log must be kept from, if nothing else needs the windows below {@code wish}. */

@@ -6,7 +6,7 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 
 /** Tells the kernel which threads matter least. Java's own thread priorities do nothing on Linux. */
-final class Niceness {
+public final class Niceness {
     /** A sixth of another thread's share. Much less would make the collector wait for the thread to stop. */
     private static final int STEPS = 8;
 
@@ -14,7 +14,7 @@ final class Niceness {
 
     /** Lowers the calling thread for good, and any thread that it starts. Other systems would lower the whole process. */
     @SuppressWarnings("restricted") // The launcher enables native access.
-    static void lowerThisThread() {
+    public static void lowerThisThread() {
         if (!System.getProperty("os.name").equals("Linux")) return;
         Linker linker = Linker.nativeLinker();
         MethodHandle nice = linker.downcallHandle(

@@ -14,9 +14,6 @@ final class QuerySyntax {
     /** It takes this long to tell a lost site from a late report. */
     private static final long LEAST_SILENCE_MILLIS = 5000;
 
-    private static final long LEAST_RETENTION_MILLIS = 60_000;
-    private static final long MOST_RETENTION_MILLIS = 3660 * 86_400_000L;
-
     private final SqlTokens in;
     private final Set<String> given = new HashSet<>();
     private RegionalFeeds regionalFeeds = QueryOptions.DEFAULT.regionalFeeds();
@@ -60,12 +57,8 @@ final class QuerySyntax {
                 if (millis % Windows.LENGTH_MILLIS != 0) throw key.at().refuse(name + " must be whole seconds");
                 latenessWindows = millis / Windows.LENGTH_MILLIS;
             }
-            case "retention" -> {
-                long millis = StreamSyntax.durationMillis(in);
-                if (millis < LEAST_RETENTION_MILLIS || millis > MOST_RETENTION_MILLIS)
-                    throw key.at().refuse(name + " must be from a minute to ten years, such as '30 d'");
-                retentionWindows = Math.ceilDiv(millis, Windows.LENGTH_MILLIS);
-            }
+            case "retention" ->
+                retentionWindows = Math.ceilDiv(StreamSyntax.retentionMillis(in), Windows.LENGTH_MILLIS);
             default ->
                 throw key.at()
                         .refuse(

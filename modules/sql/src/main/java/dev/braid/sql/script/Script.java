@@ -116,7 +116,7 @@ public final class Script {
         in.expect("STREAM");
         SqlToken name = in.name("a stream's name");
         Statement.Alteration body;
-        if (in.skip("SET")) body = StreamSyntax.waits(in);
+        if (in.skip("SET")) body = StreamSyntax.options(in);
         else if (in.skip("ADD")) {
             in.skip("COLUMN");
             body = new Statement.AddedColumn(StreamSyntax.addedColumn(in));

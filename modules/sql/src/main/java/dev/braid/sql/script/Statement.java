@@ -4,6 +4,7 @@ import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.QueryOptions;
+import dev.braid.wire.Windows;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +34,8 @@ public record Statement(String name, Position at, String sql, boolean replace, B
     /** {@code ALTER STREAM … ADD COLUMN}. */
     public record AddedColumn(Field field) implements Alteration {}
 
-    /** {@code ALTER STREAM … SET}, or a new stream's options: how long sites wait for its sources, by the options' names. */
-    public record Waits(Map<String, Long> millis) implements Alteration {
+    /** {@code ALTER STREAM … SET}, or a new stream's options: their times, by their names. */
+    public record StreamOptions(Map<String, Long> millis) implements Alteration {
         public StreamDefinition applyTo(StreamDefinition stream) {
             return new StreamDefinition(
                     stream.name(),
@@ -42,7 +43,11 @@ public record Statement(String name, Position at, String sql, boolean replace, B
                     millis.getOrDefault("grace", stream.graceMillis()),
                     millis.getOrDefault("failover_grace", stream.failoverGraceMillis()),
                     millis.getOrDefault("outage_grace", stream.outageGraceMillis()),
-                    Math.toIntExact(millis.getOrDefault("failover", (long) stream.failoverMillis())));
+                    Math.toIntExact(millis.getOrDefault("failover", (long) stream.failoverMillis())),
+                    Math.ceilDiv(
+                            millis.getOrDefault("retention", stream.retentionWindows() * Windows.LENGTH_MILLIS),
+                            Windows.LENGTH_MILLIS),
+                    0);
         }
     }
 

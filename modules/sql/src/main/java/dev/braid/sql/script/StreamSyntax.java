@@ -19,7 +19,10 @@ public final class StreamSyntax {
     public static final int MAX_COLUMNS = 64;
     private static final int MAX_PRECISION = 18;
     private static final long MAX_GRACE_MILLIS = 24 * 3_600_000L;
-    private static final List<String> OPTIONS = List.of("grace", "failover", "failover_grace", "outage_grace");
+    private static final List<String> OPTIONS =
+            List.of("grace", "failover", "failover_grace", "outage_grace", "retention");
+    private static final long LEAST_RETENTION_MILLIS = 60_000;
+    private static final long MOST_RETENTION_MILLIS = 3660 * 86_400_000L;
     private static final Pattern DURATION =
             Pattern.compile("([0-9]{1,9}) *(?:(ms|milliseconds?)|(s|seconds?)|(m|min|minutes?)|(h|hours?)|(d|days?))");
     private static final long[] UNIT_MILLIS = {1, 1000, 60_000, 3_600_000, 86_400_000};
@@ -35,16 +38,16 @@ public final class StreamSyntax {
         fields.addFirst(new Field("ts", Type.TIMESTAMP, false));
         var schema = new Schema(List.copyOf(fields));
         var stream = StreamDefinition.withDefaultGraces(name, schema);
-        if (in.skip("WITH")) return waits(in).applyTo(stream);
+        if (in.skip("WITH")) return options(in).applyTo(stream);
         in.expectEnd();
         return stream;
     }
 
-    static Statement.Waits waits(SqlTokens in) {
+    static Statement.StreamOptions options(SqlTokens in) {
         var millis = new HashMap<String, Long>();
         in.list(() -> option(in, millis));
         in.expectEnd();
-        return new Statement.Waits(Map.copyOf(millis));
+        return new Statement.StreamOptions(Map.copyOf(millis));
     }
 
     static Field addedColumn(SqlTokens in) {
@@ -118,13 +121,15 @@ public final class StreamSyntax {
     private static String option(SqlTokens in, Map<String, Long> graces) {
         SqlToken key = in.take();
         String name = key.text().toLowerCase(Locale.ROOT);
-        if (name.equals("retention"))
-            throw key.at()
-                    .refuse("only a query can have a retention of its own; streams have that of the cluster file");
+
         if (!OPTIONS.contains(name))
             throw key.at().refuse("unknown option " + key.describe() + "; there are " + String.join(", ", OPTIONS));
         in.expect("=");
-        long millis = name.equals("failover") ? failoverMillis(in) : millis(in);
+        long millis = switch (name) {
+            case "failover" -> skipNone(in) ? 0 : failoverMillis(in);
+            case "retention" -> skipNone(in) ? 0 : retentionMillis(in);
+            default -> millis(in);
+        };
         if (graces.put(name, millis) != null) throw key.at().refuse(name + " is given twice");
         return name;
     }
@@ -132,14 +137,26 @@ public final class StreamSyntax {
     /** A stream has 0 if it declares none. One that declares 0 offers each batch to two nodes at once, as with the header. */
     private static long failoverMillis(SqlTokens in) {
         SqlToken value = in.peek();
-        if (value.kind() == SqlToken.Kind.STRING && value.text().equalsIgnoreCase("none")) {
-            in.take();
-            return 0;
-        }
+
         long millis = millis(in);
         if (millis > StreamDefinition.MOST_FAILOVER_MILLIS)
             throw value.at().refuse("a failover time may be at most 5 s");
         return Math.max(1, millis);
+    }
+
+    private static boolean skipNone(SqlTokens in) {
+        boolean isNone =
+                in.peek().kind() == SqlToken.Kind.STRING && in.peek().text().equalsIgnoreCase("none");
+        if (isNone) in.take();
+        return isNone;
+    }
+
+    static long retentionMillis(SqlTokens in) {
+        Position at = in.peek().at();
+        long millis = durationMillis(in);
+        if (millis < LEAST_RETENTION_MILLIS || millis > MOST_RETENTION_MILLIS)
+            throw at.refuse("retention must be from a minute to ten years, such as '30 d'");
+        return millis;
     }
 
     static long millis(SqlTokens in) {

@@ -1,0 +1,20 @@
+package dev.braid.history.job;
+
+import dev.braid.history.store.Span;
+import dev.braid.history.store.StoredColumn;
+import java.util.List;
+
+/**
+ * A question, divided into what runs at the sites and what runs on their results.
+ *
+ * @param sql the latter
+ */
+public record Split(String sql, List<Part> parts) {
+    /**
+     * A SELECT over one stream, for each trio of some sites.
+     *
+     * @param columns the stream's
+     * @param bounds rows with a time outside this span have no effect
+     */
+    public record Part(String stream, List<StoredColumn> columns, String sql, List<String> sites, Span bounds) {}
+}

@@ -1,0 +1,28 @@
+package dev.braid.history.keep;
+
+import dev.braid.history.job.Job;
+import dev.braid.history.store.Piece;
+import dev.braid.history.store.Shelf;
+import dev.braid.history.store.Span;
+import java.util.List;
+
+/** What one archive should hold. */
+public interface Holding {
+    /** A node may hear late that a retention has grown. */
+    long EXPIRY_SLACK_WINDOWS = 30;
+
+    Shelf shelf();
+
+    /** The part that this node can no longer make by itself. */
+    Span onlyFromPeers();
+
+    /** Files of earlier versions don't count. */
+    long firstVersion();
+
+    Span validPart(Piece piece);
+
+    Job.Kind kind();
+
+    /** The columns by which a file is sorted before the time. */
+    List<String> keys();
+}

@@ -1,0 +1,2 @@
+/** Writes rows as Parquet, a column at a time. */
+package dev.braid.history.parquet;

@@ -1,0 +1,108 @@
+package dev.braid.history.rows;
+
+import dev.braid.catalog.Catalog;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Trio;
+import dev.braid.frame.StreamDefinition;
+import dev.braid.history.job.Job;
+import dev.braid.history.keep.Holding;
+import dev.braid.history.store.Piece;
+import dev.braid.history.store.Shelf;
+import dev.braid.history.store.Span;
+import dev.braid.ingest.SealedLog;
+import dev.braid.wire.Windows;
+import java.util.List;
+
+/**
+ * What a member of a trio should hold of a stream at a moment. Spans are of the windows in which rows arrived, which are
+ * sealed, and so the same at every member.
+ *
+ * @param kept the windows that can be asked about
+ * @param logFrom this member's log has the windows from this one on
+ * @param keepWindows for how long logs are kept, and so how late a row can be
+ */
+public record RowPast(StreamDefinition stream, Trio trio, Site site, Span kept, long logFrom, long keepWindows)
+        implements Holding {
+    private static final int KEEPERS = 2;
+    private static final long[] BLOCK_WINDOWS = {3600, 600};
+    private static final long LEAST_BLOCK_WINDOWS = 60;
+
+    static RowPast of(Catalog catalog, StreamDefinition stream, Trio trio, SealedLog log, long nowMillis) {
+        long first = catalog.feeds().stream()
+                .filter(feed -> feed.trio().equals(trio.name()))
+                .mapToLong(feed -> feed.firstWindowOf(stream.name()))
+                .min()
+                .orElse(log.sealedBefore());
+        // A clock that jumps ahead takes nothing, since the seals don't follow.
+        long present = Math.min(Windows.of(nowMillis), log.sealedBefore());
+        long from = stream.retentionWindows() > 0
+                ? Math.max(stream.keptFromWindow(), present - stream.retentionWindows())
+                : Math.max(log.oldestKept(), present - catalog.keepWindows());
+        return new RowPast(
+                stream,
+                trio,
+                catalog.topology().site(trio.site()),
+                new Span(Math.max(first, from), log.sealedBefore()),
+                log.oldestKept(),
+                catalog.keepWindows());
+    }
+
+    /** The members that write every file. The third writes only what one of them lacks. */
+    public static List<NodeId> keepersOf(Trio trio) {
+        return trio.members().subList(0, KEEPERS);
+    }
+
+    public boolean hasRetention() {
+        return stream.retentionWindows() > 0;
+    }
+
+    public Span inLog() {
+        return kept.since(logFrom);
+    }
+
+    /** No file crosses a multiple of this. It is short enough for files to expire whole, and for the log not to wait for one. */
+    public long blockWindows() {
+        long most = (hasRetention() ? Math.min(stream.retentionWindows(), keepWindows) : keepWindows) / 4;
+        for (long length : BLOCK_WINDOWS) if (length <= most) return length;
+        return LEAST_BLOCK_WINDOWS;
+    }
+
+    long blockStart(long window) {
+        return window / blockWindows() * blockWindows();
+    }
+
+    boolean hasLost(Piece piece) {
+        return piece.span().to() <= kept.from() - EXPIRY_SLACK_WINDOWS;
+    }
+
+    @Override
+    public Shelf shelf() {
+        return new Shelf(stream.name(), trio.name());
+    }
+
+    @Override
+    public Span onlyFromPeers() {
+        return kept.before(logFrom);
+    }
+
+    @Override
+    public long firstVersion() {
+        return 0;
+    }
+
+    @Override
+    public Span validPart(Piece piece) {
+        return piece.span();
+    }
+
+    @Override
+    public Job.Kind kind() {
+        return Job.Kind.RAW_ROWS;
+    }
+
+    @Override
+    public List<String> keys() {
+        return List.of();
+    }
+}

@@ -1,0 +1,158 @@
+package dev.braid.history.sites;
+
+import dev.braid.history.job.Caps;
+import dev.braid.history.job.Effort;
+import dev.braid.history.job.Engine;
+import dev.braid.history.job.Engines;
+import dev.braid.history.job.Job;
+import dev.braid.history.job.Unanswered;
+import dev.braid.history.job.Unanswered.Cause;
+import dev.braid.history.rows.LiveLogs;
+import dev.braid.history.rows.RowKeeper;
+import dev.braid.history.rows.RowPast;
+import dev.braid.history.rows.ShelfWriter;
+import dev.braid.history.store.Archives;
+import dev.braid.history.store.Scratch;
+import dev.braid.history.store.Span;
+import dev.braid.wire.Windows;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+
+/** Runs a part of a question over the rows that this node has of one trio. */
+public record PartMaker(LiveLogs logs, RowKeeper keeper, Archives archives, Engines engines, Caps caps) {
+    private static final long MOST_BYTES = 256 << 20;
+
+    /** Small answers go on when history has no room. */
+    static final long LEAST_BYTES = 16 << 20;
+
+    /** How long a question about earlier times waits for late rows that have just been saved. */
+    private static final Duration ARRIVAL_TIME = Duration.ofSeconds(3);
+
+    /** A batch is taken while its end is kept, and may span five minutes. */
+    private static final long LONGEST_BATCH_WINDOWS = 300;
+
+    private static final long POLL_MILLIS = 20;
+
+    /** Waits until every batch that has a receipt by now is sealed, and returns the first window that is not. */
+    long awaitSeals(Order order, Effort effort) throws IOException, InterruptedException {
+        long present = Windows.of(logs.wallMillis().getAsLong());
+        long sinceNanos = System.nanoTime();
+        while (true) {
+            long sealedBefore = pastOf(order).kept().to();
+            if (sealedBefore > present) return sealedBefore;
+            long waitedNanos = System.nanoTime() - sinceNanos;
+            if (order.bounds().to() <= sealedBefore
+                    && waitedNanos
+                            > Math.min(ARRIVAL_TIME.toNanos(), caps.patience().toNanos())) return sealedBefore;
+            if (waitedNanos > caps.patience().toNanos()) {
+                Instant first = Instant.ofEpochSecond(sealedBefore);
+                throw new Unanswered(
+                        Cause.UNSEALED,
+                        "it has sealed no window from " + first + " on. To do without, add: ts < '" + first + "'");
+            }
+            effort.stopIfCancelled();
+            Thread.sleep(POLL_MILLIS);
+        }
+    }
+
+    /** Returns the file of its result, in the scratch directory. */
+    Path make(Order order, long sealedBefore, Scratch scratch, Effort effort) throws IOException, InterruptedException {
+        // Files are gathered only with an engine in hand, which bounds how many questions hold copies.
+        try (Engines.Turn turn = effort.await(engines::take);
+                Scratch input = scratch.inner(0)) {
+            var arrivals = new Span(order.bounds().from(), sealedBefore);
+            Span needed = arrivals.before(order.bounds().to() + pastOf(order).keepWindows() + LONGEST_BATCH_WINDOWS);
+            ShelfWriter writer = keeper.writerOf(order.shelf());
+            copyFromLog(order, writer, needed, effort);
+            ShelfWriter.Snapshot snapshot = writer.snapshot(
+                    arrivals.within(pastOf(order).kept()), order.bounds().to(), input);
+            Span kept = pastOf(order).kept();
+            for (Span gap : needed.within(kept).without(snapshot.spans()).reversed())
+                throw new Unanswered(
+                        Cause.LACKS_A_SPAN,
+                        "it lacks the rows that arrived " + gap.inWords() + ". To do without, add: ts >= '"
+                                + Instant.ofEpochSecond(gap.to()) + "'");
+            var rows = new Job.Relation(
+                    Job.Kind.RAW_ROWS,
+                    order.shelf().name(),
+                    order.columns(),
+                    snapshot.files().stream().map(Path::toString).toList(),
+                    Span.ALWAYS.since(kept.from()),
+                    List.of(),
+                    Span.NEVER,
+                    null);
+            return run(
+                    turn.engine,
+                    new Job.Part(
+                            order.text(),
+                            scratch.directory() + "/",
+                            rows,
+                            scratch.file("part").toString()),
+                    effort);
+        }
+    }
+
+    private void copyFromLog(Order order, ShelfWriter writer, Span needed, Effort effort)
+            throws IOException, InterruptedException {
+        long sinceNanos = System.nanoTime();
+        RowPast past = pastOf(order);
+        long all = windowsIn(writer.missing(needed.within(past.inLog())));
+        if (past.hasRetention() && all > 2 * past.blockWindows() && !order.insists())
+            throw new Unanswered(Cause.BEHIND, "it is still copying rows from its log");
+        for (long left = all; left > 0; left = windowsIn(writer.missing(needed.within(past.inLog())))) {
+            effort.stopIfCancelled();
+            if (all > LONGEST_BATCH_WINDOWS) effort.reached(0.8 * (all - left) / all);
+            if (System.nanoTime() - sinceNanos > caps.time().toNanos())
+                throw new Unanswered(
+                        Cause.TOO_COSTLY,
+                        "reading its log took over " + caps.time().toSeconds()
+                                + " s. Ask again to go on, or give the stream a retention");
+            switch (writer.step(past, needed)) {
+                case MORE, DONE -> {}
+                case NO_ROOM ->
+                    throw new Unanswered(
+                            Cause.UNAVAILABLE,
+                            "its disk has no room to copy the rows "
+                                    + writer.missing(needed.within(past.inLog())).stream()
+                                            .reduce(needed.before(0), Span::around)
+                                            .inWords()
+                                    + " from its log");
+                case EXPIRED -> past = pastOf(order);
+            }
+        }
+    }
+
+    private Path run(Engine engine, Job.Part job, Effort effort) throws IOException, InterruptedException {
+        long mostBytes = Math.clamp(archives.spareBytes(), LEAST_BYTES, MOST_BYTES);
+        double before = effort.progress();
+        Path result = Path.of(job.target());
+        effort.on(
+                engine,
+                () -> engine.run(job, caps.time(), share -> {
+                    effort.reached(before + (1 - before) * share);
+                    if (result.toFile().length() > mostBytes) engine.kill(tooLarge(mostBytes));
+                }));
+        if (Files.size(result) > mostBytes) throw tooLarge(mostBytes);
+        return result;
+    }
+
+    static Unanswered tooLarge(long mostBytes) {
+        return new Unanswered(
+                Cause.TOO_COSTLY,
+                "over " + (mostBytes >> 20)
+                        + " MiB of raw rows would have to be sent; filter or sum them in the SELECT whose FROM is just the stream");
+    }
+
+    private RowPast pastOf(Order order) throws IOException, InterruptedException {
+        if (logs.pasts().get(order.shelf()) instanceof RowPast past) return past;
+        throw new Unanswered(Cause.UNAVAILABLE, "it is not ready");
+    }
+
+    private static long windowsIn(List<Span> spans) {
+        return spans.stream().mapToLong(span -> span.to() - span.from()).sum();
+    }
+}

@@ -1,0 +1,140 @@
+package dev.braid.history.sites;
+
+import dev.braid.history.job.Effort;
+import dev.braid.history.job.Engines;
+import dev.braid.history.job.Unanswered;
+import dev.braid.history.job.Unanswered.Cause;
+import dev.braid.history.link.Calls;
+import dev.braid.history.store.Scratch;
+import dev.braid.wire.WireWriter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Takes other nodes' orders, and holds each result until it has been fetched. An order that nobody asks after is dropped. */
+public final class PartServer implements AutoCloseable {
+    /** The longest that a reply to an order is held back. */
+    static final Duration POLL_TIME = Duration.ofMillis(500);
+
+    private static final Duration LEASE = Duration.ofSeconds(20);
+    private static final int MOST_ORDERS = 128;
+
+    private static final class Work {
+        final Effort effort = new Effort();
+        final CompletableFuture<Path> result = new CompletableFuture<>();
+        final CountDownLatch ended = new CountDownLatch(1);
+        volatile long askedAtNanos = System.nanoTime();
+    }
+
+    private final PartMaker maker;
+    private final Map<Long, Work> works = new ConcurrentHashMap<>();
+    private final ExecutorService threads;
+
+    public PartServer(Calls calls, PartMaker maker) {
+        this.maker = maker;
+        threads = Executors.newCachedThreadPool(
+                task -> Thread.ofPlatform().daemon().name("question-part").unstarted(() -> {
+                    maker.logs().yieldToLiveWork().run();
+                    task.run();
+                }));
+        calls.serve(Calls.Kind.PART, (in, reply) -> take(Order.read(in), reply));
+        calls.serve(
+                Calls.Kind.PART_BYTES,
+                (in, reply) -> reply.accept(new WireWriter().bytes(chunk(in.i64(), in.varint()))));
+        calls.serve(Calls.Kind.PART_END, (in, _) -> end(in.i64()));
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+        threads.close();
+    }
+
+    private void take(Order order, Consumer<WireWriter> reply) {
+        Work known = works.get(order.id());
+        if (known == null && works.size() >= MOST_ORDERS) {
+            reply.accept(refusal(Engines.busy()));
+            return;
+        }
+        Work work = known == null ? begin(order) : known;
+        work.askedAtNanos = System.nanoTime();
+        work.result
+                .copy()
+                .orTimeout(POLL_TIME.toMillis(), TimeUnit.MILLISECONDS)
+                .whenComplete((_, _) -> reply.accept(stateOf(work)));
+    }
+
+    private static WireWriter stateOf(Work work) {
+        return switch (work.result.state()) {
+            case RUNNING ->
+                new WireWriter().u8(Order.State.WORKING.ordinal()).i64(Double.doubleToLongBits(work.effort.progress()));
+            case SUCCESS ->
+                new WireWriter()
+                        .u8(Order.State.READY.ordinal())
+                        .varint(work.result.resultNow().toFile().length());
+            case FAILED, CANCELLED -> refusal((Unanswered) work.result.exceptionNow());
+        };
+    }
+
+    private static WireWriter refusal(Unanswered refusal) {
+        return new WireWriter()
+                .u8(Order.State.REFUSED.ordinal())
+                .u8(refusal.why().ordinal())
+                .text(refusal.reason());
+    }
+
+    private Work begin(Order order) {
+        var work = new Work();
+        works.put(order.id(), work);
+        threads.execute(() -> run(order, work));
+        endWhenForgotten(order.id());
+        return work;
+    }
+
+    private void run(Order order, Work work) {
+        try (Scratch scratch = maker.archives().newScratch()) {
+            work.result.complete(maker.make(order, maker.awaitSeals(order, work.effort), scratch, work.effort));
+            work.ended.await();
+        } catch (Unanswered refusal) {
+            work.result.completeExceptionally(refusal);
+        } catch (IOException | InterruptedException | RuntimeException | LinkageError e) {
+            work.result.completeExceptionally(new Unanswered(Cause.UNAVAILABLE, "it can't read its rows: " + e));
+        }
+    }
+
+    /** Empty if the result is gone. */
+    private byte[] chunk(long id, long offset) {
+        if (!(works.get(id) instanceof Work work) || work.result.state() != Future.State.SUCCESS) return new byte[0];
+        work.askedAtNanos = System.nanoTime();
+        try (InputStream in = Files.newInputStream(work.result.resultNow())) {
+            in.skipNBytes(offset);
+            return in.readNBytes(Calls.CHUNK_BYTES);
+        } catch (IOException _) {
+            return new byte[0];
+        }
+    }
+
+    private void endWhenForgotten(long id) {
+        if (!(works.get(id) instanceof Work work)) return;
+        long leftNanos = work.askedAtNanos + LEASE.toNanos() - System.nanoTime();
+        if (leftNanos <= 0) end(id);
+        else CompletableFuture.delayedExecutor(leftNanos, TimeUnit.NANOSECONDS).execute(() -> endWhenForgotten(id));
+    }
+
+    private void end(long id) {
+        if (!(works.remove(id) instanceof Work work)) return;
+        work.effort.cancel();
+        work.ended.countDown();
+    }
+}

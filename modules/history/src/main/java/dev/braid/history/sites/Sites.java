@@ -1,0 +1,212 @@
+package dev.braid.history.sites;
+
+import dev.braid.catalog.Catalog;
+import dev.braid.catalog.Feed;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Trio;
+import dev.braid.history.job.Caps;
+import dev.braid.history.job.Job;
+import dev.braid.history.job.Split;
+import dev.braid.history.job.Unanswered;
+import dev.braid.history.job.Unanswered.Cause;
+import dev.braid.history.link.Calls;
+import dev.braid.history.rows.RowPast;
+import dev.braid.history.store.Archives;
+import dev.braid.history.store.Scratch;
+import dev.braid.history.store.Shelf;
+import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleConsumer;
+import java.util.stream.Collectors;
+
+/** Gets the parts of a question from the trios, from whichever member of each can answer. */
+public final class Sites {
+    private static final long MOST_BYTES = 1L << 30;
+    private static final int MOST_CHUNKS_IN_FLIGHT = 32;
+    private static final Duration SILENCE = PartServer.POLL_TIME.plusMillis(2500);
+
+    /** Those that another member may not share. */
+    private static final Set<Cause> OF_ONE_MEMBER = Set.of(Cause.UNAVAILABLE, Cause.LACKS_A_SPAN, Cause.BEHIND);
+
+    private final Calls calls;
+    private final Archives archives;
+    private final Caps caps;
+    private final Semaphore chunks = new Semaphore(MOST_CHUNKS_IN_FLIGHT, true);
+
+    /** By trio, so that a dead member costs only one question its wait. */
+    private final Map<String, NodeId> lastAnswered = new ConcurrentHashMap<>();
+
+    public Sites(Calls calls, Archives archives, Caps caps) {
+        this.calls = calls;
+        this.archives = archives;
+        this.caps = caps;
+    }
+
+    /** Returns the files of each part. The first failure ends all the work. */
+    public List<List<String>> gather(
+            Split split, long nowMillis, Catalog catalog, Scratch scratch, DoubleConsumer progress)
+            throws IOException, InterruptedException {
+        var gathering = new Gathering(
+                nowMillis,
+                Math.clamp(archives.spareBytes() / 2, PartMaker.LEAST_BYTES, MOST_BYTES),
+                new AtomicLong(),
+                new ArrayList<>(),
+                progress);
+        // A new trio takes no batch until it has a feed.
+        Set<String> opened = catalog.feeds().stream().map(Feed::trio).collect(Collectors.toSet());
+        var files = new ArrayList<List<String>>();
+        for (Split.Part part : split.parts()) {
+            files.add(new ArrayList<>());
+            for (String site : part.sites())
+                for (Trio trio : catalog.topology().site(site).trios()) {
+                    if (!opened.contains(trio.name())) continue;
+                    Path file = scratch.file("part-" + gathering.errands.size());
+                    gathering.errands.add(new Errand(gathering, part, trio, file));
+                    files.getLast().add(file.toString());
+                }
+        }
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            var done = new ExecutorCompletionService<NodeId>(threads);
+            try {
+                for (Errand errand : gathering.errands) done.submit(errand::run);
+                for (Errand _ : gathering.errands) done.take().get();
+            } catch (ExecutionException e) {
+                if (e.getCause() instanceof Unanswered refusal) throw refusal;
+                throw new IOException(e.getCause());
+            } finally {
+                threads.shutdownNow();
+            }
+        }
+        return files;
+    }
+
+    private record Gathering(
+            long nowMillis, long mostBytes, AtomicLong bytes, List<Errand> errands, DoubleConsumer progress) {}
+
+    /** One part from one trio. */
+    private final class Errand {
+        private final Gathering gathering;
+        private final Split.Part part;
+        private final Trio trio;
+        private final Path file;
+        private volatile double progress;
+
+        Errand(Gathering gathering, Split.Part part, Trio trio, Path file) {
+            this.gathering = gathering;
+            this.part = part;
+            this.trio = trio;
+            this.file = file;
+        }
+
+        /** Returns the member that answered. */
+        NodeId run() throws IOException, InterruptedException {
+            var members = new ArrayList<>(trio.members());
+            if (lastAnswered.get(trio.name()) instanceof NodeId last && members.remove(last)) members.addFirst(last);
+            var refusals = new LinkedHashMap<NodeId, Unanswered>();
+            for (boolean insists : List.of(false, true))
+                for (NodeId member : members) {
+                    if (refusals.get(member) instanceof Unanswered earlier && earlier.why() != Cause.BEHIND) continue;
+                    try {
+                        fetchFrom(member, insists);
+                        if (RowPast.keepersOf(trio).contains(member)) lastAnswered.put(trio.name(), member);
+                        return member;
+                    } catch (Unanswered refusal) {
+                        if (!OF_ONE_MEMBER.contains(refusal.why()))
+                            throw new Unanswered(refusal.why(), "at the site " + trio.site() + ": " + refusal.reason());
+                        refusals.put(member, refusal);
+                    }
+                }
+            var reasons = new StringBuilder("the site " + trio.site() + " can't give its rows of " + part.stream()
+                    + ". To do without it, add: site <> '" + trio.site() + "'");
+            refusals.forEach((member, refusal) ->
+                    reasons.append(". ").append(member).append(": ").append(refusal.reason()));
+            throw new Unanswered(Cause.LACKS_A_SPAN, reasons.toString());
+        }
+
+        private void fetchFrom(NodeId member, boolean insists) throws IOException, InterruptedException {
+            var order = new Order(
+                    ThreadLocalRandom.current().nextLong(),
+                    new Shelf(part.stream(), trio.name()),
+                    new Job.Text(part.sql(), gathering.nowMillis),
+                    part.columns(),
+                    part.bounds(),
+                    insists);
+            try {
+                long size = awaitSize(member, order);
+                if (gathering.bytes.addAndGet(size) > gathering.mostBytes)
+                    throw PartMaker.tooLarge(gathering.mostBytes);
+                download(member, order, size);
+                note(1);
+            } finally {
+                calls.tell(member, Calls.Kind.PART_END, new WireWriter().i64(order.id()));
+            }
+        }
+
+        private long awaitSize(NodeId member, Order order) throws InterruptedException {
+            // One that has begun is given longer, since its replies queue behind others' results.
+            for (Duration wait = SILENCE; ; wait = SILENCE.plus(caps.patience())) {
+                if (!(calls.ask(member, Calls.Kind.PART, order.toWire(), wait) instanceof WireReader reply))
+                    throw silent();
+                switch (reply.oneOf(Order.State.values())) {
+                    case WORKING -> note(Double.longBitsToDouble(reply.i64()));
+                    case REFUSED -> throw new Unanswered(reply.oneOf(Cause.values()), reply.text());
+                    case READY -> {
+                        return reply.varint();
+                    }
+                }
+            }
+        }
+
+        private void download(NodeId member, Order order, long size) throws IOException, InterruptedException {
+            long sinceNanos = System.nanoTime();
+            try (OutputStream out = Files.newOutputStream(file)) {
+                for (long offset = 0; offset < size; offset += Calls.CHUNK_BYTES) {
+                    if (System.nanoTime() - sinceNanos > caps.time().toNanos()) throw PartMaker.tooLarge(offset);
+                    chunks.acquire();
+                    try {
+                        WireReader reply = calls.ask(
+                                member,
+                                Calls.Kind.PART_BYTES,
+                                new WireWriter().i64(order.id()).varint(offset),
+                                SILENCE.plus(caps.patience()));
+                        byte[] chunk = reply == null ? new byte[0] : reply.bytes();
+                        if (chunk.length != Math.min(Calls.CHUNK_BYTES, size - offset)) throw silent();
+                        out.write(chunk);
+                    } finally {
+                        chunks.release();
+                    }
+                }
+            }
+        }
+
+        private void note(double share) {
+            progress = share;
+            gathering.progress.accept(gathering.errands.stream()
+                    .mapToDouble(errand -> errand.progress)
+                    .average()
+                    .orElseThrow());
+        }
+    }
+
+    private static Unanswered silent() {
+        return new Unanswered(Cause.UNAVAILABLE, "it doesn't answer");
+    }
+}
