@@ -11,6 +11,10 @@
   <description>Saving batches and sealing windows</description>
   <dependencies>
     <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.braid</groupId>
       <artifactId>braid-catalog</artifactId>
       <version>${project.version}</version>

@@ -1,29 +1,70 @@
 package dev.braid.ingest.store;
 
-import java.util.ArrayDeque;
-import java.util.Objects;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps the newest batches' bytes in their entries, since the site stages and the peers are about to ask for them. */
+/**
+ * The newest small batches' bytes, since the site stages and the peers are about to ask for them. They lie one after another in chunks that
+ * are used again, so the collector never moves them.
+ */
 final class ContentCache {
-    private static final int MOST_BYTES = 16 << 20;
+    static final long NOWHERE = -1;
 
-    private final ArrayDeque<Entry> entries = new ArrayDeque<>();
-    private long bytes;
+    private static final byte[] NONE = {};
 
-    void add(Entry entry, byte[] content) {
-        entry.cached = content;
-        entries.add(entry);
-        bytes += content.length;
-        while (bytes > MOST_BYTES) evictOldest();
+    /** For a larger batch, reading the file costs no more than the two copies. */
+    private static final int MOST_BATCH_BYTES = 8 << 10;
+    private static final int CHUNK_BYTES = 64 << 10, MOST_CHUNKS = 384;
+    /** A batch's address is its chunk's number, its offset and its length. */
+    private static final int CHUNK_SHIFT = 30, OFFSET_SHIFT = 14, LENGTH_MASK = (1 << OFFSET_SHIFT) - 1;
+
+    private final byte[][] chunks = new byte[MOST_CHUNKS][];
+    private final long[] lastWindows = new long[MOST_CHUNKS];
+    private long firstChunk;
+    private long lastChunk = -1;
+    private int offset = CHUNK_BYTES;
+
+    /** Returns the batch's address. */
+    long add(byte[] batch, long lastWindow, long liveFromWindow) {
+        if (batch.length > MOST_BATCH_BYTES || lastWindow < liveFromWindow) return NOWHERE;
+        if (offset + batch.length >= CHUNK_BYTES) beginChunk(liveFromWindow);
+        int slot = slotOf(lastChunk), at = offset;
+        System.arraycopy(batch, 0, chunks[slot], at, batch.length);
+        lastWindows[slot] = Math.max(lastWindows[slot], lastWindow);
+        offset += batch.length;
+        return lastChunk << CHUNK_SHIFT | (long) at << OFFSET_SHIFT | batch.length;
     }
 
-    void evictBefore(long window) {
-        while (!entries.isEmpty() && entries.peek().label().lastWindow() < window) evictOldest();
+    boolean has(long address) {
+        return address >> CHUNK_SHIFT >= firstChunk;
     }
 
-    private void evictOldest() {
-        Entry entry = entries.remove();
-        bytes -= Objects.requireNonNull(entry.cached).length;
-        entry.cached = null;
+    byte[] get(long address) {
+        int at = (int) (address >> OFFSET_SHIFT) & (CHUNK_BYTES - 1);
+        return Arrays.copyOfRange(chunks[slotOf(address >> CHUNK_SHIFT)], at, at + ((int) address & LENGTH_MASK));
+    }
+
+    /** Takes the oldest chunk if it must or may, and lets a second one go if that is over too. */
+    private void beginChunk(long liveFromWindow) {
+        boolean isFull = lastChunk - firstChunk + 1 == MOST_CHUNKS;
+        byte[] chunk = isFull || oldestIsOver(liveFromWindow) ? takeOldest() : new byte[CHUNK_BYTES];
+        if (oldestIsOver(liveFromWindow - 1)) takeOldest();
+        chunks[slotOf(++lastChunk)] = chunk;
+        lastWindows[slotOf(lastChunk)] = 0;
+        offset = 0;
+    }
+
+    private boolean oldestIsOver(long window) {
+        return firstChunk <= lastChunk && lastWindows[slotOf(firstChunk)] < window;
+    }
+
+    private byte[] takeOldest() {
+        byte[] chunk = chunks[slotOf(firstChunk)];
+        chunks[slotOf(firstChunk++)] = NONE;
+        return chunk;
+    }
+
+    private static int slotOf(long chunk) {
+        return (int) (chunk % MOST_CHUNKS);
     }
 }

@@ -221,7 +221,7 @@ public final class Log {
         return active.end - bytes.length;
     }
 
-    Entry append(Label label, Content content, boolean isNew) {
+    Entry append(Label label, Content content, boolean isNew, long cachedAt) {
         var type = content.isWhole() ? Segment.RecordType.ENTRY : Segment.RecordType.PIECED_ENTRY;
         label.write(head.clear().u8(type.ordinal()));
         if (!content.isWhole()) content.write(head);
@@ -230,7 +230,7 @@ public final class Log {
         active.index(label, position, isNew);
         if (!content.isWhole()) active.borrow(label, content);
         writtenBytes += active.indexBytes - indexBefore;
-        return new Entry(label, active, position);
+        return new Entry(label, active, position, cachedAt);
     }
 
     void append(Frontiers progress) {

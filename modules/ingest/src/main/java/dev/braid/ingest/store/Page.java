@@ -1,5 +1,8 @@
 package dev.braid.ingest.store;
 
+import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
@@ -17,20 +20,8 @@ public final class Page {
 
     private static final long SLICE_MILLIS = WINDOWS * Windows.LENGTH_MILLIS / SLICES;
 
-    private static final int ENTRY_BYTES = 175;
+    private static final int ENTRY_BYTES = 120;
     private static final int OUTLINED_LATE_RECORDS = 8192;
-
-    private static final class SourceRecords {
-        final List<Label> labels = new ArrayList<>(4);
-        long until;
-
-        /** A source that sends in order is answered without a search. */
-        boolean anyOverlaps(Label label) {
-            if (label.from() >= until) return false;
-            for (int i = labels.size() - 1; i >= 0; i--) if (labels.get(i).overlaps(label)) return true;
-            return false;
-        }
-    }
 
     final EntryTable entries;
     final List<Digest> endorsements = new ArrayList<>();
@@ -47,9 +38,10 @@ public final class Page {
     boolean hasGrownLate;
 
     private final long firstWindow;
-    private final List<List<Entry>> batchesByWindow = new ArrayList<>(WINDOWS);
+    /** The places of each window's batches. */
+private final IntList[] batchesByWindow = new IntList[WINDOWS];
 
-    private final Map<Object, SourceRecords> bySource = new HashMap<>();
+    private final Rivalries rivalries;
 
     /** Whether any two records of one source overlap. */
     boolean hasOverlaps;
@@ -57,7 +49,8 @@ public final class Page {
     Page(long number, long salt) {
         entries = new EntryTable(salt);
         firstWindow = number * WINDOWS;
-        for (int i = 0; i < WINDOWS; i++) batchesByWindow.add(new ArrayList<>());
+        rivalries = new Rivalries(entries, salt);
+ Arrays.setAll(batchesByWindow, _ -> new IntArrayList());
     }
 
     public static long of(long window) {
@@ -109,36 +102,30 @@ public final class Page {
 
     void put(Entry entry) {
         Label label = entry.label();
-        Entry replaced = entries.put(entry);
-        if (replaced == null) sliceSums[slice(of(firstWindow), label)] += weight(label);
-        if (replaced == null && Label.hasSource(label.kind()) && label.mayHaveRivals()) file(label);
-        if (replaced == null && label.kind() == Label.Kind.ENDORSEMENT) endorsements.add(label.key());
-        if (replaced == null && label.kind() == Label.Kind.MENTION)
-            mentions.computeIfAbsent(Mention.of(label).batch(), _ -> new ArrayList<>(1))
-                    .add(label);
-        if (label.kind() != Label.Kind.BATCH) return;
-        long last = Math.min(label.lastWindow(), firstWindow + WINDOWS - 1);
-        for (long window = Math.max(label.firstWindow(), firstWindow); window <= last; window++) {
-            List<Entry> batches = batchesIn(window);
-            if (replaced == null) batches.add(entry);
-            else batches.set(batches.lastIndexOf(replaced), entry);
+        int size = entries.size();
+        // A record that replaces another differs only in its marks and its place on disk.
+        if (entries.put(entry) < size) return;
+        sliceSums[slice(of(firstWindow), label)] += weight(label);
+        if (Label.hasSource(label.kind()) && label.mayHaveRivals())
+            hasOverlaps = rivalries.file(label, size) || hasOverlaps || (isOutline() && omitted.overlaps(label));
+        switch (label.kind()) {
+            case ENDORSEMENT -> endorsements.add(label.key());
+            case MENTION -> mentions.computeIfAbsent(Mention.of(label).batch(), _ -> new ArrayList<>(1)).add(label);
+            case BATCH -> {
+                long last = Math.min(label.lastWindow(), firstWindow + WINDOWS - 1);
+                for (long window = Math.max(label.firstWindow(), firstWindow); window <= last; window++)
+                    batchesByWindow[(int) (window - firstWindow)].add(size);
+            }
+            case SEAL, VOTE, DISPUTE -> {}
         }
     }
 
     List<Entry> batchesIn(long window) {
-        return batchesByWindow.get((int) (window - firstWindow));
+        return entries.at(batchesByWindow[(int) (window - firstWindow)]);
     }
 
-    /** The source's records, or none if none of them overlaps this one. */
-    List<Label> recordsAround(Label label) {
-        SourceRecords records = bySource.get(label.rivalry());
-        return records != null && records.anyOverlaps(label) ? records.labels : List.of();
-    }
-
-    private void file(Label label) {
-        SourceRecords records = bySource.computeIfAbsent(label.rivalry(), _ -> new SourceRecords());
-        hasOverlaps = hasOverlaps || records.anyOverlaps(label) || (isOutline() && omitted.overlaps(label));
-        records.labels.add(label);
-        records.until = Math.max(records.until, label.until());
+    /** The source's records that overlap this one, in the order of the log. */
+    List<Entry> recordsAround(Label label) {
+        return rivalries.overlapping(label);
     }
 }

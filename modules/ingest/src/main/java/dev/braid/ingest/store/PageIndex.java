@@ -42,6 +42,8 @@ final class PageIndex {
     private long shrunkPages;
     private long hotNumber;
     private @Nullable Page hot;
+ private long lastLocated;
+ private @Nullable Location lastLocation;
 
     PageIndex(OpenSegments openSegments, LongSupplier salt, Runnable onDamage) {
         this.openSegments = openSegments;
@@ -61,11 +63,11 @@ final class PageIndex {
     void add(Entry entry, boolean isNew) {
         Label label = entry.label();
         for (long number = Page.of(label.firstWindow()); number <= Page.of(label.lastWindow()); number++) {
-            Location location = locations.computeIfAbsent(number, _ -> new Location());
+            Location location = locationOf(number);
             if (location.parts.isEmpty() || location.parts.getLast().segment.number != entry.segment.number)
                 location.parts.add(Objects.requireNonNull(entry.segment.parts.get(number)));
             if (isNew) location.keySum += Page.weight(label);
-            Page page = pages.get(number);
+            Page page = number == hotNumber && hot != null ? hot : pages.get(number);
             if (page != null) {
                 page.put(entry);
                 page.hasGrownLate |= number < firstLivePage;
@@ -74,6 +76,13 @@ final class PageIndex {
                 else outline.put(entry);
             }
         }
+    }
+
+    /** A day's log has ten thousand pages, and nearly every entry goes to the same one as the last. */
+    private Location locationOf(long number) {
+        if (lastLocation == null || number != lastLocated) lastLocation = locations.computeIfAbsent(number, _ -> new Location());
+        lastLocated = number;
+        return lastLocation;
     }
 
     boolean contains(long number) {
@@ -101,8 +110,8 @@ final class PageIndex {
         return (page.omitted.mayHave(key) ? load(number) : page).entries.get(key);
     }
 
-    /** The records of a label's source in a page, or none if none of them overlaps it. */
-    List<Label> recordsAround(long number, Label label) {
+    /** The records of a label's source in a page that overlap it. */
+    List<Entry> recordsAround(long number, Label label) {
         Page page = loadOutline(number);
         return (page.isOutline() && page.omitted.overlaps(label) ? load(number) : page).recordsAround(label);
     }
@@ -141,6 +150,7 @@ final class PageIndex {
 
     void dropBefore(long number) {
         locations.headMap(number).clear();
+ lastLocation = null;
         pages.headMap(number).clear();
         outlines.headMap(number).clear();
         hot = null;

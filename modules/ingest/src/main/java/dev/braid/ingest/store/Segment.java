@@ -187,7 +187,7 @@ final class Segment {
             int position = in.bounded(Integer.MAX_VALUE);
             Label label = Label.read(in);
             SourceId source = sources.computeIfAbsent(label.source(), first -> first);
-            sink.accept(new Entry(label.with(source, label.marks()), this, position));
+            sink.accept(new Entry(label.with(source, label.marks()), this, position, ContentCache.NOWHERE));
         }
         return true;
     }

@@ -34,7 +34,7 @@ public final class Store {
     private final Log log;
     private final Pieces pieces;
     /** What {@link #preload} has read, while it is being used. */
-    private final IdentityHashMap<Entry, Content> preloaded = new IdentityHashMap<>();
+    private final Map<Entry, Content> preloaded = new HashMap<>();
 
     private final List<Segment> segments = new ArrayList<>();
     private final OpenSegments openSegments = new OpenSegments();
@@ -151,17 +151,15 @@ public final class Store {
         else if (isBatch && content.isWhole() && content.isLarge()) content = pieces.cut(content.head(), label);
         if (!content.isWhole()) for (Piece piece : content.pieces()) pieces.keep(piece, label);
         boolean isNew = find(label.firstWindow(), label.key()) == null;
-        Entry entry = log.append(label, content, isNew);
+        boolean isSmallBatch = isBatch && content.isWhole();
+ long cachedAt = isSmallBatch ? cache.add(content.head(), label.lastWindow(), liveFromWindow) : ContentCache.NOWHERE;
+        Entry entry = log.append(label, content, isNew, cachedAt);
         followRoll();
         index.add(entry, isNew);
         if (!isNew) damaged.remove(label.key());
         if (label.kind() == Label.Kind.SEAL) sealsAdded++;
-        if (isBatch && content.isWhole()) {
-            byte[] bytes = content.head();
-            if (label.lastWindow() >= liveFromWindow) cache.add(entry, bytes);
-            boolean mayBeLate = label.marks().ownFrom() > label.firstWindow();
-            if (mayBeLate) pieces.remember(label.key(), bytes, log.active().end - bytes.length);
-        }
+        boolean mayBeLate = label.marks().ownFrom() > label.firstWindow();
+        if (isSmallBatch && mayBeLate) pieces.remember(label.key(), content.head(), log.active().end - content.size());
         return entry;
     }
 
@@ -230,9 +228,10 @@ public final class Store {
         long first = Page.of(label.firstWindow());
         for (long page = first; page <= Page.of(label.lastWindow()); page++) {
             if (page > first && !index.contains(page)) continue;
-            for (Label other : index.recordsAround(page, label)) {
+            for (Entry entry : index.recordsAround(page, label)) {
+ Label other = entry.label();
                 boolean seen = page > first && Page.of(other.firstWindow()) < page;
-                if (seen || !other.overlaps(label) || other.key().equals(label.key())) continue;
+                if (seen || other.key().equals(label.key())) continue;
                 if (found.isEmpty()) found = new ArrayList<>();
                 found.add(other);
             }
@@ -243,9 +242,10 @@ public final class Store {
     /** Whether a stored batch came before all that overlap it. A record that replaces another keeps that one's place. */
     public boolean comesFirst(Label batch) {
         for (long page = Page.of(batch.firstWindow()); page <= Page.of(batch.lastWindow()); page++)
-            for (Label other : index.recordsAround(page, batch)) {
+            for (Entry entry : index.recordsAround(page, batch)) {
+ Label other = entry.label();
                 if (other.key().equals(batch.key())) break;
-                if (other.kind() == Label.Kind.BATCH && other.overlaps(batch)) return false;
+                if (other.kind() == Label.Kind.BATCH) return false;
             }
         return true;
     }
@@ -313,7 +313,7 @@ public final class Store {
 
     /** An entry's content, or null if it is damaged. A large batch's pieces are checked only by {@link #preload}. */
     public @Nullable Content content(Entry entry) {
-        if (entry.cached != null) return Content.of(entry.cached);
+        if (cache.has(entry.cachedAt)) return Content.of(cache.get(entry.cachedAt));
         if (isDamaged(entry.label().key())) return null;
         if (preloaded.get(entry) instanceof Content content) return content;
         Content content = log.pending(entry.segment.salt, entry.position) instanceof WireReader record
@@ -373,7 +373,7 @@ public final class Store {
     public void preload(List<Entry> entries, long maxBytes, Loop.Priority priority, Runnable use) {
         var cold = new ArrayList<Entry>();
         for (Entry entry : entries) {
-            if (entry.cached != null) continue;
+            if (cache.has(entry.cachedAt)) continue;
             Label label = entry.label();
             if (log.pending(entry.segment.salt, entry.position) == null) {
                 if (label.kind() == Label.Kind.BATCH || label.lastWindow() < liveFromWindow) cold.add(entry);
@@ -440,7 +440,6 @@ public final class Store {
     /** Lets go of what belongs to earlier windows. */
     public void liveFrom(long window) {
         liveFromWindow = window;
-        cache.evictBefore(window);
         index.liveFrom(Page.of(window));
     }
 

@@ -23,11 +23,13 @@ class EntryTableTest {
         for (int position = 0; position < 20_000; position++) {
             // Keys come again, and some differ only in the half that is not hashed.
             var key = new Digest(random.nextInt(3), new SplittableRandom(random.nextInt(4000)).nextLong());
-            var label =
-                    new Label(Label.Kind.BATCH, key, SourceId.NONE, 0, 0, false, Label.Era.PRESENT, null, Marks.NONE);
-            var entry = new Entry(label, segment, position);
-            assertThat(table.get(key)).isSameAs(model.get(key));
-            assertThat(table.put(entry)).isSameAs(model.put(key, entry));
+            long from = random.nextLong(1L << 50);
+            var label = new Label(Label.Kind.values()[position % 6], key, new SourceId("s", "p" + position % 7), from,
+                from + random.nextLong(Label.MAX_SPAN_MILLIS + 1), random.nextBoolean(), Label.Era.values()[random.nextInt(3)],
+                random.nextBoolean() ? key : null, new Marks(position, 1, 2));
+            var entry = new Entry(label, segment, position * 100_000, position);
+            assertThat(table.get(key)).isEqualTo(model.put(key, entry));
+            assertThat(table.at(table.put(entry))).isEqualTo(entry).returns(label, Entry::label);
         }
         assertThat(table.values()).isEqualTo(new ArrayList<>(model.values()));
     }

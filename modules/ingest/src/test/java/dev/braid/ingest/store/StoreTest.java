@@ -75,7 +75,7 @@ class StoreTest {
         new Random(1).nextBytes(bytes);
         Label label = label("a", 0, "whole");
         assertThat(store.log().hasRoomForBatch(2 * bytes.length)).isTrue();
-        store.log().append(label, Content.of(bytes), true);
+        store.log().append(label, Content.of(bytes), true, ContentCache.NOWHERE);
         sync();
         machine.kill();
         machine.start();
