@@ -27,8 +27,22 @@ No version counts that trio among its own. So suspensions, `leave_out_after` and
 
 - **A deletion carries the order of the row that it saw,** and wins the tie. With a new number, it could remove a row that was inserted between its read and its write, and that its condition doesn't match.
 - **A late try keeps its number,** and moves only to a later window. My first version read again and renumbered, so a request that its client had given up on could overwrite what the client did next.
-  One that has not yet read still can, for up to 30 s; an idempotency key would end that.
 - **`INSERT` has a parser of its own,** for constants only. Calcite takes seconds for a large `VALUES`, and has to be loaded first.
+
+## A request that was held up
+
+One that had yet to read, say at a node that was cut off, took the next number up to 30 s later, and overwrote what its client had done since.
+
+| Option | Verdict |
+| --- | --- |
+| An idempotency key | It helps only a client that sends one, and never gives up. |
+| Drop a request whose client has hung up | After a cut, the node hears its trio before it hears that. |
+| Refuse any request that has waited for a second | Every large load, and every change during a failover, would fail. |
+| Read again, and refuse if its rows have changed | A change that is between its read and its save is missed, and loses. |
+| **Number it by when it arrived,** on the trio's clock | Chosen. The node measures only how long ago that was. |
+
+The number still follows all saved ones up to 750 ms later, so requests that race need no good clock. If a saved change to one of its keys lies beyond that, the request is refused, and not quietly overridden.
+So a wrong clock can cause a refusal, but can't swap two acknowledged changes. The price is that a slow `DELETE` of rows that others keep changing is refused each time.
 
 ## Figures
 

@@ -41,6 +41,13 @@ public final class SameRows {
         return true;
     }
 
+    /** Equal for rows that have the same values in these columns. */
+    public static Digest digestOf(Rows rows, int row, List<Integer> columns) {
+        var out = new WireWriter();
+        for (int column : columns) write(rows.column(column), row, out);
+        return Digest.of(out.array(), 0, out.size());
+    }
+
     private static boolean skipTo(Digest wanted, Iterator<Digest> sorted) {
         while (sorted.hasNext()) if (sorted.next().equals(wanted)) return true;
         return false;

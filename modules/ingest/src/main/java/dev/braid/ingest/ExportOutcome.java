@@ -27,6 +27,11 @@ public sealed interface ExportOutcome {
         default long sealedBefore() {
             return Long.MAX_VALUE;
         }
+
+        /** What the site's clock showed as the export was handed out. */
+        default long siteMillis() {
+            return Long.MAX_VALUE;
+        }
     }
 
     /** This node can't yet vouch for the whole range. */

@@ -10,6 +10,7 @@ final class JoinedExport implements ExportOutcome.Pages {
     private final ArrayDeque<ExportOutcome.Pages> parts = new ArrayDeque<>();
 
     private long sealedBefore = Long.MAX_VALUE;
+    private long siteMillis = Long.MAX_VALUE;
 
     /** The latest start among the parts that lack some of the range, or 0. */
     private long oldestWindow;
@@ -45,11 +46,17 @@ final class JoinedExport implements ExportOutcome.Pages {
         return sealedBefore;
     }
 
+    @Override
+    public long siteMillis() {
+        return siteMillis;
+    }
+
     private void openRest(Iterator<Consumer<Consumer<ExportOutcome>>> openers, Consumer<ExportOutcome> reply) {
         openers.next().accept(outcome -> {
             if (outcome instanceof ExportOutcome.Gone(long oldest)) oldestWindow = Math.max(oldestWindow, oldest);
             else if (outcome instanceof ExportOutcome.Pages pages) {
                 parts.add(pages);
+                siteMillis = pages.siteMillis();
                 sealedBefore = Math.min(sealedBefore, pages.sealedBefore());
             } else if (oldestWindow == 0) {
                 reply.accept(outcome);

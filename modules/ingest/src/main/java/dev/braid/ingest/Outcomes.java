@@ -12,7 +12,8 @@ import java.util.function.LongFunction;
 
 /** The wire forms of answers to forwarded requests. */
 final class Outcomes {
-    private record RemotePages(ExportOutcome.Pages pages, long sealedBefore) implements ExportOutcome.Pages {
+    private record RemotePages(ExportOutcome.Pages pages, long sealedBefore, long siteMillis)
+            implements ExportOutcome.Pages {
         @Override
         public void next(Consumer<List<ExportOutcome.SavedBatch>> page, Consumer<String> failed) {
             pages.next(page, failed);
@@ -55,7 +56,8 @@ final class Outcomes {
     static WireWriter write(ExportOutcome outcome, long id) {
         var out = new WireWriter(32);
         return switch (outcome) {
-            case ExportOutcome.Pages pages -> out.u8(0).i64(id).i64(pages.sealedBefore());
+            case ExportOutcome.Pages pages ->
+                out.u8(0).i64(id).i64(pages.sealedBefore()).i64(pages.siteMillis());
             case ExportOutcome.NotYet(var reason) -> out.u8(1).text(reason);
             case ExportOutcome.Gone(long oldest) -> out.u8(2).varint(oldest);
         };
@@ -63,7 +65,7 @@ final class Outcomes {
 
     static ExportOutcome readExport(WireReader in, LongFunction<ExportOutcome.Pages> pages) {
         return switch (in.bounded(2)) {
-            case 0 -> new RemotePages(pages.apply(in.i64()), in.i64());
+            case 0 -> new RemotePages(pages.apply(in.i64()), in.i64(), in.i64());
             case 1 -> new ExportOutcome.NotYet(in.text());
             default -> new ExportOutcome.Gone(in.varint());
         };

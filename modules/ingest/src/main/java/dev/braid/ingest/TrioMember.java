@@ -200,7 +200,8 @@ final class TrioMember implements Peer.Handler {
         intake = new Intake(loop, pulse, disputes, peers, store, ledger, roster, admission, history, receipts);
         stamper = new Stamper(loop, store, peers, ledger, fetcher);
         sealed = new SealedWindows(platform.loop(), store, ledger, fetcher, arrivals);
-        exports = new Exports(loop, pulse, store, ledger, history, receipts, lateness, disputes, sealed, arrivals);
+        exports =
+                new Exports(loop, pulse, peers, store, ledger, history, receipts, lateness, disputes, sealed, arrivals);
         pages = new PageServer(store);
         retention = new Retention(admission, store, ledger, sealed);
         scrubber = new Scrubber(loop, store);

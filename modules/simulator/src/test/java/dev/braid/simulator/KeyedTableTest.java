@@ -20,6 +20,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -259,10 +260,43 @@ class KeyedTableTest extends TableScenario {
     @ParameterizedTest
     @MethodSource("seeds")
     void changesKeepTheirOrderThroughStorms(long seed) {
+        writeThroughAStorm(seed, Duration.ofSeconds(31));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aChangeThatItsClientGaveUpOnUndoesNoLaterOne(long seed) {
+        writeThroughAStorm(seed, Duration.ofSeconds(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"INSERT INTO owners VALUES (1, 11)", "DELETE FROM owners"})
+    void aChangeThatWaitedAtANodeThatWasCutOffUndoesNoLaterOne(String heldUp) {
+        startScript(OWNERS + ALL_ROWS, PLANNER);
+        NodeId cutOff = cluster.topology.tableTrio().members().getLast();
+        change(cutOff.name(), "INSERT INTO owners VALUES (1, 10)");
+        Predicate<Machine> itself = cluster.machine(cutOff)::equals;
+        Runnable heal = world.network().cut(itself, itself.negate());
+        var request = new Control.Request("POST", List.of("sql"), Map.of(), heldUp.getBytes(StandardCharsets.UTF_8));
+        var statuses = new ArrayList<Integer>();
+        cluster.machine(cutOff)
+                .run(() -> cluster.running(cutOff)
+                        .member()
+                        .control()
+                        .handle(request, reply -> statuses.add(reply.status())));
+        world.runFor(Duration.ofSeconds(1));
+        change(cluster.topology.tableTrio().members().getFirst().name(), "INSERT INTO owners VALUES (1, 12)");
+        heal.run();
+        world.runFor(Duration.ofSeconds(30));
+        assertThat(rowsOf("owners")).contains("{\"k\":1,\"v\":12}");
+        assertThat(statuses).containsExactly(503);
+    }
+
+    private void writeThroughAStorm(long seed, Duration patience) {
         var random = new Random(seed);
         for (int skipped = 0; skipped < seed % 1000; skipped++) world.forkRandom();
         startScript(OWNERS + ALL_ROWS, PLANNER);
-        var writer = new Writer(random);
+        var writer = new Writer(random, patience);
         writer.next();
 
         var nemesis = new Nemesis(cluster, _ -> true);
@@ -299,8 +333,10 @@ class KeyedTableTest extends TableScenario {
         final Set<Integer> unanswered = new HashSet<>();
         private final TreeMap<Integer, Integer> rows = new TreeMap<>();
         private final Random random;
+        private final Duration patience;
 
-        Writer(Random random) {
+        Writer(Random random, Duration patience) {
+            this.patience = patience;
             this.random = random;
         }
 
@@ -333,8 +369,7 @@ class KeyedTableTest extends TableScenario {
                 return;
             }
 
-            // With no answer, a change may take effect for as long as a node works on a request.
-            world.after(Duration.ofSeconds(31), again);
+            world.after(patience, again);
             running.loop()
                     .schedule(
                             0,

@@ -27,10 +27,18 @@ import org.jspecify.annotations.Nullable;
  * {@linkplain #readsRows reads that}. One thread at a time, and not the loop. See journal/keyed-tables.md.
  */
 public final class TableEdit implements TableView {
-    /** A number begins with its window, so a writer need only look at the windows that are still open. */
-    private static final int WINDOW_SHIFT = 30;
 
     private static final String SOURCE = "sql";
+
+    /** A request that arrived later has changed one of the same rows already. */
+    public static final class OvertakenException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        private OvertakenException() {
+            super(
+                    "this request was held up, and a later one has changed the same rows. Send it again if it should still apply");
+        }
+    }
 
     final TableDefinition table;
 
@@ -40,17 +48,18 @@ public final class TableEdit implements TableView {
     private final SiteRunner runner;
     private final List<byte[]> frames = new ArrayList<>();
     private final Rows changes;
-    private long number;
+    private final ChangeOrder changeOrder;
     private @Nullable Rows found;
 
-    /** The changes will be of this window. {@code writer} tells them from others that are made at the same time.
+    /** The changes will be of this window, which must not end before their request arrived by the table trio's clock.
+     * {@code writer} tells them from others that are made at the same time.
      * Reading the table may take {@code roomBytes} of the heap. */
-    public TableEdit(TableDefinition table, long window, long writer, long roomBytes) {
+    public TableEdit(TableDefinition table, long window, long arrivedMillis, long writer, long roomBytes) {
         this.roomBytes = roomBytes;
         this.table = table;
         this.window = window;
         this.writer = writer;
-        number = window << WINDOW_SHIFT;
+        changeOrder = new ChangeOrder(table, arrivedMillis);
         changes = new Rows(table.changes());
         runner = Engine.compileUnreplicated(table.plan())
                 .siteRunner(LatestTable.of(table.plan()).getFirst().siteStage(), "", "");
@@ -65,12 +74,11 @@ public final class TableEdit implements TableView {
         frames.add(frame);
     }
 
-    /** Takes a saved batch of that window or a later one. These changes will count after it. */
+    /** Takes a saved batch. It needs all from that window on, and from that of the arrival. */
     public void addSaved(Batch batch) {
         var saved = new Rows(table.changes());
         batch.appendTo(saved);
-        for (int row = 0; row < saved.size(); row++)
-            number = Math.max(number, saved.longs(TableDefinition.NUMBER).get(row) + 1);
+        changeOrder.follow(saved);
         frames.add(frameOf(batch));
     }
 
@@ -95,7 +103,9 @@ public final class TableEdit implements TableView {
     <T> T wholeOrNothing(Supplier<T> statements) {
         int before = changes.size();
         try {
-            return statements.get();
+            T result = statements.get();
+            if (changeOrder.isOvertaken(changes, before)) throw new OvertakenException();
+            return result;
         } catch (RuntimeException e) {
             changes.truncate(before);
             throw e;
@@ -129,7 +139,7 @@ public final class TableEdit implements TableView {
     private Batch batchOf(Rows some) {
         long start = Windows.startMillis(window);
         return Batch.of(SOURCE, start, start + 1, true, some)
-                .asOneOff(new OneOff(OneOff.Timing.GIVEN, new Digest(writer, number)));
+                .asOneOff(new OneOff(OneOff.Timing.GIVEN, new Digest(writer, changeOrder.number())));
     }
 
     /** The table after the statements so far. */
@@ -172,7 +182,7 @@ public final class TableEdit implements TableView {
 
     private void insert(Rows rows) {
         for (int row = 0; row < rows.size(); row++) {
-            begin(changes, number, writer, -changes.size(), true);
+            begin(changes, changeOrder.number(), writer, -changes.size(), true);
             for (int column = 0; column < table.columns().size(); column++)
                 changes.column(TableDefinition.FIRST_COLUMN + column).addFrom(rows.column(column), row);
         }

@@ -87,7 +87,8 @@ public final class Api {
     }
 
     private Call call(long id, Control.Request request, Consumer<Control.Response> reply) {
-        return new Call(id, request, reply, context.loop().nanos() + Seconds.nanos(CHANGE_SECONDS));
+        long now = context.loop().nanos();
+        return new Call(id, request, reply, now, now + Seconds.nanos(CHANGE_SECONDS));
     }
 
     public void handle(Control.Request request, Consumer<Control.Response> reply) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id the same each time that another node sends it, or {@link #LOCAL}
  */
-record Call(long id, Control.Request request, Consumer<Control.Response> reply, long deadlineNanos) {
+record Call(long id, Control.Request request, Consumer<Control.Response> reply, long arrivedNanos, long deadlineNanos) {
     /** For a request that came to this node, and ends with it. */
     static final long LOCAL = 0;
 

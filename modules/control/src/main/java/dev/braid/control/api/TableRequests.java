@@ -281,6 +281,7 @@ final class TableRequests {
                 edit.changes(),
                 call.caller(),
                 call.request().body().length,
+                call.arrivedNanos(),
                 call.deadlineNanos(),
                 outcome -> call.attempt(() -> {
                     switch (outcome) {

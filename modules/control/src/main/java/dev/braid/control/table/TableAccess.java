@@ -42,6 +42,7 @@ public final class TableAccess {
             List<TableChange> changes,
             Caller caller,
             int bytes,
+            long arrivedNanos,
             long deadlineNanos,
             Consumer<Outcome> reply) {
         boolean isRead() {
@@ -74,6 +75,7 @@ public final class TableAccess {
             List<TableChange> changes,
             Caller caller,
             int bytes,
+            long arrivedNanos,
             long deadlineNanos,
             Consumer<Outcome> reply) {
         if (waiting.size() >= MOST_WAITING
@@ -82,13 +84,13 @@ public final class TableAccess {
                     429, "too many changes to tables are waiting here; nothing was changed, so try again shortly")));
             return;
         }
-        waiting.add(new Request(table, changes, caller, bytes, deadlineNanos, reply));
+        waiting.add(new Request(table, changes, caller, bytes, arrivedNanos, deadlineNanos, reply));
         next();
     }
 
     /** It sees every change that was acknowledged before. */
     public void read(KeyedTable table, Caller caller, long deadlineNanos, Consumer<Outcome> reply) {
-        change(table, List.of(), caller, 0, deadlineNanos, reply);
+        change(table, List.of(), caller, 0, node.loop().nanos(), deadlineNanos, reply);
     }
 
     /** One at a time, since each may hold a whole table. */

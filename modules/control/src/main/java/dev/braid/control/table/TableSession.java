@@ -22,9 +22,9 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * One read of a table with a primary key, and the changes that follow from it. It reads the batches of the open windows from the table
- * trio, which has every acknowledged one, and numbers its own after them. No clock and no leader decides the order. A batch that turns out
- * late counts nowhere, and is sent again for a later window. It keeps its number, so it can't undo what was done since its read.
+ * One read of a table with a primary key, and the changes that follow from it. It reads the batches since its first request arrived from the
+ * table trio, which has every acknowledged one, and numbers its own by those and that time. A batch that turns out late counts nowhere, and is
+ * sent again for a later window. It keeps its number, so it can't undo what was done since.
  */
 final class TableSession {
     private static final long RETRY_NANOS = Seconds.nanos(0.1);
@@ -44,11 +44,15 @@ final class TableSession {
     private final KeyedTable table;
     private final List<TableAccess.Request> requests;
     private final boolean wantsRows;
+    private final long arrivedNanos;
     private final Consumer<List<TableAccess.Outcome>> reply;
     private final Loop.Timer timeout;
     private Runnable cancelFetch = () -> {};
     private String trouble = "it does not answer";
+    /** The first window that is open, or nearly so. */
     private long readFrom;
+    /** When the first request arrived, by the trio's clock once that has answered. */
+    private long arrivedMillis;
 
     /** What each request gets once the batch is saved. Empty until that has been computed. */
     private List<TableAccess.Outcome> outcomes = List.of();
@@ -68,7 +72,12 @@ final class TableSession {
         this.requests = requests;
         wantsRows = requests.getFirst().isRead();
         this.reply = reply;
-        readFrom = Math.max(table.table().firstWindow(), present() - 1);
+        arrivedNanos = requests.stream()
+                .mapToLong(TableAccess.Request::arrivedNanos)
+                .min()
+                .orElseThrow();
+        arrivedMillis = arrivalBy(node.loop().wallMillis());
+        readFrom = Math.max(table.table().firstWindow(), Windows.of(node.loop().wallMillis()) - 1);
         timeout = node.loop()
                 .schedule(
                         Math.min(deadlineNanos - node.loop().nanos(), wantsRows ? READ_PATIENCE_NANOS : PATIENCE_NANOS),
@@ -76,20 +85,27 @@ final class TableSession {
         readOpenWindows();
     }
 
-    private long present() {
-        return Windows.of(node.loop().wallMillis());
+    private long arrivalBy(long nowMillis) {
+        long agoMillis = (node.loop().nanos() - arrivedNanos) / 1_000_000;
+        return Math.max(nowMillis - agoMillis, Windows.startMillis(table.table().firstWindow()));
     }
 
     private void readOpenWindows() {
         if (done) return;
-        node.ingest().export(Topology.TABLES, table.stream(), readFrom, Long.MAX_VALUE, false, outcome -> {
+        long first = Math.min(readFrom, Windows.of(arrivedMillis));
+        node.ingest().export(Topology.TABLES, table.stream(), first, Long.MAX_VALUE, false, outcome -> {
             switch (outcome) {
                 case ExportOutcome.NotYet(String reason) -> retry(reason, this::readOpenWindows);
-                case ExportOutcome.Gone(long oldest) -> readAgainFrom(oldest);
+                case ExportOutcome.Gone(long oldest) -> {
+                    arrivedMillis = Windows.startMillis(oldest);
+                    readAgainFrom(oldest);
+                }
                 case ExportOutcome.Pages pages -> {
                     long open = Math.max(pages.sealedBefore(), table.table().firstWindow());
-                    if (open < readFrom || open > readFrom + SLACK_WINDOWS) readAgainFrom(open);
-                    else readPages(pages, new ArrayList<>());
+                    arrivedMillis = Math.min(arrivalBy(pages.siteMillis()), Windows.endMillis(present(pages)) - 1);
+                    boolean hasAll = open >= readFrom && Windows.of(arrivedMillis) >= first;
+                    if (hasAll && open <= readFrom + SLACK_WINDOWS) readPages(pages, new ArrayList<>());
+                    else readAgainFrom(open);
                 }
             }
         });
@@ -106,15 +122,20 @@ final class TableSession {
                 page -> {
                     for (ExportOutcome.SavedBatch batch : page)
                         if (batch.lateWindows().isEmpty()) saved.add(batch.batch());
-                    if (page.isEmpty()) readEarlierRows(windowAfter(pages.sealedBefore(), saved), saved);
+                    if (page.isEmpty()) readEarlierRows(windowAfter(present(pages), saved), saved);
                     else readPages(pages, saved);
                 },
                 reason -> retry(reason, this::readOpenWindows));
     }
 
-    /** This node's clock only tells whether the first unsealed window has ended already. */
-    private long windowAfter(long sealedBefore, List<Batch> saved) {
-        long window = Math.max(table.table().firstWindow(), Math.clamp(present(), sealedBefore, sealedBefore + 1));
+    /** The trio's clock only tells whether the first unsealed window has ended already. */
+    private long present(ExportOutcome.Pages pages) {
+        long window = Math.clamp(Windows.of(pages.siteMillis()), pages.sealedBefore(), pages.sealedBefore() + 1);
+        return Math.max(table.table().firstWindow(), window);
+    }
+
+    private static long windowAfter(long present, List<Batch> saved) {
+        long window = present;
         for (Batch batch : saved) window = Math.max(window, Windows.of(batch.from()));
         return window;
     }
@@ -142,7 +163,7 @@ final class TableSession {
     /** Gives the step to take on the loop. */
     private Runnable edit(long window, long writer, List<byte[]> parts, List<Batch> saved) {
         try {
-            var edit = new TableEdit(table.definition(), window, writer, node.heapBytes() / HEAP_SHARE);
+            var edit = new TableEdit(table.definition(), window, arrivedMillis, writer, node.heapBytes() / HEAP_SHARE);
             parts.forEach(edit::addPart);
             saved.forEach(edit::addSaved);
             List<TableAccess.Outcome> computed = requests.stream()
@@ -154,6 +175,8 @@ final class TableSession {
                     413, "these changes take over " + (Batch.MAX_BYTES >> 20) + " MiB; make fewer at once"));
         } catch (QueryLimitException | MalformedException e) {
             return () -> fail(refusal(422, e));
+        } catch (Batch.Unreadable e) {
+            return () -> fail(refusal(503, e));
         }
     }
 
@@ -166,6 +189,8 @@ final class TableSession {
             return wantsRows
                     ? new TableAccess.Done(window + 1, List.of(), JsonRows.array(view.rows()))
                     : new TableAccess.Done(window + 1, view.applyAll(request.changes()), null);
+        } catch (TableEdit.OvertakenException e) {
+            return new TableAccess.Refused(refusal(503, e));
         } catch (TenantView.ForeignRowException e) {
             return new TableAccess.Refused(refusal(403, e));
         } catch (QueryLimitException | MalformedException e) {
@@ -211,7 +236,7 @@ final class TableSession {
         });
     }
 
-    /** A large batch may take longer to copy than a window lasts, so each further try aims further ahead. */
+    /** A further try of a large batch shares the pieces of the first. Each aims further ahead, for a trio that is far away. */
     private void saveLater(Batch batch, long openWindow) {
         Batch later = batch.stampedAt(Windows.startMillis(openWindow + leadWindows));
         leadWindows = Math.min(2 * leadWindows + 1, MOST_LEAD_WINDOWS);

@@ -5,6 +5,7 @@ import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.arrival.ArrivalIndex;
 import dev.braid.ingest.arrival.Arrivals;
 import dev.braid.ingest.copy.CopyReconciler;
+import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.recovery.HistoryMerge;
@@ -40,6 +41,7 @@ public final class Exports {
     private final Receipts receipts;
     private final Lateness lateness;
     private final Pulse pulse;
+    private final Peers peers;
     private final Disputes disputes;
     private final SealedWindows sealed;
     private final Arrivals arrivals;
@@ -47,6 +49,7 @@ public final class Exports {
     public Exports(
             Loop loop,
             Pulse pulse,
+            Peers peers,
             Store store,
             Ledger ledger,
             HistoryMerge history,
@@ -60,6 +63,7 @@ public final class Exports {
         this.disputes = disputes;
         this.loop = loop;
         this.pulse = pulse;
+        this.peers = peers;
         this.store = store;
         this.ledger = ledger;
         this.history = history;
@@ -148,6 +152,11 @@ public final class Exports {
         @Override
         public long sealedBefore() {
             return wholeBefore;
+        }
+
+        @Override
+        public long siteMillis() {
+            return peers.siteMillis();
         }
 
         @Override

@@ -1,7 +1,6 @@
 package dev.braid.ingest.store;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The newest small batches' bytes, since the site stages and the peers are about to ask for them. They lie one after another in chunks that
@@ -14,6 +13,7 @@ final class ContentCache {
 
     /** For a larger batch, reading the file costs no more than the two copies. */
     private static final int MOST_BATCH_BYTES = 8 << 10;
+
     private static final int CHUNK_BYTES = 64 << 10, MOST_CHUNKS = 384;
     /** A batch's address is its chunk's number, its offset and its length. */
     private static final int CHUNK_SHIFT = 30, OFFSET_SHIFT = 14, LENGTH_MASK = (1 << OFFSET_SHIFT) - 1;

@@ -10,7 +10,9 @@ public final class Entry {
     /** Where the {@link ContentCache} had the content, if ever. */
     final long cachedAt;
     /** Where it is filed: in the first of its pages, unless it was found by another. */
-    @Nullable EntryTable table;
+    @Nullable
+    EntryTable table;
+
     int place;
 
     Entry(Label label, Segment segment, int position, long cachedAt) {

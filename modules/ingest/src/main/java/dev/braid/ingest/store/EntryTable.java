@@ -16,8 +16,15 @@ final class EntryTable {
     private static final int CHUNK_SHIFT = 7, CHUNK_ENTRIES = 1 << CHUNK_SHIFT;
     /** An entry's numbers. The last has its position, span, kind, era and whether it is its source's last. */
     private static final int KEY_HIGH = 0, KEY_LOW = 1, FROM = 2, CACHED_AT = 3, REST = 4, NUMBERS = 5;
+
     private static final int SOURCE = 0, MARKS = 1, REQUEST = 2, SEGMENT = 3, REFERENCES = 4;
-    private static final int POSITION_SHIFT = 32, SPAN_SHIFT = 8, KIND_SHIFT = 4, KIND_MASK = 15, ERA_SHIFT = 1, ERA_MASK = 7, LAST = 1;
+    private static final int POSITION_SHIFT = 32,
+            SPAN_SHIFT = 8,
+            KIND_SHIFT = 4,
+            KIND_MASK = 15,
+            ERA_SHIFT = 1,
+            ERA_MASK = 7,
+            LAST = 1;
     private static final Label.Kind[] KINDS = Label.Kind.values();
     private static final Label.Era[] ERAS = Label.Era.values();
 
@@ -27,6 +34,7 @@ final class EntryTable {
     private long[][] numbers = new long[4][];
     /** Nearly all are to objects that many entries share. */
     private @Nullable Object[][] references = new Object[4][];
+
     private int size;
 
     /** The salt keeps a source from choosing batches whose keys crowd one slot. */
@@ -67,7 +75,11 @@ final class EntryTable {
                 ERAS[rest >> ERA_SHIFT & ERA_MASK],
                 (Digest) shared[sharedAt + REQUEST],
                 (Marks) shared[sharedAt + MARKS]);
-        var entry = new Entry(label, (Segment) shared[sharedAt + SEGMENT], (int) (its[at + REST] >> POSITION_SHIFT), its[at + CACHED_AT]);
+        var entry = new Entry(
+                label,
+                (Segment) shared[sharedAt + SEGMENT],
+                (int) (its[at + REST] >> POSITION_SHIFT),
+                its[at + CACHED_AT]);
         entry.table = this;
         entry.place = place;
         return entry;

@@ -1,12 +1,11 @@
 package dev.braid.ingest.store;
 
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +38,7 @@ public final class Page {
 
     private final long firstWindow;
     /** The places of each window's batches. */
-private final IntList[] batchesByWindow = new IntList[WINDOWS];
+    private final IntList[] batchesByWindow = new IntList[WINDOWS];
 
     private final Rivalries rivalries;
 
@@ -50,7 +49,7 @@ private final IntList[] batchesByWindow = new IntList[WINDOWS];
         entries = new EntryTable(salt);
         firstWindow = number * WINDOWS;
         rivalries = new Rivalries(entries, salt);
- Arrays.setAll(batchesByWindow, _ -> new IntArrayList());
+        Arrays.setAll(batchesByWindow, _ -> new IntArrayList());
     }
 
     public static long of(long window) {
@@ -110,7 +109,9 @@ private final IntList[] batchesByWindow = new IntList[WINDOWS];
             hasOverlaps = rivalries.file(label, size) || hasOverlaps || (isOutline() && omitted.overlaps(label));
         switch (label.kind()) {
             case ENDORSEMENT -> endorsements.add(label.key());
-            case MENTION -> mentions.computeIfAbsent(Mention.of(label).batch(), _ -> new ArrayList<>(1)).add(label);
+            case MENTION ->
+                mentions.computeIfAbsent(Mention.of(label).batch(), _ -> new ArrayList<>(1))
+                        .add(label);
             case BATCH -> {
                 long last = Math.min(label.lastWindow(), firstWindow + WINDOWS - 1);
                 for (long window = Math.max(label.firstWindow(), firstWindow); window <= last; window++)

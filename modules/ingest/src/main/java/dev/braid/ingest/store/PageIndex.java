@@ -42,8 +42,8 @@ final class PageIndex {
     private long shrunkPages;
     private long hotNumber;
     private @Nullable Page hot;
- private long lastLocated;
- private @Nullable Location lastLocation;
+    private long lastLocated;
+    private @Nullable Location lastLocation;
 
     PageIndex(OpenSegments openSegments, LongSupplier salt, Runnable onDamage) {
         this.openSegments = openSegments;
@@ -80,7 +80,8 @@ final class PageIndex {
 
     /** A day's log has ten thousand pages, and nearly every entry goes to the same one as the last. */
     private Location locationOf(long number) {
-        if (lastLocation == null || number != lastLocated) lastLocation = locations.computeIfAbsent(number, _ -> new Location());
+        if (lastLocation == null || number != lastLocated)
+            lastLocation = locations.computeIfAbsent(number, _ -> new Location());
         lastLocated = number;
         return lastLocation;
     }
@@ -150,7 +151,7 @@ final class PageIndex {
 
     void dropBefore(long number) {
         locations.headMap(number).clear();
- lastLocation = null;
+        lastLocation = null;
         pages.headMap(number).clear();
         outlines.headMap(number).clear();
         hot = null;

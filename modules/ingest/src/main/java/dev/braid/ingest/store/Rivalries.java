@@ -13,6 +13,7 @@ final class Rivalries {
     private final Slots newest = new Slots();
     /** By place: the one before it in its chain, and the latest end in the chain so far. */
     private final IntArrayList previous = new IntArrayList();
+
     private final LongArrayList reach = new LongArrayList();
 
     Rivalries(EntryTable entries, long salt) {
@@ -39,7 +40,9 @@ final class Rivalries {
     /** A source that sends in order is answered without a search. */
     private List<Entry> overlapping(Label label, int from) {
         List<Entry> found = List.of();
-        for (int place = from; place != Slots.NO_PLACE && reach.getLong(place) > label.from(); place = previous.getInt(place)) {
+        for (int place = from;
+                place != Slots.NO_PLACE && reach.getLong(place) > label.from();
+                place = previous.getInt(place)) {
             Entry other = entries.at(place);
             if (!other.label().overlaps(label) || !other.label().rivalry().equals(label.rivalry())) continue;
             if (found.isEmpty()) found = new ArrayList<>();

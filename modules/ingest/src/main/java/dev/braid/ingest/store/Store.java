@@ -13,7 +13,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -152,7 +151,8 @@ public final class Store {
         if (!content.isWhole()) for (Piece piece : content.pieces()) pieces.keep(piece, label);
         boolean isNew = find(label.firstWindow(), label.key()) == null;
         boolean isSmallBatch = isBatch && content.isWhole();
- long cachedAt = isSmallBatch ? cache.add(content.head(), label.lastWindow(), liveFromWindow) : ContentCache.NOWHERE;
+        long cachedAt =
+                isSmallBatch ? cache.add(content.head(), label.lastWindow(), liveFromWindow) : ContentCache.NOWHERE;
         Entry entry = log.append(label, content, isNew, cachedAt);
         followRoll();
         index.add(entry, isNew);
@@ -229,7 +229,7 @@ public final class Store {
         for (long page = first; page <= Page.of(label.lastWindow()); page++) {
             if (page > first && !index.contains(page)) continue;
             for (Entry entry : index.recordsAround(page, label)) {
- Label other = entry.label();
+                Label other = entry.label();
                 boolean seen = page > first && Page.of(other.firstWindow()) < page;
                 if (seen || other.key().equals(label.key())) continue;
                 if (found.isEmpty()) found = new ArrayList<>();
@@ -243,7 +243,7 @@ public final class Store {
     public boolean comesFirst(Label batch) {
         for (long page = Page.of(batch.firstWindow()); page <= Page.of(batch.lastWindow()); page++)
             for (Entry entry : index.recordsAround(page, batch)) {
- Label other = entry.label();
+                Label other = entry.label();
                 if (other.key().equals(batch.key())) break;
                 if (other.kind() == Label.Kind.BATCH) return false;
             }

@@ -24,9 +24,16 @@ class EntryTableTest {
             // Keys come again, and some differ only in the half that is not hashed.
             var key = new Digest(random.nextInt(3), new SplittableRandom(random.nextInt(4000)).nextLong());
             long from = random.nextLong(1L << 50);
-            var label = new Label(Label.Kind.values()[position % 6], key, new SourceId("s", "p" + position % 7), from,
-                from + random.nextLong(Label.MAX_SPAN_MILLIS + 1), random.nextBoolean(), Label.Era.values()[random.nextInt(3)],
-                random.nextBoolean() ? key : null, new Marks(position, 1, 2));
+            var label = new Label(
+                    Label.Kind.values()[position % 6],
+                    key,
+                    new SourceId("s", "p" + position % 7),
+                    from,
+                    from + random.nextLong(Label.MAX_SPAN_MILLIS + 1),
+                    random.nextBoolean(),
+                    Label.Era.values()[random.nextInt(3)],
+                    random.nextBoolean() ? key : null,
+                    new Marks(position, 1, 2));
             var entry = new Entry(label, segment, position * 100_000, position);
             assertThat(table.get(key)).isEqualTo(model.put(key, entry));
             assertThat(table.at(table.put(entry))).isEqualTo(entry).returns(label, Entry::label);

@@ -27,7 +27,18 @@ public record TableDefinition(String name, Schema columns, List<Integer> key, Qu
     /** Where a change has its {@link #ORDER}, whether it is live, and the table's columns. Its time comes first. */
     public static final int NUMBER = 1, LIVE = 4, FIRST_COLUMN = 5;
 
+    /** No change lands more than so many windows after the one in which it was numbered. */
+    public static final long MOST_DELAY_WINDOWS = 600;
+
+    /** A number begins with its window, so a writer need only look at the windows that are still open. */
+    private static final int WINDOW_SHIFT = 30;
+
     private static final String STREAM_PREFIX = "#";
+
+    /** The least number of a change that is made in a window. */
+    public static long firstNumber(long window) {
+        return window << WINDOW_SHIFT;
+    }
 
     /** What plans call a table's stream. No name in SQL can begin so. */
     public static String streamOf(String table) {
