@@ -76,7 +76,7 @@ export class Cluster {
   clock = new Clock();
 
   /** @type {Session} */
-  session = { name: '', role: '', read_token: '', node: '', other_gateways: [], server_time: 0 };
+  session = { name: '', role: '', tenant: null, read_token: '', node: '', other_gateways: [], server_time: 0 };
 
   /** @param {string} [token] */
   static async open(token) {
@@ -91,7 +91,15 @@ export class Cluster {
     return cluster;
   }
 
+  get isTenant() {
+    return this.session.tenant !== null;
+  }
+
   get mayWriteQueries() {
+    return this.mayChangeRows && !this.isTenant;
+  }
+
+  get mayChangeRows() {
     return ['analyst', 'admin'].includes(this.session.role);
   }
 

@@ -18,6 +18,7 @@ export function queriesView(app) {
   const { queries } = app;
   if (!queries) return html`<p class="placeholder">Loading…</p>`;
   const name = app.place.query || queries[0]?.name;
+  if (!name && app.cluster.isTenant) return html`<p class="placeholder">No query is shared with you yet.</p>`;
   if (!name) return html`<p class="placeholder">There is no query yet. <a href="#view=sql">Write one.</a></p>`;
   const query = queries.find((candidate) => candidate.name === name);
   return html`
@@ -44,7 +45,7 @@ function results(app, query) {
   const columns = columnsOf(query, result ? [result] : []);
   const rows = readable(result?.rows ?? [], columns).filter(rowFilter(app.place, columns));
   /** @type {Site[]} */
-  const sites = app.page('network', 60).value?.sites ?? [];
+  const sites = app.cluster.isTenant ? [] : (app.page('network', 60).value?.sites ?? []);
   const regions = sites.map((site) => site.region);
   const emptiness = result?.rows.length ? 'No row passes the filters.' : 'This window has no rows.';
   return html`
@@ -56,7 +57,7 @@ function results(app, query) {
       ${query.stopped_because ? html`<p class="failure foot">Stopped: ${query.stopped_because}</p>` : nothing}
       ${filterBar(app, columns, regions, exportRows(app, 'Export CSV', query, result ? [result] : []))}
       ${rows.length ? table(columns, rows, window) : html`<p class="placeholder">${result ? emptiness : absence(feed, window)}</p>`}
-      <details class="foot"><summary>SQL</summary><pre>${highlight(query.sql)}</pre></details>
+      ${query.sql ? html`<details class="foot"><summary>SQL</summary><pre>${highlight(query.sql)}</pre></details>` : nothing}
     </section>`;
 }
 

@@ -1,5 +1,7 @@
+import { ALERTS, PREFIXES } from '../data/rules.js';
 import { html, nothing } from '../libraries.js';
 import { anomaliesView } from './anomalies.js';
+import { customerView } from './customer.js';
 import { editorView } from './editor.js';
 import { sentence } from './format.js';
 import { networkView } from './network.js';
@@ -7,24 +9,34 @@ import { queriesView } from './queries.js';
 
 /** @import { App } from '../app.js' */
 
-const HOME = { name: '', title: 'Anomalies', draw: anomaliesView };
+const CUSTOMERS_HOME = { name: '', title: 'Alerts', draw: customerView };
 const VIEWS = [
-  HOME,
-  { name: 'queries', title: 'Queries', draw: queriesView },
+  { name: '', title: 'Anomalies', draw: anomaliesView },
+  { name: 'queries', title: 'Queries', draw: queriesView, forTenants: true },
   { name: 'network', title: 'Network', draw: networkView },
   { name: 'sql', title: 'SQL', draw: editorView },
 ];
 
+/** The first is the home. @param {App} app */
+function viewsOf(app) {
+  if (!app.cluster.isTenant) return VIEWS;
+  const shared = VIEWS.filter((view) => view.forTenants);
+  const hasRules = [ALERTS, PREFIXES].every((needed) => app.queries?.some(({ name }) => name === needed));
+  return hasRules ? [CUSTOMERS_HOME, ...shared] : shared;
+}
+
 /** @param {App} app */
 export function shell(app) {
-  const shown = VIEWS.find((view) => view.name === app.place.view) ?? HOME;
-  const { name, role } = app.cluster.session;
-  document.title = `${shown.title} · Braid`;
+  const views = viewsOf(app);
+  const shown = views.find((view) => view.name === app.place.view) ?? views[0];
+  const { role, tenant } = app.cluster.session;
+  const name = tenant ?? app.cluster.session.name;
+  document.title = `${shown?.title} · Braid`;
   return html`
     <header class="top">
       <h1 class="brand">Braid</h1>
       <nav>
-        ${VIEWS.map(
+        ${views.map(
           (view) => html`
             <a href=${app.link({ view: view.name })} aria-current=${view === shown ? 'page' : nothing}>${view.title}</a>`,
         )}
@@ -32,7 +44,7 @@ export function shell(app) {
       <span class="hint">${name === role ? role : `${name} · ${role}`}</span>
       <button @click=${() => signOut(app)}>Sign out</button>
     </header>
-    <main>${shown.draw(app)}</main>
+    <main>${shown?.draw(app)}</main>
     <div role="status">${notice(app)}</div>`;
 }
 

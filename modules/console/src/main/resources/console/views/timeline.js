@@ -49,7 +49,7 @@ export function timeline(app, feed, { emptyIsGood = false, hasPast = true, prese
       </div>
       ${delayStrip(app, feed, at, hasPast ? {} : { view: 'queries', query: feed.query })}
       ${hasPast ? timeControls(app, present) : nothing}
-      ${state === 'stale' && feed.heard.length ? diagnosis(app, feed) : nothing}
+      ${state === 'stale' && feed.heard.length && !app.cluster.isTenant ? diagnosis(app, feed) : nothing}
       ${caveats(app, feed, at)}
     </section>`;
 }

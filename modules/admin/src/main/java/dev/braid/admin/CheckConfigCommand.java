@@ -52,7 +52,7 @@ public final class CheckConfigCommand implements Tool {
                 .catalog();
         checkMachineSettings(file);
         checkSites(catalog);
-        AlertmanagerSettings alerts = file.alertmanager();
+        AlertmanagerSettings alerts = file.live().alertmanager();
         for (String name : alerts == null ? List.<String>of() : alerts.queries())
             if (catalog.queries().stream().noneMatch(query -> query.name().equals(name)))
                 doubts.add("alertmanager names the query " + name + ", which no script declares");

@@ -16,8 +16,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Runs the real launcher, in a home whose library is this test's class path, so that nothing is rebuilt. */
-final class Installation implements AutoCloseable {
-    static final Path ROOT = Path.of(System.getProperty("braid.root"));
+public final class Installation implements AutoCloseable {
+    public static final Path ROOT = Path.of(System.getProperty("braid.root"));
 
     private final Path output;
     private final Process process;

@@ -27,14 +27,21 @@ public record ClusterFile(
         boolean plaintextHttp,
         @Nullable Tls tls,
         Map<NodeId, Bind> binds,
-        @Nullable AlertmanagerSettings alertmanager,
-        TenantQuotas tenantQuotas,
+        Live live,
+        @Nullable Path file,
         @Nullable Path secretFile) {
     public static final long DEFAULT_KEEP_WINDOWS = 24 * 3600;
     public static final long LEAST_KEEP_WINDOWS = 60;
 
     /** A SQL file's name, for messages, and its text. */
     public record Script(String name, String text) {}
+
+    /** The settings that a running node takes from a changed file. */
+    public record Live(@Nullable AlertmanagerSettings alertmanager, TenantQuotas tenantQuotas) {
+        public static Live read(Path file) throws IOException {
+            return new ClusterFileReader(file).readLive();
+        }
+    }
 
     /** PEM files. */
     public record Tls(Path certificate, Path key) {}
@@ -58,8 +65,8 @@ public record ClusterFile(
                 true,
                 null,
                 Map.of(),
+                new Live(null, TenantQuotas.DEFAULT),
                 null,
-                TenantQuotas.DEFAULT,
                 null);
     }
 

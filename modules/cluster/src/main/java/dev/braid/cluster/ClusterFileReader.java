@@ -28,8 +28,8 @@ final class ClusterFileReader {
         this.file = file;
     }
 
-    ClusterFile read() throws IOException {
-        Setting root = Setting.parse(file)
+    private Setting root() throws IOException {
+        return Setting.parse(file)
                 .allowing(
                         "secret_file",
                         "plaintext_http",
@@ -41,6 +41,23 @@ final class ClusterFileReader {
                         "alertmanager",
                         "tenant_quotas",
                         "sites");
+    }
+
+    ClusterFile.Live readLive() throws IOException {
+        Setting root = root();
+        // A file that is still being written must not turn alerts off.
+        root.get("sites");
+        return live(root);
+    }
+
+    private ClusterFile.Live live(Setting root) throws IOException {
+        return new ClusterFile.Live(
+                alertmanager(root.find("alertmanager")),
+                root.find("tenant_quotas") instanceof Setting given ? TenantQuotas.read(given) : TenantQuotas.DEFAULT);
+    }
+
+    ClusterFile read() throws IOException {
+        Setting root = root();
         Topology topology = topology(root.get("sites"));
         Setting tls = root.find("tls");
         if (tls != null && root.flag("plaintext_http"))
@@ -61,8 +78,8 @@ final class ClusterFileReader {
                 root.flag("plaintext_http"),
                 tls == null ? null : tls(tls),
                 Collections.unmodifiableMap(binds),
-                alertmanager(root.find("alertmanager")),
-                root.find("tenant_quotas") instanceof Setting quotas ? TenantQuotas.read(quotas) : TenantQuotas.DEFAULT,
+                live(root),
+                file,
                 secretFile);
     }
 

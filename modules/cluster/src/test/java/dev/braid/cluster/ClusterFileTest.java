@@ -88,6 +88,7 @@ class ClusterFileTest {
 
     private AlertmanagerSettings alertmanager(String url, String more) throws IOException {
         return read(GOOD + "alertmanager: {queries: [q], urls: ['" + url + "']" + more + "}\n")
+                .live()
                 .alertmanager();
     }
 

@@ -1,6 +1,5 @@
 package dev.braid.gateway;
 
-import dev.braid.cluster.TenantQuotas;
 import dev.braid.gateway.access.Quotas;
 import dev.braid.gateway.access.Right;
 import dev.braid.gateway.http.Exchange;
@@ -36,7 +35,7 @@ public final class Gateway implements HttpServer.Handler {
     public Gateway(
             Backend backend,
             List<byte[]> secrets,
-            TenantQuotas limits,
+            Quotas quotas,
             NodeMetrics metrics,
             Questions questions,
             Moves moves) {
@@ -51,7 +50,6 @@ public final class Gateway implements HttpServer.Handler {
                 () -> (double) Math.max(0, backend.loop().nanos() - inlets.oldestUntakenNanos()) / 1e9);
         clientGateways = new ClientGateways(backend, inlets, secrets, metrics);
         exports = new ExportEndpoint(backend, doorkeeper);
-        var quotas = new Quotas(backend.loop(), limits, metrics);
         control = new ControlEndpoint(backend, doorkeeper, quotas);
         eventStreams = new EventStreams(backend, doorkeeper, quotas, metrics);
         Executor loop = backend.loop()::execute;

@@ -27,7 +27,7 @@ record PostgresAdmission(
 
     @Override
     public Visit admit(String text) {
-        Quotas.Hold connection = onLoop(() -> quotas.connect(reader(text)));
+        Quotas.Hold connection = onLoop(() -> quotas.openSession(reader(text)));
         return new Visit() {
             @Override
             public Question ask(String sql, Questions.Wanted wanted) {

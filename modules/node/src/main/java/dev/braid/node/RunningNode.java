@@ -8,6 +8,7 @@ import dev.braid.control.Control;
 import dev.braid.control.Member;
 import dev.braid.gateway.Backend;
 import dev.braid.gateway.Gateway;
+import dev.braid.gateway.access.Quotas;
 import dev.braid.gateway.alerts.Alerts;
 import dev.braid.gateway.http.Certificate;
 import dev.braid.gateway.http.HttpLimits;
@@ -141,16 +142,22 @@ public final class RunningNode implements AutoCloseable {
                 () -> warmUp.isOver() && member.ready(),
                 () -> warnings(member));
         History past = startHistory(member);
-        var gateway = new Gateway(
-                backend, cluster.secrets(), cluster.tenantQuotas(), metrics, past.questions(), server.moves());
+        var quotas = new Quotas(loop, cluster.live().tenantQuotas(), metrics);
+        var gateway = new Gateway(backend, cluster.secrets(), quotas, metrics, past.questions(), server.moves());
         server.serveWith(gateway);
         var clients = new ClientLoops(loop, server, gateway.clientGateways(), metrics);
         loop.afterEachSample(clients::review);
         clientLoops = clients;
         if (postgres != null) postgres.serve(gateway.admission(), certificate == null ? null : certificate::context);
         warmUp.start(loop);
-        if (cluster.alertmanager() != null)
-            alerts = new Alerts(loop, loop::execute, member.results(), cluster.alertmanager(), metrics);
+        var sender = new Alerts(loop, loop::execute, member.results(), metrics);
+        alerts = sender;
+        sender.use(cluster.live().alertmanager());
+        if (cluster.file() instanceof Path file)
+            watches.add(new FileWatch<>(loop, List.of(file), () -> ClusterFile.Live.read(file), live -> {
+                sender.use(live.alertmanager());
+                quotas.use(live.tenantQuotas());
+            }));
         Path secretFile = cluster.secretFile();
         if (secretFile != null)
             watches.add(new FileWatch<>(

@@ -6,11 +6,13 @@ import dev.braid.frame.TextColumn;
 import dev.braid.operators.vector.FairShare;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -103,6 +105,11 @@ public final class TenantLayout {
             if (runs.remaining() > 0) out.u8(',');
         }
         return new Result(out.u8(']').toBytes(), part.moreRows());
+    }
+
+    /** Those that have rows. Rows that are nobody's count under the empty name. */
+    public Set<String> tenants() {
+        return Collections.unmodifiableSet(parts().keySet());
     }
 
     /** The tenants that have lost rows, and how many. */

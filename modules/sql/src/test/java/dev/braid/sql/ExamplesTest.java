@@ -140,6 +140,20 @@ class ExamplesTest {
                 .hasSizeGreaterThan(10);
     }
 
+    @Test
+    void theRecipeForABaselineGivesTheSameTimeOfYesterday() throws IOException {
+        String recipes = Files.readString(Examples.ROOT.resolve("docs/recipes.md"));
+        String sql = recipes.replaceFirst("(?s).*(CREATE QUERY against_yesterday.*?)```.*", "$1");
+        var run = new ReferenceRun(Examples.plans(sql).get("against_yesterday"), List.of("europe"), FIRST);
+        for (int second = 0; second < 86_400 + 900; second++)
+            run.next(
+                    second % 900 == 0
+                            ? List.of(pings(run, "a", "10.0.0.1", Integer.toString(1000 + second)))
+                            : List.of());
+        assertThat(json(run.next(List.of(pings(run, "a", "10.0.0.1", "5")))))
+                .isEqualTo("[{'region':'europe','rtt_us':5,'yesterday_us':1900}]");
+    }
+
     private static ReferenceRun run(String query) {
         return new ReferenceRun(PLANS.get(query), List.of("europe"), FIRST);
     }

@@ -38,6 +38,22 @@ final class Programs {
                         .setArgs(List.of("--disable-gpu", "--disable-quic", "--disable-background-networking")));
     }
 
+    /** It notifies nobody. */
+    static Process alertmanager(Path directory, int port) throws IOException {
+        Path program = find("prometheus-alertmanager");
+        Files.writeString(
+                directory.resolve("alertmanager.yml"), "{route: {receiver: none}, receivers: [{name: none}]}");
+        return new ProcessBuilder(
+                        program.toString(),
+                        "--config.file=alertmanager.yml",
+                        "--storage.path=silences",
+                        "--cluster.listen-address=",
+                        "--web.listen-address=127.0.0.1:" + port)
+                .directory(directory.toFile())
+                .redirectError(directory.resolve("alertmanager.log").toFile())
+                .start();
+    }
+
     /** With nginx's defaults, except for where it keeps its files. It serves the nodes under /braid/. */
     static Process nginx(Path directory, int port, List<String> nodes) throws IOException {
         Path program = find("nginx");

@@ -18,6 +18,10 @@ public final class Quotas {
     /** Few enough that one tenant fills no queue that others wait in. */
     private static final int MOST_REQUESTS = 8;
 
+    /** A node takes 100 sessions of PostgreSQL's protocol, and half stay free for analysts. */
+    private static final int MOST_SESSIONS_OF_ALL = 50;
+
+    private static final int MOST_SESSIONS = 5;
     private static final int MOST_BODY_BYTES = 1 << 20;
 
     /** What a request costs the loop, which nothing measures. */
@@ -47,6 +51,7 @@ public final class Quotas {
         long earnedAtNanos = loop.nanos();
 
         int connections;
+        int sessions;
         int requests;
 
         long owedNanos() {
@@ -62,9 +67,10 @@ public final class Quotas {
     }
 
     private final Loop loop;
-    private final TenantQuotas limits;
     private final Metrics.Counter refusals;
     private final Map<String, Account> accounts = new HashMap<>();
+    private TenantQuotas limits;
+    private int sessionsOfAll;
 
     public Quotas(Loop loop, TenantQuotas limits, Metrics metrics) {
         this.loop = loop;
@@ -73,13 +79,34 @@ public final class Quotas {
                 metrics.counter("braid_tenant_refusals_total", "Requests over a tenant's quota of connections or work");
     }
 
-    /** Takes a place for an event stream or a session, or throws 429. */
+    /** Places that are taken stay so. */
+    public void use(TenantQuotas changed) {
+        limits = changed;
+    }
+
+    /** Takes a place for an event stream, or throws 429. */
     public Hold connect(Token token) {
         if (!(accountOf(token) instanceof Account account)) return new Hold(() -> {});
         if (account.connections >= limits.connections())
             throw over(token, limits.connections() + " connections", "close one");
         account.connections++;
         return new Hold(() -> account.connections--);
+    }
+
+    /** The same for a session of PostgreSQL's protocol, which are scarcer. */
+    public Hold openSession(Token token) {
+        if (!(accountOf(token) instanceof Account account)) return new Hold(() -> {});
+        if (account.sessions >= MOST_SESSIONS) throw over(token, MOST_SESSIONS + " sessions", "close one");
+        if (sessionsOfAll >= MOST_SESSIONS_OF_ALL)
+            throw new Refusal(429, "this node has no more sessions for tenants; try another");
+        Hold connection = connect(token);
+        account.sessions++;
+        sessionsOfAll++;
+        return new Hold(() -> {
+            connection.release();
+            account.sessions--;
+            sessionsOfAll--;
+        });
     }
 
     /** Takes a place for a request until its work has ended, or throws 429. */

@@ -4,13 +4,11 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import dev.braid.results.ResultWindow;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,24 +28,17 @@ record Alert(SortedMap<String, String> labels, SortedMap<String, String> annotat
     /** An alert, and the time for which it is asserted. */
     record Lease(Alert alert, long startsMillis, long endsMillis) {}
 
-    static List<Alert> of(String query, ResultWindow window) {
-        var alerts = new ArrayList<Alert>();
-        var rowsByLabels = new HashMap<Map<String, String>, Integer>();
-        try (JsonParser json = JSON.createParser(window.rowsJson())) {
-            List<String> names = labelNames(columns(window));
+    static Alert of(String query, AlertRow row) {
+        try (JsonParser json = JSON.createParser(row.json())) {
             json.nextToken();
-            while (json.nextToken() == JsonToken.START_OBJECT) {
-                Alert alert = read(query, json, names);
-                // Rows that differ only in numbers, such as that of an AS, would be taken for one alert.
-                int place = rowsByLabels.merge(new TreeMap<>(alert.labels), 1, Integer::sum);
-                if (place > 1) alert.labels.put(PLACE_LABEL, Integer.toString(place));
-                if (window.partial()) alert.annotations.put(PARTIAL_ANNOTATION, "true");
-                alerts.add(alert);
-            }
+            Alert alert = read(query, json, labelNames(columns(row)));
+            if (row.identity().place() > 1)
+                alert.labels.put(PLACE_LABEL, Integer.toString(row.identity().place()));
+            if (row.partial()) alert.annotations.put(PARTIAL_ANNOTATION, "true");
+            return alert;
         } catch (IOException impossible) {
             throw new UncheckedIOException(impossible);
         }
-        return alerts;
     }
 
     /** The body of a POST to {@code /api/v2/alerts}. */
@@ -83,11 +74,9 @@ record Alert(SortedMap<String, String> labels, SortedMap<String, String> annotat
         return alert;
     }
 
-    /** Every row has all the columns, in the same order. */
-    private static List<String> columns(ResultWindow window) throws IOException {
+    private static List<String> columns(AlertRow row) throws IOException {
         var columns = new ArrayList<String>();
-        try (JsonParser json = JSON.createParser(window.rowsJson())) {
-            json.nextToken();
+        try (JsonParser json = JSON.createParser(row.json())) {
             json.nextToken();
             for (String column; (column = json.nextFieldName()) != null; json.nextToken()) columns.add(column);
         }

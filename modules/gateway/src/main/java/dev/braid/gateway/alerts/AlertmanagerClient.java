@@ -23,6 +23,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Posts to one Alertmanager, and keeps a warning while that fails. */
-final class AlertmanagerClient implements FiringAlerts.Destination {
+final class AlertmanagerClient {
     private static final Logger LOG = LoggerFactory.getLogger(AlertmanagerClient.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final Duration CLOCK_INTERVAL = Duration.ofMinutes(1);
@@ -43,8 +44,8 @@ final class AlertmanagerClient implements FiringAlerts.Destination {
     private final AlertmanagerSettings.Receiver receiver;
     private @Nullable Warning warning;
     private String trouble = "";
-    private long latestMillis = Long.MAX_VALUE;
-    private long latestAtNanos;
+    private volatile LongSupplier latestMillis = () -> Long.MAX_VALUE;
+    private Loop.Timer nextLook = () -> {};
 
     AlertmanagerClient(Loop loop, Executor onLoop, HttpClient http, AlertmanagerSettings.Receiver receiver) {
         this.loop = loop;
@@ -68,8 +69,21 @@ final class AlertmanagerClient implements FiringAlerts.Destination {
         }
     }
 
-    @Override
-    public void post(byte[] json, Consumer<Boolean> taken) {
+    FiringAlerts.Destination answeringOn(Executor thread) {
+        return new FiringAlerts.Destination() {
+            @Override
+            public void post(byte[] json, Consumer<Boolean> taken) {
+                AlertmanagerClient.this.post(json, outcome -> thread.execute(() -> taken.accept(outcome)));
+            }
+
+            @Override
+            public long latestMillis() {
+                return latestMillis.getAsLong();
+            }
+        };
+    }
+
+    void post(byte[] json, Consumer<Boolean> taken) {
         var _ = send("/api/v2/alerts", request -> request.POST(HttpRequest.BodyPublishers.ofByteArray(json)))
                 .whenComplete((response, failure) -> onLoop.execute(() -> {
                     if (failure != null) {
@@ -104,21 +118,20 @@ final class AlertmanagerClient implements FiringAlerts.Destination {
 
     /** Reads Alertmanager's clock, now and once a minute, so that even an alert's first lease is right. */
     void watchClock() {
-        loop.schedule(CLOCK_INTERVAL.toNanos(), this::watchClock);
+        nextLook = loop.schedule(CLOCK_INTERVAL.toNanos(), this::watchClock);
         var _ = send("/-/healthy", HttpRequest.Builder::GET)
                 .thenApply(response -> ZonedDateTime.parse(
                         response.headers().firstValue("Date").orElseThrow(), DateTimeFormatter.RFC_1123_DATE_TIME))
                 .thenAccept(date -> onLoop.execute(() -> {
                     // The header is rounded down to a second.
-                    latestMillis = date.plusSeconds(1).toInstant().toEpochMilli();
-                    latestAtNanos = loop.nanos();
+                    long millis = date.plusSeconds(1).toInstant().toEpochMilli();
+                    long atNanos = loop.nanos();
+                    latestMillis = () -> millis + TimeUnit.NANOSECONDS.toMillis(loop.nanos() - atNanos);
                 }));
     }
 
-    @Override
-    public long latestMillis() {
-        if (latestMillis == Long.MAX_VALUE) return latestMillis;
-        return latestMillis + TimeUnit.NANOSECONDS.toMillis(loop.nanos() - latestAtNanos);
+    void stopWatchingClock() {
+        nextLook.cancel();
     }
 
     List<Warning> warnings() {

@@ -1,10 +1,13 @@
 package dev.braid.gateway.alerts;
 
 import dev.braid.gateway.live.WindowSubscriber;
+import dev.braid.operators.TenantLayout;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.results.ResultWindow;
 import dev.braid.wire.Windows;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +18,17 @@ import java.util.function.Consumer;
  * once. So a node only ever extends an alert's lease and never resolves it: one that lags can't undo what another said.
  */
 final class FiringAlerts implements WindowSubscriber {
-    static final int MOST_FIRING = 1000;
+    /** For one tenant, or for a query that has none. A window has no more rows. */
+    private static final int MOST_FIRING = 10_000;
+
+    /** About 30 MB. */
+    private static final int MOST_FIRING_IN_ALL = 60_000;
+
+    /** Alertmanager must take a post within its timeout, while other nodes send the same. */
+    private static final int MOST_POSTED = 1000;
+
+    private static final String NO_TENANT = "";
+
     static final long LEASE_MILLIS = 60_000;
 
     /** A query over a minute's tumbling window gives a row this often, and it is one alert. */
@@ -47,15 +60,17 @@ final class FiringAlerts implements WindowSubscriber {
     }
 
     private static final class Firing {
-        Alert alert;
+        AlertRow row;
+        final String tenant;
         final long startsMillis;
         long seenMillis;
         long renewAtSteadyMillis = Long.MIN_VALUE;
         long leaseEndsSteadyMillis = Long.MIN_VALUE;
         long seenWhenSentMillis;
 
-        Firing(Alert alert, long startsMillis) {
-            this.alert = alert;
+        Firing(AlertRow row, String tenant, long startsMillis) {
+            this.row = row;
+            this.tenant = tenant;
             this.startsMillis = startsMillis;
         }
 
@@ -69,7 +84,8 @@ final class FiringAlerts implements WindowSubscriber {
     private final Destination destination;
     private final Metrics.Counter skipped;
     private final Runnable ended;
-    private final Map<Map<String, String>, Firing> firing = new LinkedHashMap<>();
+    private final Map<AlertRow.Identity, Firing> firing = new LinkedHashMap<>();
+    private final Map<String, Integer> countByTenant = new HashMap<>();
     private boolean stale;
     private boolean posting;
     private long newestEndMillis;
@@ -92,21 +108,37 @@ final class FiringAlerts implements WindowSubscriber {
     public void window(ResultWindow window, boolean late) {
         newestEndMillis = Windows.endMillis(window.window() + window.latenessWindows());
         clock.hasPassed(newestEndMillis);
+        long lost = window.moreRows();
+        if (window.tenants() instanceof TenantLayout layout)
+            for (String tenant : layout.tenants()) lost += see(window.partOf(tenant), tenant);
+        else lost += see(window, NO_TENANT);
+        if (lost > 0) skipped.add(lost);
+    }
+
+    /** Gives how many rows it skips. */
+    private int see(ResultWindow window, String tenant) {
         boolean recent = isRecent(newestEndMillis, clock.millis());
-        skipped.add(window.moreRows());
-        for (Alert alert : Alert.of(query, window)) {
-            Firing known = firing.get(alert.labels());
+        int lost = 0;
+        for (AlertRow row : AlertRow.of(window.rowsJson(), window.partial())) {
+            Firing known = firing.get(row.identity());
             if (known == null) {
-                if (!recent || firing.size() == MOST_FIRING) {
-                    skipped.add(1);
+                if (!recent || !hasRoom(tenant)) {
+                    lost++;
                     continue;
                 }
-                known = new Firing(alert, Windows.startMillis(window.window()));
-                firing.put(alert.labels(), known);
+                known = new Firing(row, tenant, Windows.startMillis(window.window()));
+                firing.put(row.identity(), known);
+                countByTenant.merge(tenant, 1, Integer::sum);
             }
-            known.alert = alert;
+            known.row = row;
             known.seenMillis = newestEndMillis;
         }
+        return lost;
+    }
+
+    /** Nobody gets more than is left for the others, so the largest tenants are stopped first. */
+    private boolean hasRoom(String tenant) {
+        return countByTenant.getOrDefault(tenant, 0) < Math.min(MOST_FIRING, MOST_FIRING_IN_ALL - firing.size());
     }
 
     @Override
@@ -121,12 +153,18 @@ final class FiringAlerts implements WindowSubscriber {
         long steady = clock.steadyMillis();
         if (posting) return;
         // An alert keeps its place for as long as it fires.
-        firing.values().removeIf(each -> !isRecent(each.seenMillis, now) && !each.isLeased(steady));
+        firing.values().removeIf(each -> {
+            if (isRecent(each.seenMillis, now) || each.isLeased(steady)) return false;
+            countByTenant.computeIfPresent(each.tenant, (_, count) -> count == 1 ? null : count - 1);
+            return true;
+        });
         if (steady < retryAtSteadyMillis) return;
         List<Firing> due = firing.values().stream()
                 .filter(each -> steady >= each.renewAtSteadyMillis)
                 .filter(each -> (each.seenMillis > each.seenWhenSentMillis && isRecent(each.seenMillis, now))
                         || isHeld(each, now, steady))
+                .sorted(Comparator.comparingLong(each -> each.renewAtSteadyMillis))
+                .limit(MOST_POSTED)
                 .toList();
         if (!due.isEmpty()) post(due, now, steady);
     }
@@ -161,7 +199,8 @@ final class FiringAlerts implements WindowSubscriber {
         posting = true;
         destination.post(
                 Alert.toJson(due.stream()
-                        .map(each -> new Alert.Lease(each.alert, each.startsMillis, leaseEnd(each.seenMillis, now)))
+                        .map(each -> new Alert.Lease(
+                                Alert.of(query, each.row), each.startsMillis, leaseEnd(each.seenMillis, now)))
                         .toList()),
                 taken -> {
                     posting = false;
@@ -171,6 +210,7 @@ final class FiringAlerts implements WindowSubscriber {
                         due.get(i).leaseEndsSteadyMillis = steady + leaseEnd(seen[i], now) - now;
                         due.get(i).seenWhenSentMillis = seen[i];
                     }
+                    if (due.size() == MOST_POSTED) flush();
                 });
     }
 }

@@ -7,9 +7,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.gateway.live.MemoryFeed;
 import dev.braid.gateway.live.WindowSubscriptions;
+import dev.braid.operators.TenantLayout;
 import dev.braid.platform.Loop;
 import dev.braid.results.ResultWindow;
 import dev.braid.wire.Windows;
+import dev.braid.wire.WireWriter;
 import dev.braid.world.Machine;
 import dev.braid.world.World;
 import java.io.IOException;
@@ -187,14 +189,14 @@ class FiringAlertsTest {
     @Test
     void theLimitHoldsUntilLeasesEndAndEverySkippedRowIsCounted() {
         MemoryFeed feed = sender();
-        run(feed, 1, links(0, 3000));
+        run(feed, 1, links(0, 30_000));
         run(feed, 50, "[]");
-        run(feed, 1, links(3000, 6000));
+        run(feed, 1, links(30_000, 60_000));
         run(feed, 1, "[]");
-        assertThat(firing()).isEqualTo(1000);
-        assertThat(skipped).isEqualTo(5000);
+        assertThat(firing()).isEqualTo(10_000);
+        assertThat(skipped).isEqualTo(50_000);
         run(feed, 20, "[]");
-        run(feed, 2, links(3000, 3005));
+        run(feed, 2, links(30_000, 30_005));
         assertThat(firing()).isEqualTo(5);
     }
 
@@ -221,9 +223,8 @@ class FiringAlertsTest {
     void anAlertFromAPartialWindowSaysSo() {
         byte[] rows = "[{\"site\":\"ams\"}]".getBytes(StandardCharsets.UTF_8);
         for (boolean partial : List.of(true, false))
-            assertThat(Alert.of(
-                            "q",
-                            new ResultWindow(FIRST, 0, List.of(), rows, 0, List.of(), List.of(), partial, 0, null)))
+            assertThat(AlertRow.of(rows, partial))
+                    .map(row -> Alert.of("q", row))
                     .singleElement()
                     .matches(alert -> alert.annotations().containsKey("braid_partial") == partial);
     }
@@ -231,10 +232,38 @@ class FiringAlertsTest {
     @Test
     void anAlertGoesOnThoughItsRowMovesFarDown() {
         MemoryFeed feed = sender();
-        run(feed, 1, links(1499, 1500));
-        run(feed, 90, links(0, 1500));
-        assertThat(leaseEnds.get("{\"alertname\":\"incidents\",\"link\":\"1499\"}"))
+        run(feed, 1, links(10_499, 10_500));
+        run(feed, 90, links(0, 10_500));
+        assertThat(leaseEnds.get("{\"alertname\":\"incidents\",\"link\":\"10499\"}"))
                 .isGreaterThan(world.millis());
+    }
+
+    @Test
+    void aMutedRowFiresNothing() {
+        run(sender(), 3, "[{\"rule\":\"a\",\"braid_muted\":true},{\"rule\":\"b\",\"braid_muted\":false}]");
+        assertThat(leaseEnds).containsOnlyKeys("{\"alertname\":\"incidents\",\"rule\":\"b\"}");
+    }
+
+    @Test
+    void tenantsWithTooManyAlertsLeaveRoomForOthers() {
+        var alerts = new FiringAlerts(loop, "incidents", this::receive, n -> skipped += n, () -> {});
+        for (int tenant = 0; tenant < 7; tenant++)
+            alerts.window(windowOf("big" + tenant, links(tenant * 10_000, (tenant + 1) * 10_000)), false);
+        alerts.window(windowOf("small", links(-100, 0)), false);
+        alerts.flush();
+        world.runFor(ofSeconds(1));
+        assertThat(leaseEnds.keySet())
+                .filteredOn(labels -> labels.contains("-"))
+                .hasSize(100);
+        assertThat(firing()).isEqualTo(70_100 - skipped).isBetween(50_000L, 60_000L);
+    }
+
+    private static ResultWindow windowOf(String tenant, String rows) {
+        byte[] run = new WireWriter().varint(1).varint(rows.length() - 2).toBytes();
+        var layout = new TenantLayout(
+                new WireWriter().text(tenant).varint(0).bytes(run).toBytes());
+        return new ResultWindow(
+                FIRST, 0, List.of(), rows.getBytes(StandardCharsets.UTF_8), 0, List.of(), List.of(), false, 0, layout);
     }
 
     private long firing() {

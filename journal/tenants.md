@@ -1,0 +1,43 @@
+# Tenants
+
+## The problem
+
+Any read token read every result, so no customer could be given one. Access was a line at the top of each handler, such as `require(READ).requireAllSites()`.
+A handler that forgot its second half was open to limited tokens, and nothing would have noticed.
+
+## Where access is decided
+
+| Option | Verdict |
+| --- | --- |
+| One more check in each handler | No. The default would stay open. |
+| Filter every reply on its way out | No. A filter must understand each reply's shape, error texts too, and parse each window for each connection. |
+| **A token is let in only for a named `Right`** | Chosen. There is no call that admits without one, and a right is closed to limited tokens unless it names their scope. The control API lists the nine routes that a tenant may call. |
+
+`TenantsTest` walks every call in `openapi.yaml` with a tenant's token, and that file must list every call. So a new call that serves tenants fails a test until someone says that it should.
+
+Leaks that were not rows, found by reading each reply:
+
+- A query's text may name customers, and the reason why it stopped may quote a value. Tenants get neither.
+- Changes to one table are saved together, and one's failure was the answer to all, text included. Each request now has its own outcome.
+- A node waits 2 s for a table that it hasn't heard of, but would have refused a hidden one at once. Tenants get no wait.
+- A `DELETE` could read fixed tables and call functions. A tenant's is planned on its table's definition alone, and run over a copy of its own rows.
+- Release 0.4 ignores bytes after a token's last field, so it would have read a tenant's token as a full one. Such tokens are signed with a key that it doesn't derive.
+
+## How a tenant gets its rows
+
+| Option | Verdict |
+| --- | --- |
+| Parse the window for each connection | No. 400 connections at a node, times 1 MB, is 400 MB of JSON a second. |
+| Sort the result by tenant | No. It would change the order that analysts get, against the query's `ORDER BY`. |
+| **Store where each tenant's rows lie** | Chosen. The runs of bytes are found once, off the loop, and stored with the window. A connection copies its own. With `ORDER BY customer` each tenant has one run. |
+
+Limits apply to each tenant, but the frame still has to cross the network. Cutting the whole in its order would let the first tenants take everything. So the largest are cut to an equal share, and a small tenant never loses a row to a large one.
+Producers no longer cut such a result early, since they would have to say whose rows they had dropped. That costs bytes only when a tenant is over its limit.
+
+## Quotas
+
+- **Work is counted in processor time,** on the thread that does it. My first idea was the time from request to answer. That charges a tenant for waiting behind another, and for round trips that cost nothing.
+- **A request's place is held until its work ends,** not until its client leaves. Otherwise hanging up would be a way to fill the queues. It is taken before the body is read, so slow uploads can't fill the room that probes' batches need.
+- **A tenant's connection is trusted only while it counts against the quota.** A trusted one is never closed to make room, so idle ones could have shut probes out.
+- **A tenant's `DELETE` has no subquery.** A self-join of 10,000 rows is 100 million pairs, and all changes at the node wait meanwhile. Charging afterwards would be too late.
+- **Rows are counted when they are inserted,** from the table as read. So requests that race at different nodes may each use the same room. An exact count would need one node in charge, which tables avoid.

@@ -1,0 +1,128 @@
+package dev.braid.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.braid.frame.Batch;
+import dev.braid.frame.BatchParser;
+import dev.braid.operators.plan.Planner;
+import dev.braid.operators.plan.QueryPlan;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Test;
+
+/** When each kind of rule in {@code examples/customers.sql} opens and closes its alert. */
+class CustomerRulesTest {
+    private static final long FIRST = 1_800_000_000L;
+    private static final String HOLDINGS = "INSERT INTO holdings VALUES ('c1', '10.1.0.0/16'), ('c2', '10.2.0.0/16');";
+    private static final String INSERT =
+            "INSERT INTO rules (customer, name, kind, prefix, threshold, origin_as, places, seconds) VALUES ";
+
+    private final Map<String, BatchParser> parsers = new HashMap<>();
+    private final List<ReferenceRun.Input> inputs = new ArrayList<>();
+    private long window;
+
+    @Test
+    void lossThatFlickersIsOneAlertOnceEnoughPlacesAndSecondsSeeIt() throws IOException {
+        String rules = """
+                ('c1', 'two', 'loss', '10.1.1.0/24', 40, NULL, 2, 3), ('c1', 'one', 'loss', '10.1.1.0/24', 40, NULL, NULL, NULL),
+                ('c1', 'steady', 'loss', '10.1.1.0/24', 40, NULL, 1, 5), ('c1', 'lax', 'loss', '10.1.1.0/24', 50, NULL, 1, 1),
+                ('c2', 'prying', 'loss', '10.1.1.0/24', 0, NULL, 1, 1), ('c2', 'wide', 'loss', '10.0.0.0/8', 0, NULL, 1, 1)""";
+        assertThat(changes(rules, second -> {
+                    for (String region : List.of("europe", "asia")) ping(region, "10.1.1.1", "9000");
+                    if (second % 3 == 0 && second <= 60) ping("europe", "10.1.1.2", "null");
+                    if (second % 3 == 0 && second >= 30 && second <= 60) ping("asia", "10.1.1.2", "null");
+                }))
+                .containsExactly("0 one opened 50", "36 two opened 50", "93 two closed", "99 one closed");
+    }
+
+    @Test
+    void latencyIsComparedWithALimitOrWithTheSamePathsPast() throws IOException {
+        String rules =
+                "('c1', 'limit', 'latency', '10.1.0.0/16', 100, NULL, 2, 1), ('c1', 'usual', 'slower', '10.1.1.0/24', 50, NULL, 1, 1)";
+        assertThat(changes(rules, second -> {
+                    ping("asia", "10.1.1.1", "200000");
+                    ping("europe", "10.1.1.1", second == 41 ? "40000" : second == 50 ? "120000" : "20000");
+                }))
+                .containsExactly("41 usual opened 100", "50 limit opened 200", "89 limit closed", "89 usual closed");
+    }
+
+    @Test
+    void aRouteStaysAnAlertForAsLongAsItIsWithdrawnOrHijacked() throws IOException {
+        String rules = """
+                ('c1', 'gone', 'withdrawn', '10.1.0.0/20', NULL, NULL, 2, 1), ('c1', 'stolen', 'origin', '10.1.0.0/20', NULL, 64500, 1, 1),
+                ('c2', 'prying', 'origin', '10.1.0.0/20', NULL, 1, 1, 1)""";
+        assertThat(changes(rules, second -> {
+                    if (second == 0) route("a", "10.1.0.0/20", "announce", 64500);
+                    if (second == 1) route("a", "10.1.16.0/24", "announce", 666);
+                    if (second == 5) route("a", "10.1.0.0/20", "withdraw", 64500);
+                    if (second == 10) route("b", "10.1.0.0/20", "withdraw", 64500);
+                    if (second == 20) route("a", "10.1.3.0/24", "announce", 666);
+                    if (second == 70) route("b", "10.1.0.0/20", "announce", 64500);
+                    if (second == 75) route("a", "10.1.3.0/24", "withdraw", 666);
+                }))
+                .containsExactly("11 gone opened null", "21 stolen opened 666", "109 gone closed", "114 stolen closed");
+    }
+
+    /** The openings and closings of two minutes, each after its second. */
+    private List<String> changes(String rules, IntConsumer eachSecond) throws IOException {
+        ReferenceRun run = start(rules);
+        var changes = new ArrayList<String>();
+        for (int second = 0; second < 120; second++) {
+            window = run.window();
+            inputs.clear();
+            eachSecond.accept(second);
+            for (JsonNode row :
+                    new ObjectMapper().readTree(run.nextDelivered(inputs).rowsJson())) {
+                String alert = second + " " + row.get("name").asText();
+                if (row.get("opened").asBoolean()) changes.add(alert + " opened " + row.get("seen"));
+                if (row.get("closed").asBoolean()) changes.add(alert + " closed");
+            }
+        }
+        return changes;
+    }
+
+    private ReferenceRun start(String rules) {
+        var tables = new HashMap<String, TableEdit>();
+        var plans = new HashMap<String, QueryPlan>();
+        String script = Examples.script("lanternet") + Examples.script("customers") + HOLDINGS + INSERT + rules;
+        for (Planner.Declaration declared : new SqlPlanner().plan(List.of(), script))
+            switch (declared) {
+                case Planner.DeclaredStream it ->
+                    parsers.put(it.name(), new BatchParser(it.stream().schema()));
+                case Planner.DeclaredTable it ->
+                    tables.put(it.name(), new TableEdit(it.table(), FIRST - 1, 1, Long.MAX_VALUE));
+                case Planner.DeclaredChange it -> tables.get(it.name()).apply(it.change());
+                case Planner.DeclaredQuery it -> plans.put(it.name(), it.plan());
+                default -> {}
+            }
+        ReferenceRun run = ReferenceRun.asInCluster(plans.get("customer_alerts"), List.of("europe", "asia"), FIRST);
+        tables.forEach((name, table) -> run.fillTable(name, table.frames()));
+        return run;
+    }
+
+    private void ping(String region, String target, String rtt) {
+        send(region, "measurements", "'target':'%s','rtt_us':%s".formatted(target, rtt));
+    }
+
+    private void route(String peer, String prefix, String kind, int origin) {
+        send(
+                "europe",
+                "route_changes",
+                "'peer':'%s','prefix':'%s','kind':'%s','origin_as':%d".formatted(peer, prefix, kind, origin));
+    }
+
+    private void send(String region, String stream, String row) {
+        byte[] body =
+                "{'source':'p','rows':[{%s}]}".formatted(row).replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+        Batch batch =
+                parsers.get(stream).json(body, 0, body.length, 1000 * window).batch();
+        inputs.add(new ReferenceRun.Input(region + "-site", region, stream, List.of(batch)));
+    }
+}
