@@ -97,7 +97,7 @@ class CustomerRulesTest {
                 case Planner.DeclaredStream it ->
                     parsers.put(it.name(), new BatchParser(it.stream().schema()));
                 case Planner.DeclaredTable it ->
-                    tables.put(it.name(), new TableEdit(it.table(), FIRST - 1, 1, Long.MAX_VALUE));
+                    tables.put(it.name(), new TableEdit(it.table(), FIRST - 1, 0, 1, Long.MAX_VALUE));
                 case Planner.DeclaredChange it -> tables.get(it.name()).apply(it.change());
                 case Planner.DeclaredQuery it -> plans.put(it.name(), it.plan());
                 default -> {}
