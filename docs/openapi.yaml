@@ -184,6 +184,8 @@ paths:
     post:
       summary: Answers one SELECT over past results, raw rows and tables, at a node of a console site
       x-role: read
+      parameters:
+        - {name: progress, in: query, description: "Gives server-sent events instead: progress, and then answer or error.", schema: {type: boolean}}
       requestBody:
         required: true
         content: {text/plain: {schema: {type: string, description: SQL}}}

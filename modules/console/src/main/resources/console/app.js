@@ -4,6 +4,7 @@ import { Connections } from './data/connections.js';
 import { Feed } from './data/feed.js';
 import { recallLab } from './data/lab.js';
 import { Poll } from './data/poll.js';
+import { Question } from './data/questions.js';
 
 /** @import { Place } from './data/address.js' */
 /** @import { Cluster } from './data/cluster.js' */
@@ -23,7 +24,7 @@ export class App {
   /** @type {{text: string, failed: boolean, until: number} | undefined} */
   notice;
 
-  /** @type {Map<string, Feed | Poll<any>>} */
+  /** @type {Map<string, Feed | Poll<any> | Question>} */
   #sources = new Map();
   #asked = new Set();
   #connections;
@@ -61,6 +62,11 @@ export class App {
     const feed = this.#source(`feed ${query}`, () => new Feed(this.cluster, query, () => this.refresh()));
     feed.noteVersion(this.queries?.find(({ name }) => name === query)?.id);
     return feed;
+  }
+
+  /** A one-off question. It is asked again only in another turn. @param {string} sql */
+  question(sql, turn = 0) {
+    return this.#source(`question ${turn} ${sql}`, () => new Question(this.cluster, sql, () => this.refresh()));
   }
 
   /** A page under /v1, kept fresh. @param {string} path @param {number} seconds */
@@ -115,12 +121,13 @@ export class App {
     this.#closed = true;
     clearInterval(this.#ticker);
     clearTimeout(this.#pending);
+    for (const source of this.#sources.values()) source.stop();
     this.suspend();
   }
 
-  /** Stops all requests until the next drawing. */
+  /** Stops all requests until the next drawing. Questions go on, since they end by themselves. */
   suspend() {
-    for (const source of this.#sources.values()) source.stop();
+    for (const source of this.#sources.values()) if (!(source instanceof Question)) source.stop();
     this.#connections.follow([]);
   }
 
@@ -142,7 +149,7 @@ export class App {
     if (!this.#closed) this.#connections.follow([...this.#sources.values()].filter((source) => source instanceof Feed));
   }
 
-  /** @template {Feed | Poll<any>} S @param {string} key @param {() => S} create @returns {S} */
+  /** @template {Feed | Poll<any> | Question} S @param {string} key @param {() => S} create @returns {S} */
   #source(key, create) {
     const source = /** @type {S} */ (this.#sources.get(key) ?? create());
     this.#sources.set(key, source);

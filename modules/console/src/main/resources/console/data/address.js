@@ -9,6 +9,7 @@
  * @property {string} search
  * @property {string} span how many seconds the ranking covers
  * @property {string} prefix the one whose charts are open
+ * @property {string} past how many seconds the charts of the past cover, or 'all'
  * @property {string} site the one whose links are shown
  * @property {number | undefined} at the window at which the page is paused
  */
@@ -25,6 +26,7 @@ export function readPlace() {
     search: text('search'),
     span: text('span'),
     prefix: text('prefix'),
+    past: text('past'),
     site: text('site'),
     at: /^\d{1,11}$/.test(text('at')) ? Number(text('at')) : undefined,
   };

@@ -16,7 +16,12 @@ export function toCsv(columns, results) {
       ...marks.map(() => partial),
     ]),
   );
-  return [['window_utc', ...columns, ...marks], ...lines].map((line) => `${line.map(field).join(',')}\r\n`).join('');
+  return csvOf([['window_utc', ...columns, ...marks], ...lines]);
+}
+
+/** @param {Value[][]} lines */
+export function csvOf(lines) {
+  return lines.map((line) => `${line.map(field).join(',')}\r\n`).join('');
 }
 
 /** @param {Value} value */

@@ -23,6 +23,24 @@ export function overlap(a, b) {
   return a.width === b.width && a.bits >> hostBits === b.bits >> hostBits;
 }
 
+/** Every prefix that contains this one, as nodes spell them. @param {string} text */
+export function coveringPrefixes(text) {
+  const prefix = parsePrefix(text);
+  if (!prefix) return [];
+  return Array.from({ length: prefix.length + 1 }, (_, length) => {
+    const hostBits = BigInt(prefix.width - length);
+    const hex = ((prefix.bits >> hostBits) << hostBits).toString(16).padStart(prefix.width / 4, '0');
+    const address =
+      prefix.width === 32
+        ? hex
+            .match(/../g)
+            ?.map((byte) => Number.parseInt(byte, 16))
+            .join('.')
+        : new URL(`http://[${hex.match(/..../g)?.join(':')}]`).hostname.slice(1, -1);
+    return `${address}/${length}`;
+  });
+}
+
 /** @param {string} address */
 function parseV4(address) {
   const bytes = address.split('.');

@@ -5,6 +5,7 @@ import { freshness } from '../data/freshness.js';
 import { html, nothing } from '../libraries.js';
 import { exportRanking, exportRows } from './export.js';
 import { choice, filterBar } from './filter-bar.js';
+import { pastPanel } from './past.js';
 import { prefixPanel } from './prefix.js';
 import { ranking } from './ranking.js';
 import { regionalRanking, regionalResults } from './regional.js';
@@ -103,6 +104,7 @@ function dashboard(app, query) {
       </section>
       <div class="stack">
         ${since.length ? nothing : charts}
+        ${pastPanel(app, names, last)}
         ${regionMap(app, regions)}
         ${regionMatrix(app, regions)}
       </div>

@@ -1,3 +1,4 @@
+import { timestamp } from '../data/clock.js';
 import { html, uPlot } from '../libraries.js';
 import { clock } from './format.js';
 
@@ -5,6 +6,22 @@ import { clock } from './format.js';
  * @typedef {{name: string, colour: string, dashed?: boolean, values: (number | null)[]}} Series
  * @typedef {{unit: string, height: number, leastTop: number, windows: number[], series: Series[]}} Chart
  */
+
+const DAY = 86_400;
+const TICK_SECONDS = [
+  10,
+  30,
+  60,
+  120,
+  300,
+  900,
+  1800,
+  3600,
+  DAY / 8,
+  DAY / 4,
+  DAY / 2,
+  ...[1, 2, 7, 14, 30, 91, 365, 1461].map((days) => days * DAY),
+];
 
 const AXIS = {
   stroke: '#808b9b',
@@ -63,7 +80,14 @@ function options({ unit, height, leastTop, series }, width) {
     cursor: { y: false, drag: { x: false, y: false }, sync: { key: 'prefix' } },
     scales: { x: { time: false }, y: { range: (_, __, top) => [0, Math.max(leastTop, top ?? 0)] } },
     axes: [
-      { ...AXIS, size: 24, gap: 5, space: 80, incrs: [10, 30, 60, 120], values: (_, ticks) => ticks.map(clock) },
+      {
+        ...AXIS,
+        size: 24,
+        gap: 5,
+        space: 80,
+        incrs: TICK_SECONDS,
+        values: (plot, ticks) => ticks.map((tick) => timeIn(plot, tick)),
+      },
       { ...AXIS, size: 58, space: 22, values: (_, ticks) => ticks.map((tick) => `${tick}${unit}`) },
     ],
     series: [
@@ -77,6 +101,13 @@ function options({ unit, height, leastTop, series }, width) {
     ],
     hooks: { setCursor: [(plot) => showValues(plot, series, unit)] },
   };
+}
+
+/** With the date, if the plot spans half a day. @param {InstanceType<typeof uPlot>} plot @param {number} window */
+function timeIn(plot, window) {
+  const windows = plot.data[0];
+  const isLong = (windows[windows.length - 1] ?? 0) - (windows[0] ?? 0) > DAY / 2;
+  return isLong ? timestamp(window * 1000).slice(5, 16) : clock(window);
 }
 
 /** A value between two gaps makes no line. @param {InstanceType<typeof uPlot>} plot @param {number} line */
@@ -93,7 +124,7 @@ function showValues(plot, series, unit) {
     return typeof value === 'number' ? `${name} ${value.toFixed(1)}${unit}` : [];
   });
   const window = plot.data[0][index];
-  plot.over.dataset.values = window === undefined ? '' : [clock(window), ...values].join(' · ');
+  plot.over.dataset.values = window === undefined ? '' : [timeIn(plot, window), ...values].join(' · ');
 }
 
 /** @param {string} title @param {Chart} chart */

@@ -1,6 +1,8 @@
 import { messageOf, Refusal } from '../data/cluster.js';
 import { draft, draftsSetAside, markSaved, openDraft, setDraft, withItsComments } from '../data/drafts.js';
-import { html, live } from '../libraries.js';
+import { isQuestion } from '../data/questions.js';
+import { html, live, nothing } from '../libraries.js';
+import { answerCard } from './answer.js';
 import { entered, sentence } from './format.js';
 import { highlight, wordAt } from './sql-text.js';
 
@@ -22,11 +24,13 @@ let scheduled;
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let timer;
 let submitting = false;
+/** The one-off question whose answer is shown. @type {{sql: string, turn: number} | undefined} */
+let asked;
 
 /** A verdict holds for the cluster as it was, and for the user who asked. */
 export function forgetVerdict() {
   clearTimeout(timer);
-  verdict = scheduled = undefined;
+  verdict = scheduled = asked = undefined;
 }
 
 /** Opens a running query in the editor. @param {App} app @param {Query} query */
@@ -42,8 +46,9 @@ export function edit(app, query) {
 /** @param {App} app */
 export function editorView(app) {
   const sql = draft();
-  const allowed = app.cluster.mayWriteQueries;
-  if (allowed && sql !== scheduled) checkSoon(app, sql);
+  const asks = isQuestion(sql);
+  const allowed = asks || app.cluster.mayWriteQueries;
+  if (allowed && !asks && sql !== scheduled) checkSoon(app, sql);
   const current = verdict?.sql === sql ? verdict : undefined;
   const type = (/** @type {Event} */ event) => {
     setDraft(entered(event));
@@ -59,7 +64,7 @@ export function editorView(app) {
         <section class="card">
           <header>
             <h2>SQL editor</h2>
-            <span class="hint">${allowed ? 'Checked as you type. Ctrl+Enter runs it.' : 'Checking and running SQL need the role analyst.'}</span>
+            <span class="hint">${hint(asks, allowed)}</span>
             <button class="primary" ?disabled=${!allowed || submitting || !sql.trim()} @click=${() => submit(app)}>${submitting ? 'Starting…' : 'Run'}</button>
           </header>
           ${draftsSetAside().map((text) => setAside(app, text))}
@@ -75,11 +80,25 @@ export function editorView(app) {
                 autocapitalize="off" wrap="off" .value=${live(sql)} @input=${type} @keydown=${press}></textarea>
             </div>
           </div>
-          <p id="verdict" role="status" class="foot ${current?.error ? 'failure' : 'hint'}">${allowed && sql.trim() ? summary(current) : ''}</p>
+          <p id="verdict" role="status" class="foot ${current?.error ? 'failure' : 'hint'}">${allowed && !asks && sql.trim() ? summary(current) : ''}</p>
         </section>
+        ${asked ? answerCard(app.question(asked.sql, asked.turn), () => show(app, undefined)) : nothing}
         ${current?.queries?.map(plan)}
       </div>
     </div>`;
+}
+
+/** @param {boolean} asks @param {boolean} allowed */
+function hint(asks, allowed) {
+  if (asks) return 'A one-off question about the past. Ctrl+Enter asks it.';
+  if (allowed) return 'Checked as you type. Ctrl+Enter runs it. A bare SELECT asks about the past.';
+  return 'Scripts need the role analyst. A bare SELECT asks about the past.';
+}
+
+/** @param {App} app @param {{sql: string, turn: number} | undefined} question */
+function show(app, question) {
+  asked = question;
+  app.redraw();
 }
 
 /** @param {App} app @param {string} sql */
@@ -145,6 +164,7 @@ function askAgain() {
 async function submit(app) {
   const sql = draft();
   if (submitting || !sql.trim()) return;
+  if (isQuestion(sql)) return show(app, { sql, turn: performance.now() });
   submitting = true;
   app.refresh();
   try {

@@ -46,9 +46,14 @@ export function exportRanking(label, query, results, ranking) {
 
 /** @param {string} name @param {string[]} columns @param {Pick<Result, 'window' | 'rows' | 'partial'>[]} results */
 function download(name, columns, results) {
+  saveCsv(name, toCsv(columns, results));
+}
+
+/** @param {string} name @param {string} csv */
+export function saveCsv(name, csv) {
   const link = document.createElement('a');
   // Without a byte-order mark, Excel misreads UTF-8.
-  link.href = URL.createObjectURL(new Blob(['\ufeff', toCsv(columns, results)], { type: 'text/csv' }));
+  link.href = URL.createObjectURL(new Blob(['\ufeff', csv], { type: 'text/csv' }));
   link.download = `${name}.csv`;
   link.click();
   URL.revokeObjectURL(link.href);

@@ -35,7 +35,7 @@ export function filterBar(app, columns, regions, exports) {
 }
 
 /**
- * @param {App} app @param {'region' | 'family' | 'span'} field @param {string} label
+ * @param {App} app @param {'region' | 'family' | 'span' | 'past'} field @param {string} label
  * @param {[value: string, text: string][]} options
  */
 export function choice(app, field, label, options) {

@@ -25,14 +25,13 @@ export function prefixPanel(app, final, regional, regions, last) {
   const measured = [...listed, ...(recorded ?? [])];
   const seen = regions.filter((region) => measured.some(({ rows }) => rows.some((row) => row.region === region)));
   const shown = app.place.region ? seen.filter((region) => region === app.place.region) : seen;
-  const colourOf = (/** @type {string} */ region) => COLOURS[regions.indexOf(region) % COLOURS.length] ?? '';
 
   /** @param {Result[]} results @param {(row: Row) => number | null} read */
   function series(results, read) {
     const rows = new Map(results.map((result) => [result.window, result.rows]));
     return shown.map((name) => ({
       name,
-      colour: colourOf(name),
+      colour: colourOf(name, regions),
       values: windows.map((window) => {
         const row = rows.get(window)?.find((candidate) => candidate.region === name);
         return row ? read(row) : null;
@@ -58,7 +57,7 @@ export function prefixPanel(app, final, regional, regions, last) {
         <button aria-label="Close" @click=${() => app.go({ prefix: '' })}>✕</button>
       </header>
       <p class="legend">
-        ${shown.map((region) => html`<span class="key" style="color: ${colourOf(region)}"><span>${region}</span></span>`)}
+        ${shown.map((region) => html`<span class="key" style="color: ${colourOf(region, regions)}"><span>${region}</span></span>`)}
         <span class="key dashed"><span>baseline</span></span>
       </p>
       ${timeChart('Latency', { unit: ' ms', height: 130, leastTop: 1, windows, series: [...latency, ...baseline] })}
@@ -68,7 +67,7 @@ export function prefixPanel(app, final, regional, regions, last) {
         ${regional[0] ? `From ${clock(regional[0].window)}, by the regions that still report.` : nothing}
         ${changes.length ? `${plural(changes.length, 'routing change')} recorded, newest first:` : routing(listed.slice(0, final.length))}
       </p>
-      ${changes.length ? html`<ul class="changes" tabindex="0" aria-label="Routing changes">${changes.toReversed().map(routeChange)}</ul>` : nothing}
+      ${changes.length ? html`<ul class="changes" tabindex="0" aria-label="Routing changes">${changes.toReversed().map(({ window, row }) => routeChange(clock(window), row))}</ul>` : nothing}
     </section>`;
 }
 
@@ -93,10 +92,15 @@ function coverage(name, recorded, windows) {
   return `Recorded by the query ${name} from ${clock(from)} to ${clock(last)}.${rest}`;
 }
 
-/** @param {{window: number, row: Row}} change */
-function routeChange({ window, row }) {
+/** @param {string} region @param {string[]} regions */
+export function colourOf(region, regions) {
+  return COLOURS.at(regions.indexOf(region) % COLOURS.length) ?? '';
+}
+
+/** @param {string} time @param {Row} row */
+export function routeChange(time, row) {
   return html`
-    <li><span class="chip routing">⇄ ${clock(window)}</span> ${row.kind} <span class="address">${row.route}</span>
+    <li><span class="chip routing">⇄ ${time}</span> ${row.kind} <span class="address">${row.route}</span>
       ${row.origin_as === null ? '' : `from AS${row.origin_as}`}</li>`;
 }
 

@@ -1,17 +1,16 @@
 import { columnsOf, readable } from '../data/columns.js';
-import { holdsAddresses, rowFilter } from '../data/filters.js';
+import { rowFilter } from '../data/filters.js';
 import { html, nothing } from '../libraries.js';
 import { edit } from './editor.js';
 import { exportRows } from './export.js';
 import { filterBar } from './filter-bar.js';
-import { count, plural } from './format.js';
+import { plural } from './format.js';
 import { highlight } from './sql-text.js';
+import { table } from './table.js';
 import { absence, timeline } from './timeline.js';
 
 /** @import { App } from '../app.js' */
-/** @import { Column, Query, Row, Site } from '../data/replies.js' */
-
-const MOST_ROWS = 500;
+/** @import { Query, Site } from '../data/replies.js' */
 
 /** Any query's results, as a table. @param {App} app */
 export function queriesView(app) {
@@ -59,30 +58,6 @@ function results(app, query) {
       ${rows.length ? table(columns, rows, window) : html`<p class="placeholder">${result ? emptiness : absence(feed, window)}</p>`}
       ${query.sql ? html`<details class="foot"><summary>SQL</summary><pre>${highlight(query.sql)}</pre></details>` : nothing}
     </section>`;
-}
-
-/** @param {Column[]} columns @param {Row[]} rows @param {number | undefined} window */
-function table(columns, rows, window) {
-  return html`
-    <div class="scroll">
-      <table class="rows" data-window=${window}>
-        <thead><tr>${columns.map((column) => html`<th class=${styleOf(column)} title=${column.type}>${column.name}</th>`)}</tr></thead>
-        <tbody>${rows.slice(0, MOST_ROWS).map((row) => html`<tr>${columns.map((column) => cell(column, row))}</tr>`)}</tbody>
-      </table>
-    </div>
-    ${rows.length > MOST_ROWS ? html`<p class="hint foot">These are the first ${MOST_ROWS}. The export has all ${count(rows.length)}.</p>` : nothing}`;
-}
-
-/** @param {Column} column @param {Row} row */
-function cell(column, row) {
-  const value = row[column.name] ?? null;
-  return html`<td class="${styleOf(column)} ${value === null ? 'null' : ''}">${String(value)}</td>`;
-}
-
-/** @param {Column} column */
-function styleOf(column) {
-  if (holdsAddresses(column)) return 'address';
-  return /^(BIGINT|DOUBLE|DECIMAL)/.test(column.type) ? 'number' : '';
 }
 
 /** @param {App} app @param {Query} query */

@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -80,8 +81,8 @@ final class Connection {
         return client().send(method, path, body);
     }
 
-    JsonNode select(String sql) throws IOException {
-        return client(Site::consoles).select(sql);
+    JsonNode select(String sql, IntConsumer percentDone) throws IOException {
+        return client(Site::consoles).select(sql, percentDone);
     }
 
     /** Call before reading the catalog. Returns the exit status: 1, after a warning, if it may be an old one. */

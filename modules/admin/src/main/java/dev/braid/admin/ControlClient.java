@@ -8,8 +8,10 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import dev.braid.client.Trust;
 import dev.braid.cluster.HttpAddress;
 import dev.braid.wire.MalformedException;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.UnknownHostException;
@@ -17,12 +19,14 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +35,7 @@ final class ControlClient {
     /** A decimal has 18 digits, which a double would round. */
     static final ObjectMapper JSON = new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
-    private static final String SELECT = "select";
+    private static final String SELECT = "select?progress=true";
     private static final Duration CONNECT_TIME = Duration.ofSeconds(2);
     private static final Duration READ_TIME = Duration.ofSeconds(8);
     private static final Duration DOWNLOAD_TIME = Duration.ofMinutes(5);
@@ -76,15 +80,24 @@ final class ControlClient {
     }
 
     /** Numbers keep all their digits. */
-    JsonNode select(String sql) throws IOException {
+    JsonNode select(String sql, IntConsumer percentDone) throws IOException {
         if (addresses.size() > 1) send("GET", "streams", "");
-        return exchange(
-                "POST",
-                SELECT,
-                sql,
-                (_, reply) -> JSON.reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-                        .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-                        .readTree(reply.body()));
+        return exchange("POST", SELECT, sql, (_, reply) -> readAnswer(reply.body(), percentDone));
+    }
+
+    private static JsonNode readAnswer(InputStream events, IntConsumer percentDone) throws IOException {
+        var lines = new BufferedReader(new InputStreamReader(events, StandardCharsets.UTF_8));
+        while (lines.readLine() instanceof String line) {
+            if (!line.startsWith("data:")) continue;
+            JsonNode data = JSON.reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+                    .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+                    .readTree(line.substring("data:".length()));
+            if (data.has("error"))
+                throw new MalformedException(Screen.clean(data.path("error").asText()));
+            if (data.has("rows")) return data;
+            percentDone.accept(data.path("percent").asInt());
+        }
+        throw new IOException("the reply broke off");
     }
 
     private static boolean changesNothing(String method, String path) {

@@ -25,8 +25,20 @@ public final class SqlCommand implements Tool {
     @Override
     public Integer call() throws IOException {
         String sql = statement != null ? statement : new String(System.in.readAllBytes(), StandardCharsets.UTF_8);
-        cluster.show(cluster.select(sql), SqlCommand::print);
+        JsonNode answer;
+        try {
+            answer = cluster.select(sql, percent -> showOnTerminal(percent + "%"));
+        } finally {
+            showOnTerminal("");
+        }
+        cluster.show(answer, SqlCommand::print);
         return 0;
+    }
+
+    /** In the place of what it showed last. */
+    @SuppressWarnings("SystemConsoleNull") // From JDK 25 on it is null again without a terminal.
+    private static void showOnTerminal(String text) {
+        if (System.console() != null) System.err.printf("%-4s\r", text);
     }
 
     private static void print(JsonNode answer) {

@@ -31,6 +31,9 @@ public final class RealCluster implements AutoCloseable {
 
     int heapMebibytes = 256;
 
+    /** The first node's. */
+    final int postgresPort = FreePorts.one();
+
     /** Writes the cluster file, with any further settings, and starts nothing. */
     public RealCluster(Path directory, String settings) throws IOException, InterruptedException {
         this(directory, settings, 1);
@@ -57,8 +60,12 @@ public final class RealCluster implements AutoCloseable {
                         nodes:
                     """.formatted(site.name(), site.region(), site.location()));
             httpPorts[node] = FreePorts.one();
-            cluster.append("      - {name: %s, peer: \"127.0.0.1:%d\", http: \"%s\"}\n"
-                    .formatted(name(node), FreePorts.one(), address(node)));
+            cluster.append("      - {name: %s, peer: \"127.0.0.1:%d\", http: \"%s\"%s}\n"
+                    .formatted(
+                            name(node),
+                            FreePorts.one(),
+                            address(node),
+                            node == 0 ? ", postgres: \"127.0.0.1:" + postgresPort + "\"" : ""));
         }
         Files.writeString(directory.resolve("cluster.yaml"), cluster);
         Files.writeString(directory.resolve("cluster.key"), outputOf("keygen"));

@@ -53,7 +53,7 @@ public final class Gateway implements HttpServer.Handler {
         control = new ControlEndpoint(backend, doorkeeper, quotas);
         eventStreams = new EventStreams(backend, doorkeeper, quotas, metrics);
         Executor loop = backend.loop()::execute;
-        selects = new SelectEndpoint(questions, doorkeeper, quotas, loop);
+        selects = new SelectEndpoint(questions, doorkeeper, quotas, backend.loop(), loop);
         admission = new PostgresAdmission(doorkeeper, quotas, selects, control, loop);
         metricsPage = new MetricsPage(backend, metrics);
         consoleFiles = new ConsoleFiles(backend.loop());

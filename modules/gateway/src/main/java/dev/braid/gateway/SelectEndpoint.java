@@ -12,6 +12,7 @@ import dev.braid.history.ask.Questions;
 import dev.braid.history.job.Answer;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.ValueType;
+import dev.braid.platform.Loop;
 import dev.braid.wire.WireReader;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
@@ -22,10 +23,10 @@ import java.time.ZoneOffset;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /** {@code POST /v1/select}. A client cancels its question by hanging up. */
-record SelectEndpoint(Questions questions, Doorkeeper doorkeeper, Quotas quotas, Executor loop) {
+record SelectEndpoint(Questions questions, Doorkeeper doorkeeper, Quotas quotas, Loop timers, Executor loop) {
     /** Every row repeats the columns' names. */
     private static final long MOST_NAME_BYTES = 2L * Answer.MOST_BYTES;
 
@@ -46,20 +47,32 @@ record SelectEndpoint(Questions questions, Doorkeeper doorkeeper, Quotas quotas,
         exchange.header(HttpHeaderNames.CACHE_CONTROL, "no-store");
         quotas.readBody(exchange, pass.token(), Questions.MOST_SQL_BYTES, (body, place) -> {
             Question question = ask(pass.token(), place, textOf(body), Questions.Wanted.ROWS);
-            exchange.onClientLeft(question::cancel);
-            // Asynchronously, since an answer that has already come would be rendered on the loop.
-            question.answer
-                    .thenApplyAsync(SelectEndpoint::render)
-                    .whenCompleteAsync((json, failure) -> reply(exchange, pass, json, failure), loop);
+            if ("true".equals(exchange.request().parameters().get("progress"))) {
+                var events = new ProgressEvents(timers, exchange, question);
+                replyTo(question, pass, events::answer, events::refuse);
+            } else {
+                exchange.onClientLeft(question::cancel);
+                replyTo(question, pass, json -> exchange.reply(200, Json.CONTENT_TYPE, json), exchange::refuse);
+            }
         });
     }
 
-    private void reply(Exchange exchange, Doorkeeper.Pass pass, byte[] json, @Nullable Throwable failure) {
-        if (!doorkeeper.stillAdmits(pass)) exchange.refuse(new Refusal(401, "the token is no longer good"));
-        else if (failure == null) exchange.reply(200, Json.CONTENT_TYPE, json);
-        else if (failure.getCause() instanceof Unanswered cause)
-            exchange.refuse(new Refusal(cause.why().status, cause.reason()));
-        else exchange.refuse(new Refusal(422, "the answer can't be written as JSON: " + failure.getCause()));
+    private void replyTo(Question question, Doorkeeper.Pass pass, Consumer<byte[]> answer, Consumer<Refusal> refuse) {
+        // Asynchronously, since an answer that has already come would be rendered on the loop.
+        question.answer
+                .thenApplyAsync(SelectEndpoint::render)
+                .whenCompleteAsync(
+                        (json, failure) -> {
+                            if (!doorkeeper.stillAdmits(pass))
+                                refuse.accept(new Refusal(401, "the token is no longer good"));
+                            else if (failure == null) answer.accept(json);
+                            else if (failure.getCause() instanceof Unanswered cause)
+                                refuse.accept(new Refusal(cause.why().status, cause.reason()));
+                            else
+                                refuse.accept(
+                                        new Refusal(422, "the answer can't be written as JSON: " + failure.getCause()));
+                        },
+                        loop);
     }
 
     private static String textOf(byte[] body) {

@@ -7,6 +7,8 @@ import static dev.braid.history.TestCluster.version;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.frame.Net;
+import dev.braid.frame.NetText;
 import dev.braid.history.ask.Asker;
 import dev.braid.history.ask.Question;
 import dev.braid.history.ask.Questions;
@@ -16,7 +18,10 @@ import dev.braid.operators.plan.QueryOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.StringJoiner;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -98,6 +103,40 @@ class AskingTest {
                                 "a",
                                 "WITH RECURSIVE r(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE i < 3), s AS (FROM r) SELECT sum(i) / 4 FROM s;"))
                 .containsExactly("1");
+    }
+
+    @Test
+    void theFunctionsOnAddressesAgreeWithThoseOfQueries() {
+        cluster.start("a");
+        var random = new SplittableRandom(1);
+        var values = new StringJoiner(", ");
+        var expected = new ArrayList<String>();
+        Net wide = NetText.prefix("::/0");
+        for (int row = 0; row < 500; row++) {
+            long[] halves = new long[2];
+            for (int group = 0; group < 8; group++)
+                halves[group / 4] = halves[group / 4] << 16 | (random.nextBoolean() ? 0 : random.nextInt(1 << 16));
+            Net address = random.nextBoolean()
+                    ? new Net(halves[0], halves[1], Net.V6 + 128)
+                    : new Net(halves[0] << 32, 0, 32);
+            Net net = row % 3 == 0 ? address.truncate(random.nextInt(129)) : address;
+            int v4 = random.nextBoolean() ? 24 : random.nextInt(33), v6 = random.nextInt(129);
+            values.add("(%d, '%s', %d, %d, '%s')"
+                    .formatted(
+                            row,
+                            row % 3 == 0 ? NetText.formatPrefix(net) : NetText.formatAddress(net),
+                            v4,
+                            v6,
+                            NetText.formatPrefix(wide)));
+            expected.add(NetText.formatPrefix(net.truncate(net.isV6() ? v6 : v4)) + "|" + net.length() + "|"
+                    + (wide.contains(net) ? "t" : "f"));
+            wide = net.truncate(random.nextInt(20));
+        }
+        assertThat(cluster.ask(
+                        "a",
+                        "SELECT prefix(net, v4, v6), prefix_length(net), prefix_contains(wide, net) FROM (VALUES "
+                                + values + ") t(i, net, v4, v6, wide) ORDER BY i"))
+                .containsExactlyElementsOf(expected);
     }
 
     @Test

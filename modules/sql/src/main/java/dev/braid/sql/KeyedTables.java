@@ -25,7 +25,7 @@ import java.util.regex.Pattern;
 /** Plans tables with a primary key, and the rows that statements give them. */
 final class KeyedTables {
     private static final Pattern SQL_TIME =
-            Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)(?:[ T](\\d\\d:\\d\\d[\\d:.]*))?(Z|[+-]\\d\\d:\\d\\d)?");
+            Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)(?:[ T](\\d\\d:\\d\\d[\\d:.]*))?(Z|[+-]\\d\\d(?::\\d\\d)?)?");
 
     private KeyedTables() {}
 

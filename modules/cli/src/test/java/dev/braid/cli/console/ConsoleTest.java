@@ -125,8 +125,39 @@ class ConsoleTest {
         shared.await(".changes:has-text('announce 198.18.0.0/15 from AS4200000000')");
         shared.awaitText("12 routing changes");
         assertThat(shared.page.locator(".changes li").count()).isEqualTo(12);
+        shared.await(".ranking .routing:has-text('12')");
+        shared.field("Time to chart").selectOption("All that is kept");
+        shared.await(".past .changes:has-text('announce 198.18.0.0/15 from AS4200000000')");
+        shared.await(".past [aria-label='Mean latency'] canvas");
+        shared.await(".past [aria-label='Changes to covering routes'] canvas");
+        assertThat(shared.page.locator(".past .changes li").count()).isEqualTo(12);
+        
         shared.press("Stop recording");
         shared.awaitText("Only seconds in which it was listed");
+    }
+
+    @Test
+    void aReaderAsksAboutThePastAndCancels() throws Exception {
+        ConsolePage tab = open(site.url(0), "region=europe&past=86400&token=" + site.token("read"));
+        tab.await(".past:has(.key:has-text('europe')) [aria-label='Mean loss'] canvas");
+        tab.visit("SQL");
+        tab.field("SQL").fill("SELECT sum(hash(range)) FROM range(9000000000000000)");
+        tab.press("Run");
+        tab.await(".answer progress");
+        tab.press("Cancel");
+        tab.field("SQL").fill("-- why?\nSELECT nothing FROM measurements");
+        tab.press("Run");
+        tab.await(".answer .refusal:has-text('nothing')");
+        tab.field("SQL")
+                .fill(
+                        "SELECT DISTINCT site, '=<b>' AS markup, 9007199254740993 AS big, to_timestamp(1) AS since FROM measurements");
+        tab.press("Run");
+        tab.await(".answer td:text-is('9007199254740993')");
+        assertThat(tab.export("Export CSV"))
+                .singleElement()
+                .asString()
+                .startsWith("\"ams\",\"'=<b>\",9007199254740993,\"1970-01-01");
+        
     }
 
     @Test

@@ -22,11 +22,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** The tables that list the relations and their columns, and the functions that go with them. See {@code postgres.sql}. */
+/** The tables that list the relations and their columns, and the functions that go with them. See the scripts. */
 final class Catalogs {
     /** Those of DuckDB's own {@code information_schema} that show no path and no setting. */
     private static final Set<String> STANDARD = Set.of("tables", "columns", "schemata");
 
+    private static final List<String> SCRIPTS = List.of("postgres.sql", "addresses.sql");
     private static final Map<String, String> TABLES = read("VIEW|TABLE");
     private static final Map<String, String> FUNCTIONS = read("MACRO");
 
@@ -43,12 +44,20 @@ final class Catalogs {
     /** Creates those that a question names. */
     static void create(Database database, Syntax question, List<Job.Relation> relations) throws SQLException {
         List<String> statements = Stream.concat(
-                        question.catalogNames().stream().map(TABLES::get),
-                        question.functions().stream().map(FUNCTIONS::get))
+                        question.catalogNames().stream().map(TABLES::get), macrosFor(question.functions()).stream())
                 .filter(Objects::nonNull)
                 .toList();
         if (statements.stream().anyMatch(statement -> statement.contains("braid_"))) list(database, relations);
         for (String statement : statements) database.execute(statement);
+    }
+
+    /** With those that they use, in the scripts' order. */
+    private static List<String> macrosFor(Set<String> functions) {
+        var needed = new ArrayList<String>();
+        for (String name : List.copyOf(FUNCTIONS.keySet()).reversed())
+            if (functions.contains(name) || needed.stream().anyMatch(later -> later.contains(name + "(")))
+                needed.addFirst(FUNCTIONS.get(name));
+        return needed;
     }
 
     private static void list(Database database, List<Job.Relation> relations) throws SQLException {
@@ -76,14 +85,15 @@ final class Catalogs {
     }
 
     private static Map<String, String> read(String kinds) {
-        try (InputStream script = Objects.requireNonNull(Catalogs.class.getResourceAsStream("postgres.sql"))) {
-            Matcher statement = Pattern.compile("CREATE TEMP (?:" + kinds + ") (\\w+)[^;]*")
-                    .matcher(new String(script.readAllBytes(), StandardCharsets.UTF_8));
-            var statements = new LinkedHashMap<String, String>();
-            while (statement.find()) statements.put(statement.group(1), statement.group());
-            return statements;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        var statements = new LinkedHashMap<String, String>();
+        for (String name : SCRIPTS)
+            try (InputStream script = Objects.requireNonNull(Catalogs.class.getResourceAsStream(name))) {
+                Matcher statement = Pattern.compile("CREATE TEMP (?:" + kinds + ") (\\w+)[^;]*")
+                        .matcher(new String(script.readAllBytes(), StandardCharsets.UTF_8));
+                while (statement.find()) statements.put(statement.group(1), statement.group());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        return statements;
     }
 }

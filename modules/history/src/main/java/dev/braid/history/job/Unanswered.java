@@ -9,6 +9,7 @@ public final class Unanswered extends RuntimeException {
         BAD_SQL(400, "42601"),
         UNKNOWN_NAME(400, "42P01"),
         UNSUPPORTED(400, "0A000"),
+        FAILED_TRANSACTION(400, "25P02"),
         NOT_ADMITTED(401, "28P01"),
         FORBIDDEN(403, "42501"),
         /** To a tenant, whether the name exists or not. */

@@ -27,6 +27,8 @@ final class Session {
     private sealed interface Bound {
         record Command(List<String> words) implements Bound {}
 
+        record Changing(Change change) implements Bound {}
+
         record Unasked(String sql, List<Integer> formats) implements Bound {}
 
         record Answered(Portal portal) implements Bound {}
@@ -36,12 +38,13 @@ final class Session {
     private final Visit visit;
     private final Held<Prepared> statements;
     private final Held<Bound> portals;
+    private final Transaction transaction;
     private volatile @Nullable Question running;
-    private boolean inTransaction;
 
     Session(Wire wire, Visit visit, Semaphore memory) {
         this.wire = wire;
         this.visit = visit;
+        transaction = new Transaction(visit, memory);
         statements = new Held<>("prepared statement", memory);
         portals = new Held<>("portal", memory);
     }
@@ -65,6 +68,7 @@ final class Session {
                 }
             }
         } finally {
+            transaction.rollBack();
             statements.clear();
             portals.clear();
         }
@@ -82,8 +86,8 @@ final class Session {
     }
 
     private void ready() throws IOException {
-        if (!inTransaction) portals.clear();
-        wire.send('Z', out -> out.write(inTransaction ? 'T' : 'I'));
+        if (transaction.state() == Transaction.State.IMPLICIT) portals.clear();
+        wire.send('Z', out -> out.write(transaction.state().letter));
         wire.flush();
     }
 
@@ -100,7 +104,7 @@ final class Session {
                     wire.send('3');
                 }
                 case 'H' -> wire.flush();
-                case 'S' -> {}
+                case 'S' -> transaction.sync();
                 default -> throw new Unanswered(Cause.UNSUPPORTED, "messages of type " + type + " are not served");
             }
             return true;
@@ -113,6 +117,7 @@ final class Session {
                 | DateTimeException e) {
             wire.error(new Unanswered(Cause.BAD_SQL, "a message or one of its values is malformed: " + e));
         }
+        transaction.fail();
         return false;
     }
 
@@ -122,7 +127,11 @@ final class Session {
         for (Statement statement : all) {
             hold("", bound(statement, List.of(), List.of()));
             if (answered("") instanceof Portal portal) portal.describe(wire);
-            execute("", 0);
+            if (portals.get("") instanceof Bound.Changing(Change change)) {
+                String tag = transaction.add(change);
+                transaction.sync();
+                complete(tag);
+            } else execute("", 0);
             portals.remove("");
         }
     }
@@ -164,7 +173,7 @@ final class Session {
         Portal columns = switch (bound(only(prepared.text()), nulls, List.of())) {
             case Bound.Unasked unasked -> new Portal(ask(unasked.sql(), Questions.Wanted.COLUMNS), List.of());
             case Bound.Answered(Portal portal) -> portal;
-            case Bound.Command _ -> new Portal(Answer.NONE, List.of());
+            case Bound.Command _, Bound.Changing _ -> new Portal(Answer.NONE, List.of());
         };
         wire.send('t', out -> {
             out.writeShort(prepared.parameterTypes().size());
@@ -175,6 +184,7 @@ final class Session {
 
     private void execute(String name, int mostRows) throws IOException {
         if (portals.get(name) instanceof Bound.Command(List<String> words)) obey(words);
+        else if (portals.get(name) instanceof Bound.Changing(Change change)) complete(transaction.add(change));
         else if (answered(name) instanceof Portal portal) portal.sendRows(wire, mostRows);
     }
 
@@ -183,9 +193,16 @@ final class Session {
             wire.send('I');
             return;
         }
+        String tag = words.getFirst().toUpperCase(Locale.ROOT);
         switch (words.getFirst()) {
-            case "begin", "start" -> inTransaction = true;
-            case "commit", "end", "rollback", "abort" -> inTransaction &= words.contains("to");
+            case "begin", "start" -> transaction.begin();
+            case "commit", "end" -> tag = transaction.commit() ? "COMMIT" : "ROLLBACK";
+            case "rollback", "abort" -> {
+                if (words.contains("to")) transaction.rollBackTo(words.getLast());
+                else transaction.rollBack();
+            }
+            case "savepoint" -> transaction.save(words.getLast());
+            case "release" -> transaction.release(words.getLast());
             case "set" -> Settings.checkSet(words);
             case "deallocate", "discard" -> {
                 if (words.getLast().equals("all")) statements.clear();
@@ -193,7 +210,11 @@ final class Session {
             }
             default -> {}
         }
-        wire.send('C', out -> Wire.writeText(out, words.getFirst().toUpperCase(Locale.ROOT)));
+        complete(tag);
+    }
+
+    private void complete(String tag) throws IOException {
+        wire.send('C', out -> Wire.writeText(out, tag));
     }
 
     private static Bound bound(Statement statement, List<String> arguments, List<Integer> formats) {
@@ -216,8 +237,15 @@ final class Session {
                 String name = String.join(" ", words.subList(1, words.size()));
                 yield new Bound.Answered(new Portal(Answer.ofTexts(name, List.of(Settings.get(name))), formats));
             }
-            case "insert", "update", "delete", "create", "alter", "drop", "copy" ->
-                throw new Unanswered(Cause.UNSUPPORTED, "this port only reads; make changes with `braid query create`");
+            case "insert", "delete" -> new Bound.Changing(Change.of(statement, arguments));
+            case "update" ->
+                throw new Unanswered(Cause.UNSUPPORTED, "write INSERT, which replaces the row with the same key");
+            case "copy" ->
+                throw new Unanswered(
+                        Cause.UNSUPPORTED, "COPY is not served; write SELECT or INSERT, or use `braid table load`");
+            case "create", "alter", "drop" ->
+                throw new Unanswered(
+                        Cause.UNSUPPORTED, "this port changes only rows; run that with `braid query create`");
             default -> new Bound.Unasked(statement.sql(arguments, Questions.MOST_SQL_BYTES), formats);
         };
     }
@@ -231,6 +259,7 @@ final class Session {
                         words.stream().mapToInt(word -> 50 + word.length()).sum();
                     case Bound.Unasked unasked ->
                         2 * unasked.sql().length() + 8 * unasked.formats().size();
+                    case Bound.Changing(Change change) -> 2 * change.sql().length();
                     case Bound.Answered _ -> 0;
                 });
     }
@@ -238,6 +267,7 @@ final class Session {
     /** Null for a command. */
     private @Nullable Portal answered(String name) {
         if (portals.get(name) instanceof Bound.Unasked(String sql, List<Integer> formats)) {
+            transaction.beforeReading(sql);
             Answer answer = ask(sql, Questions.Wanted.ROWS);
             portals.put(name, new Bound.Answered(new Portal(answer, formats)), answer.values().length);
         }

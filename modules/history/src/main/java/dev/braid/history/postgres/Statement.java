@@ -2,12 +2,14 @@ package dev.braid.history.postgres;
 
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One statement of a client, as tokens. It is only split and respelled here. What it may do is decided on the text that
@@ -16,7 +18,7 @@ import java.util.regex.Pattern;
  * @param tokens a blank stands for each run of space or comment
  */
 record Statement(List<String> tokens) {
-    private static final String BLANK = " ";
+    static final String BLANK = " ";
 
     /** What is never closed runs to the end, so that nothing is searched twice. The engine then refuses it. */
     private static final Pattern TOKEN = Pattern.compile(
@@ -27,6 +29,8 @@ record Statement(List<String> tokens) {
     private static final Pattern QUOTED_NUMBER = Pattern.compile("'-?\\d*+\\.?(\\d*+)'");
     private static final int NUMERIC_SCALE = 12;
     private static final Set<String> OBJECT_TYPES = Set.of("regclass", "regnamespace", "regtype");
+    private static final Pattern ALIAS = Pattern.compile(
+            "(?i)(?!(where|group|having|order|limit|offset|union|except|intersect|join|inner|left|right|full|cross|natural|on|using|with|window|fetch)$)\\w+");
     private static final Pattern PARAMETER = Pattern.compile("\\$[1-9]\\d{0,3}");
 
     static List<Statement> split(String script) {
@@ -59,6 +63,7 @@ record Statement(List<String> tokens) {
     String sql(List<String> arguments, int mostLength) {
         if (parameterCount() > arguments.size())
             throw new Unanswered(Cause.BAD_SQL, "$" + parameterCount() + " has no value");
+        if (withColumnsOfFunctions() instanceof Statement respelled) return respelled.sql(arguments, mostLength);
         var sql = new StringBuilder();
         for (int at = 0; at < tokens.size(); ) {
             if (sql.length() > mostLength)
@@ -84,6 +89,44 @@ record Statement(List<String> tokens) {
         return sql.toString();
     }
 
+    /**
+     * In PostgreSQL's FROM, a function's alias also names its one column, and the function need not return a set. Grafana's lists
+     * rely on both. Null if there is nothing to respell.
+     */
+    private @Nullable Statement withColumnsOfFunctions() {
+        record Level(int openedAt, boolean isInFrom) {}
+        var respelled = new ArrayList<>(tokens);
+        var outer = new ArrayDeque<Level>();
+        boolean isInFrom = false;
+        for (int at = 0; at < tokens.size(); at++)
+            switch (tokens.get(at).toLowerCase(Locale.ROOT)) {
+                case "from", "join" -> isInFrom = !spells(at - 2, "distinct");
+                case "select", "on", "where", "group", "having", "order" -> isInFrom = false;
+                case "(" -> {
+                    outer.push(new Level(at, isInFrom));
+                    isInFrom = false;
+                }
+                case ")" -> {
+                    if (!(outer.poll() instanceof Level level)) return null;
+                    isInFrom = level.isInFrom;
+                    if (isInFrom) nameColumn(level.openedAt - 1, at, respelled);
+                }
+                default -> {}
+            }
+        return respelled.equals(tokens) ? null : new Statement(respelled);
+    }
+
+    private void nameColumn(int function, int end, List<String> respelled) {
+        int aliasAt = spells(end + 1, BLANK, "as", BLANK) ? end + 4 : end + 2;
+        int next = spells(aliasAt + 1, BLANK) ? aliasAt + 2 : aliasAt + 1;
+        if (aliasAt >= tokens.size() || !ALIAS.matcher(tokens.get(aliasAt)).matches() || spells(next, "(")) return;
+        if (spells(function, "string_to_array")) {
+            respelled.set(function, "(SELECT string_to_array");
+            respelled.set(end, "))");
+        } else if (!spells(function, "generate_series") && !spells(function, "unnest")) return;
+        respelled.set(aliasAt, tokens.get(aliasAt) + "(" + tokens.get(aliasAt) + ")");
+    }
+
     /** DuckDB would round such a cast to three places. */
     private boolean isBareNumeric(int at) {
         if (!spells(at, "numeric") && !spells(at, "decimal")) return false;
@@ -96,13 +139,13 @@ record Statement(List<String> tokens) {
         return number.matches() ? number.group(1).length() : NUMERIC_SCALE;
     }
 
-    private boolean spells(int at, String... words) {
+    boolean spells(int at, String... words) {
         for (int i = 0; i < words.length; i++)
             if (at < 0 || at + i >= tokens.size() || !tokens.get(at + i).equalsIgnoreCase(words[i])) return false;
         return true;
     }
 
-    private static int parameterOf(String token) {
+    static int parameterOf(String token) {
         return PARAMETER.matcher(token).matches() ? Integer.parseInt(token.substring(1)) : 0;
     }
 }

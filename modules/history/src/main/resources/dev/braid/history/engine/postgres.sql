@@ -31,6 +31,7 @@ CREATE TEMP TABLE pg_am (oid BIGINT, amname TEXT);
 CREATE TEMP TABLE pg_attrdef (adrelid BIGINT, adnum SMALLINT, adbin TEXT);
 CREATE TEMP TABLE pg_collation (oid BIGINT, collname TEXT);
 CREATE TEMP TABLE pg_description (objoid BIGINT, classoid TEXT, objsubid INTEGER, description TEXT);
+CREATE TEMP TABLE pg_extension (oid BIGINT, extname TEXT, extversion TEXT);
 CREATE TEMP TABLE pg_inherits (inhrelid BIGINT, inhparent BIGINT, inhseqno INTEGER, inhdetachpending BOOLEAN);
 CREATE TEMP TABLE pg_policy (polname TEXT, polrelid BIGINT, polcmd TEXT, polpermissive BOOLEAN, polroles BIGINT[], polqual TEXT, polwithcheck TEXT);
 CREATE TEMP TABLE pg_publication (oid BIGINT, pubname TEXT, puballtables BOOLEAN);
@@ -50,3 +51,8 @@ CREATE TEMP MACRO pg_get_expr(tree, relation) AS tree, (tree, relation, pretty) 
 CREATE TEMP MACRO current_database() AS 'braid';
 CREATE TEMP MACRO version() AS 'PostgreSQL 14.0 (Braid)';
 CREATE TEMP MACRO date_bin(stride, source, origin) AS time_bucket(stride::INTERVAL, source, origin);
+CREATE TEMP MACRO quote_ident(word) AS if(regexp_full_match(word, '[a-z_][a-z0-9_]*'), word, '"' || replace(word, '"', '""') || '"');
+CREATE TEMP MACRO parse_ident(words) AS
+    [if(word[1] = '"', replace(word[2:-2], '""', '"'), lower(word)) FOR word IN regexp_extract_all(words, '"(?:[^"]|"")*"|[^." ]+')];
+CREATE TEMP MACRO array_lower(items, dimension) AS if(len(items) > 0, 1, NULL);
+CREATE TEMP MACRO array_upper(items, dimension) AS nullif(len(items), 0);
