@@ -1,4 +1,4 @@
--- Keeps what monthly-report.sql reads, for two months. Run it after lanternet.sql, with an admin token.
+-- Keeps what monthly-report.sql reads, for two months. Run it after lanternet.sql, with `braid query create --streams`.
 -- The raw rows take about 8 bytes each, on two nodes of their site.
 
 ALTER STREAM measurements SET (retention = '62 d');

@@ -131,7 +131,7 @@ class ConsoleTest {
         shared.await(".past [aria-label='Mean latency'] canvas");
         shared.await(".past [aria-label='Changes to covering routes'] canvas");
         assertThat(shared.page.locator(".past .changes li").count()).isEqualTo(12);
-        
+
         shared.press("Stop recording");
         shared.awaitText("Only seconds in which it was listed");
     }
@@ -157,7 +157,6 @@ class ConsoleTest {
                 .singleElement()
                 .asString()
                 .startsWith("\"ams\",\"'=<b>\",9007199254740993,\"1970-01-01");
-        
     }
 
     @Test

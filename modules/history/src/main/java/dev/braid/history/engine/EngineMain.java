@@ -82,10 +82,15 @@ public final class EngineMain {
         return new WireWriter().u8(kind.ordinal());
     }
 
-    private synchronized void send(WireWriter reply) throws IOException {
-        replies.writeInt(reply.size());
-        replies.write(reply.array(), 0, reply.size());
-        replies.flush();
+    private synchronized void send(WireWriter reply) {
+        try {
+            replies.writeInt(reply.size());
+            replies.write(reply.array(), 0, reply.size());
+            replies.flush();
+        } catch (IOException _) {
+            // The node has gone.
+            Runtime.getRuntime().halt(0);
+        }
     }
 
     private WireWriter attempt(Job job) throws IOException {
@@ -139,7 +144,7 @@ public final class EngineMain {
                     if (working) send(reply(Engine.Reply.PROGRESS).i64(Double.doubleToLongBits(next.progress())));
                 }
             }
-        } catch (IOException | InterruptedException _) {
+        } catch (InterruptedException _) {
             Runtime.getRuntime().halt(1);
         }
     }

@@ -19,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.apache.parquet.format.ColumnChunk;
@@ -40,15 +41,16 @@ final class ChunkWriter {
     private final WireWriter aside = new WireWriter();
     private byte[] compressed = new byte[0];
     private long[] numbers = new long[0];
-    private long[] suffixLengths = new long[0];
+    private long[] spare = new long[0];
 
     /** The rows that are not null, in order. */
     private int[] present = new int[0];
 
+    private final NetColumn gathered = new NetColumn();
     private int presentCount;
     private int rowCount;
 
-    /** Appends these rows of a column to a file. */
+    /** Appends a run of a column's rows to a file, in this order. */
     ColumnChunk write(Field field, Column column, int[] rows, int count, FileChannel file) throws IOException {
         ColumnMetaData chunk = begin(field, count);
         findPresent(field, column, rows);
@@ -74,7 +76,7 @@ final class ChunkWriter {
         if (present.length < count) {
             present = new int[count];
             numbers = new long[count + Integers.SLACK];
-            suffixLengths = new long[count];
+            spare = new long[count];
         }
         return new ColumnMetaData(
                         ParquetWriter.elementOf(field).getType(),
@@ -140,36 +142,46 @@ final class ChunkWriter {
         var text = new byte[NetText.MOST_BYTES];
         var previous = new byte[NetText.MOST_BYTES];
         int previousLength = 0;
+        gather(nets);
         aside.clear();
         for (int i = 0; i < presentCount; i++) {
-            Net net = nets.get(present[i]);
+            Net net = gathered.get(i);
             int length = arePrefixes ? NetText.writePrefix(net, text) : NetText.writeAddress(net, text);
             int differsAt = Arrays.mismatch(text, previous) & Integer.MAX_VALUE;
             int shared = Math.min(differsAt, Math.min(length, previousLength));
             numbers[i] = shared;
-            suffixLengths[i] = (long) length - shared;
+            spare[i] = (long) length - shared;
             aside.raw(text, shared, length - shared);
-            byte[] spare = previous;
+            byte[] free = previous;
             previous = text;
-            text = spare;
+            text = free;
             previousLength = length;
         }
         Integers.writeDeltas(numbers, presentCount, page);
-        Integers.writeDeltas(suffixLengths, presentCount, page);
+        Integers.writeDeltas(spare, presentCount, page);
         page.raw(aside.array(), 0, aside.size());
         return Encoding.DELTA_BYTE_ARRAY;
     }
 
+    /** In a loop of its own, in which the cache misses overlap. */
+    private void gather(NetColumn nets) {
+        gathered.truncate(0);
+        gathered.extend(presentCount);
+        for (int i = 0; i < presentCount; i++)
+            gathered.set(i, nets.highs()[present[i]], nets.lows()[present[i]], nets.shapes()[present[i]]);
+    }
+
+    /** They are looked up in the order in which they came, where a source's name repeats. */
     private Encoding texts(String[] values, ColumnMetaData chunk, FileChannel file) throws IOException {
         if (presentCount == 0) return Encoding.PLAIN;
+        IntSummaryStatistics rows = Arrays.stream(present, 0, presentCount).summaryStatistics();
+        int first = rows.getMin();
         var places = new LinkedHashMap<String, Integer>();
-        for (int i = 0; i < presentCount; i++) {
-            if (places.get(values[present[i]]) instanceof Integer place) numbers[i] = place;
-            else {
-                numbers[i] = places.size();
-                places.put(values[present[i]], places.size());
-            }
-        }
+        for (int row = first; row <= rows.getMax(); row++)
+            spare[row - first] = row > first && values[row].equals(values[row - 1])
+                    ? spare[row - first - 1]
+                    : places.computeIfAbsent(values[row], _ -> places.size());
+        for (int i = 0; i < presentCount; i++) numbers[i] = spare[present[i] - first];
         writeDictionary(places.keySet(), chunk, file);
         int width = Math.max(1, Integers.widthOf(places.size() - 1L));
         Integers.writePacked(numbers, presentCount, width, page.u8(width));

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param head an INSERT's text before its rows
  * @param inserted how many rows, or null for a DELETE
  */
-record Change(String table, String head, String body, @Nullable Long inserted) {
+record Change(
+        String table, String head, String body, @Nullable Long inserted) {
     private static final Pattern CAST =
             Pattern.compile("(?i)::([a-z][a-z0-9]*)(?: precision| varying| with(?:out)? time zone|\\([0-9, ]+\\))?");
     private static final int MOST_CAST_TOKENS = 10;
@@ -39,39 +40,39 @@ record Change(String table, String head, String body, @Nullable Long inserted) {
         if (words.getFirst().equals("delete")) return new Change(table, "", String.join("", tokens), null);
         var sql = new StringBuilder();
         String head = "";
-long rows = 0;
+        long rows = 0;
         int depth = 0;
         for (String token : tokens) {
-            
+
             if (token.equals("(") && depth++ == 0) rows++;
             // Drivers also put each value in parentheses.
             if (depth < 2 || !List.of("(", ")").contains(token)) sql.append(token);
             if (token.equals(")")) depth--;
-if (head.isEmpty() && depth == 0 && token.equalsIgnoreCase("values")) {
-head = sql.toString();
-sql.setLength(0);
-rows = 0;
-}
+            if (head.isEmpty() && depth == 0 && token.equalsIgnoreCase("values")) {
+                head = sql.toString();
+                sql.setLength(0);
+                rows = 0;
+            }
         }
         return new Change(table, head, sql.toString(), rows);
-}
+    }
 
-/** Like inserts become one, since a script may have few statements. */
-static String scriptOf(List<Change> changes) {
-var script = new StringBuilder();
-String head = "";
-for (Change change : changes) {
-if (!head.isEmpty() && head.equals(change.head)) script.append(",\n");
-else script.append(script.isEmpty() ? "" : ";\n").append(change.head);
-script.append(change.body);
-head = change.head;
-}
-return script.toString();
-}
+    /** Like inserts become one, since a script may have few statements. */
+    static String scriptOf(List<Change> changes) {
+        var script = new StringBuilder();
+        String head = "";
+        for (Change change : changes) {
+            if (!head.isEmpty() && head.equals(change.head)) script.append(",\n");
+            else script.append(script.isEmpty() ? "" : ";\n").append(change.head);
+            script.append(change.body);
+            head = change.head;
+        }
+        return script.toString();
+    }
 
-int length() {
-return head.length() + body.length();
-}
+    int length() {
+        return head.length() + body.length();
+    }
 
     private static List<String> withValues(Statement statement, List<String> arguments) {
         if (statement.parameterCount() > arguments.size())
@@ -97,7 +98,7 @@ return head.length() + body.length();
     private static List<String> withoutCasts(List<String> tokens) {
         var plain = new ArrayList<String>();
         for (int at = 0; at < tokens.size(); ) {
-            String token = tokens.get(at++);
+            String token = unescaped(tokens.get(at++));
             boolean isConstant = token.equalsIgnoreCase("null") || (token.length() > 1 && token.startsWith("'"));
             Matcher cast = CAST.matcher(
                     isConstant
@@ -111,6 +112,14 @@ return head.length() + body.length();
             for (int left = cast.end(); left > 0; ) left -= tokens.get(at++).length();
         }
         return plain;
+    }
+
+    /** Drivers write text with a backslash as E'…', and double it. Any other escape stays, and is refused. */
+    private static String unescaped(String token) {
+        boolean isEscaped = token.regionMatches(true, 0, "e'", 0, 2);
+        return isEscaped && !token.replace("\\\\", "").contains("\\")
+                ? token.substring(1).replace("\\\\", "\\")
+                : token;
     }
 
     private static String constant(String quoted, String type) {

@@ -259,7 +259,7 @@ final class Session {
                         words.stream().mapToInt(word -> 50 + word.length()).sum();
                     case Bound.Unasked unasked ->
                         2 * unasked.sql().length() + 8 * unasked.formats().size();
-                    case Bound.Changing(Change change) -> 2 * change.sql().length();
+                    case Bound.Changing(Change change) -> 2 * change.length();
                     case Bound.Answered _ -> 0;
                 });
     }

@@ -5,7 +5,6 @@ import dev.braid.history.job.Unanswered.Cause;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.stream.Collectors;
 
 /**
  * A session's changes, which wait here until they are committed as one script. A script is atomic for one table, so a transaction
