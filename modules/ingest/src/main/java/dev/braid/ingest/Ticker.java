@@ -62,9 +62,9 @@ final class Ticker {
         pulse.wake();
     }
 
-    /** Notes a batch from a peer. */
-    void copied() {
-        length.countBatch();
+    /** Notes batches from a peer. */
+    void copied(int batches) {
+        for (int i = 0; i < batches; i++) length.countBatch();
         hasCopiesToSync = true;
     }
 

@@ -414,7 +414,7 @@ final class TrioMember implements Peer.Handler {
     public void received(Peer peer, Item item, WireReader in) {
         switch (item) {
             case GREETING -> recovery.receive(peer, Greeting.read(in));
-            case COPY -> copiesFrom(peer).receive(in, recovery.mayStore());
+            case COPY -> ticker.copied(copies[peer.slot()].receive(in, recovery.mayStore()));
             case NOTICE -> {
                 copies[peer.slot()].receive(in, recovery.mayStore());
                 store.log().urgentBarrier();
@@ -449,7 +449,7 @@ final class TrioMember implements Peer.Handler {
     }
 
     private Copies copiesFrom(Peer peer) {
-        ticker.copied();
+        ticker.copied(1);
         return copies[peer.slot()];
     }
 

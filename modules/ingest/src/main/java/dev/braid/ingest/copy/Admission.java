@@ -17,6 +17,7 @@ import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,10 @@ public final class Admission {
     private final Roster roster;
     private final Peers peers;
     private final Disputes disputes;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads.
+    private long touched;
+
     private boolean full;
     private boolean wasRefusing;
     private boolean lendsHeadroom;
@@ -119,6 +124,15 @@ public final class Admission {
      */
     public @Nullable Entry keep(Label batch, Content content, int taker) {
         return keep(batch, content, taker, null);
+    }
+
+    /** Brings what keeping these batches will need into the processor's cache. */
+    void prefetch(List<Label> batches) {
+        store.prefetch(batches);
+        long sum = 0;
+        for (int i = 0; i < batches.size(); i++)
+            sum += roster.newestUntil(batches.get(i).source());
+        touched = sum;
     }
 
     /** Like {@link #keep}, for a batch whose bytes the peer has left out. Null also if it isn't here. */

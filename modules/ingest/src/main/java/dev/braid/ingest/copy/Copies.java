@@ -23,6 +23,8 @@ public final class Copies {
     /** Beyond this the peer gets no answer, and its source sends the batch again. */
     private static final int MAX_WITHHELD = 1024;
 
+    private static final int FILED_TOGETHER = 16;
+
     /** @param entry null if the copy was not stored */
     private record Owed(@Nullable Entry entry, long ticket) {}
 
@@ -71,13 +73,21 @@ public final class Copies {
         ended = true;
     }
 
-    /** A member that may not store yet fetches the batch when it merges. */
-    public void receive(WireReader in, boolean mayStore) {
-        Label label = readBatch(in);
-        Content content = Content.read(in);
-        if (!mayStore) owe(null);
-        else if (content.isWhole()) owe(admission.keep(label, content, peer.slot()));
-        else receiveLarge(label, content);
+    /** Takes a copy and some that follow it, and returns how many. A member that may not store yet fetches them when it merges. */
+    public int receive(WireReader in, boolean mayStore) {
+        var labels = new ArrayList<Label>(FILED_TOGETHER);
+        var contents = new ArrayList<Content>(FILED_TOGETHER);
+        do {
+            labels.add(readBatch(in));
+            contents.add(Content.read(in));
+        } while (labels.size() < FILED_TOGETHER && Item.COPY.isTakenFrom(in));
+        if (labels.size() > 1) admission.prefetch(labels);
+        for (int i = 0; i < labels.size(); i++) {
+            if (!mayStore) owe(null);
+            else if (contents.get(i).isWhole()) owe(admission.keep(labels.get(i), contents.get(i), peer.slot()));
+            else receiveLarge(labels.get(i), contents.get(i));
+        }
+        return labels.size();
     }
 
     /** The copies behind it are answered meanwhile. Once its pieces are here, the peer is asked for the copy again. */

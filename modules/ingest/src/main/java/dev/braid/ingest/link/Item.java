@@ -83,6 +83,13 @@ public enum Item {
         this.demandsAnswer = demandsAnswer;
     }
 
+    /** Reads the start of the next item, if it is of this kind. */
+    public boolean isTakenFrom(WireReader in) {
+        boolean isNext = in.remaining() > 0 && in.array()[in.position()] == ordinal();
+        if (isNext) in.u8();
+        return isNext;
+    }
+
     public static Item read(WireReader in) {
         return in.oneOf(ALL);
     }

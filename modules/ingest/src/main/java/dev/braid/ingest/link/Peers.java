@@ -68,9 +68,9 @@ public final class Peers implements Iterable<Peer> {
      * than run backwards. Of only two that disagree it is the slower, since nothing that is done too early can be undone.
      */
     public long siteMillis() {
-        long own = loop.wallMillis();
-        long first = peerMillis(0, own);
-        long second = peerMillis(1, own);
+        long own = loop.wallMillis(), monotonic = Math.floorDiv(loop.nanos(), 1_000_000);
+        long first = peerMillis(0, own, monotonic);
+        long second = peerMillis(1, own, monotonic);
         boolean known = knowsSiteClock(own, first, second);
         long middle = known
                 ? Math.clamp(own, Math.min(first, second), Math.max(first, second))
@@ -82,8 +82,8 @@ public final class Peers implements Iterable<Peer> {
 
     /** Whether all three clocks have been heard, or two that agree. */
     public boolean knowsSiteClock() {
-        long own = loop.wallMillis();
-        return knowsSiteClock(own, peerMillis(0, own), peerMillis(1, own));
+        long own = loop.wallMillis(), monotonic = Math.floorDiv(loop.nanos(), 1_000_000);
+        return knowsSiteClock(own, peerMillis(0, own, monotonic), peerMillis(1, own, monotonic));
     }
 
     /** Call it as messages come. A member that starts beside a dead one has only two clocks, and either may be wrong. */
@@ -109,8 +109,7 @@ public final class Peers implements Iterable<Peer> {
                 && (standInMillis != UNKNOWN || Math.abs(first - own + second - own) < Windows.LENGTH_MILLIS);
     }
 
-    private long peerMillis(int slot, long own) {
-        long monotonicMillis = Math.floorDiv(loop.nanos(), 1_000_000);
+    private long peerMillis(int slot, long own, long monotonicMillis) {
         if (!get(slot).clock.isKnown() && get(1 - slot).clock.isKnown() && standInMillis != UNKNOWN)
             return standInMillis + monotonicMillis;
         return get(slot).clock.nearestTo(own, monotonicMillis);

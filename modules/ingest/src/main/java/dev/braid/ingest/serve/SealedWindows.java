@@ -1,6 +1,5 @@
 package dev.braid.ingest.serve;
 
-import dev.braid.frame.Batch;
 import dev.braid.frame.LateRows;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.ingest.SealedLog;
@@ -10,7 +9,6 @@ import dev.braid.ingest.seal.BatchSet;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.seal.MissingSources;
 import dev.braid.ingest.seal.Seal;
-import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.SourceId;
@@ -29,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class SealedWindows implements SealedLog {
     private static final Seal EMPTY = new Seal(BatchSet.of(List.of()), List.of());
     private static final int MAX_FETCHING_READS = 8;
-
-    /** A window's batches are loaded this much at a time, and if there is more, long ones keep only the window's rows. */
-    private static final int PIECE_BYTES = 8 << 20;
 
     /** @param lateness how many later windows' arrivals count in it */
     private record Read(
@@ -157,10 +152,8 @@ public final class SealedWindows implements SealedLog {
         if (late == null) return false;
         for (Entry entry : late) if (!seal.batches().contains(entry.label().key())) entries.add(entry);
         int missing = missingSources(read, seal, entries);
-        Consumer<List<LateRows>> goOn = arrived -> load(
-                read,
-                entries,
-                new SealedWindow(read.window, new ArrayList<>(entries.size()), tooLate(read, arrived), missing));
+        Consumer<List<LateRows>> goOn = arrived ->
+                load(read, entries, new SealedWindow(read.window, List.of(), tooLate(read, arrived), missing));
         if (!read.withArrivals) goOn.accept(List.of());
         else
             arrivals.read(
@@ -231,35 +224,19 @@ public final class SealedWindows implements SealedLog {
     }
 
     private void load(Read read, List<Entry> entries, SealedWindow sealed) {
-        store.preload(entries, PIECE_BYTES, Loop.Priority.PROTECTED_QUERY, () -> {
-            if (isOver(read)) return;
-            var piece = new ArrayList<Batch>();
-            int count = 0;
-            for (long size = 0; count < entries.size() && size < PIECE_BYTES; count++) {
-                Content content = store.content(entries.get(count));
-                if (content == null) {
-                    // The store now knows that it is damaged.
-                    start(read);
-                    return;
-                }
-                size += content.size();
-                Batch batch = store.batch(content);
-                if (batch.isRelay() && !batch.isOnDisk()) piece.addAll(batch.parts());
-                else piece.add(batch);
-            }
-            List<Entry> rest = entries.subList(count, entries.size());
-            Consumer<List<Batch>> goOn = batches -> {
-                sealed.batches().addAll(batches);
-                if (rest.isEmpty()) read.reply.accept(sealed);
-                else if (!isOver(read)) load(read, rest, sealed);
-            };
-            boolean isAll = rest.isEmpty() && sealed.batches().isEmpty();
-            if (!isAll
-                    && piece.stream().anyMatch(WindowRows::isLong)
-                    && streams.apply(read.stream) instanceof StreamDefinition stream)
-                windowRows.cut(piece, read.window, stream.schema(), goOn);
-            else goOn.accept(piece);
-        });
+        WindowLoad.Cutter cutter = (batches, done) -> {
+            if (streams.apply(read.stream) instanceof StreamDefinition stream)
+                windowRows.cut(batches, read.window, stream.schema(), done);
+            else done.accept(batches);
+        };
+        new WindowLoad(loop, store, entries, cutter, batches -> {
+                    if (isOver(read)) return;
+                    if (batches == null) start(read);
+                    else
+                        read.reply.accept(
+                                new SealedWindow(read.window, batches, sealed.arrivals(), sealed.missingSources()));
+                })
+                .start();
     }
 
     private record Delayed(SealedWindows log, long lateness) implements SealedLog {

@@ -48,6 +48,10 @@ final class EntryTable {
         return place == Slots.NO_PLACE ? null : at(place);
     }
 
+    long touch(Digest key) {
+        return slots.touch(hash(key));
+    }
+
     /** Returns its place, which is that of the entry that it replaces, if any. */
     int put(Entry entry) {
         Digest key = entry.label().key();

@@ -23,7 +23,7 @@ public final class Log {
     private static final int GROWTH_BYTES = 256 << 10, MOST_GROWTH_BYTES = 4 << 20;
 
     /** The zeros ahead are enough for so many commits like the last. */
-    private static final int COMMITS_AHEAD = 16;
+    private static final int COMMITS_AHEAD = 16, LEAST_COMMITS_AHEAD = 4;
 
     private static final byte[] ZEROS = new byte[64 << 10];
     private static final byte[] NOTHING = {};
@@ -47,6 +47,7 @@ public final class Log {
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private Segment active;
     private int allocated;
+    private int lastCommitBytes;
     private long appended = 1;
     private long wanted = 1;
     private long committed;
@@ -163,6 +164,10 @@ public final class Log {
         committed = ticket;
         boolean rolled = (rollWanted || active.entries >= SEGMENT_ENTRIES || active.end >= SEGMENT_BYTES) && roll();
         int ahead = Math.clamp((long) COMMITS_AHEAD * records.size(), GROWTH_BYTES, MOST_GROWTH_BYTES);
+        // While commits stay large, the loop itself would otherwise write zeros for each.
+        int steadyBytes = Math.min(records.size(), lastCommitBytes);
+        lastCommitBytes = records.size();
+        ahead = Math.max(ahead, Math.min(LEAST_COMMITS_AHEAD * steadyBytes, SEGMENT_BYTES - allocated));
         int zerosFrom = allocated;
         int zerosUntil = !rolled && room() < RESERVE_BYTES + ahead / 2 && mayGrow() ? allocated + ahead : 0;
         DiskFile file = written.records().file();
@@ -224,10 +229,11 @@ public final class Log {
     Entry append(Label label, Content content, boolean isNew, long cachedAt) {
         var type = content.isWhole() ? Segment.RecordType.ENTRY : Segment.RecordType.PIECED_ENTRY;
         label.write(head.clear().u8(type.ordinal()));
+        var encoded = new WireReader(head.array(), 1, head.size() - 1);
         if (!content.isWhole()) content.write(head);
         int position = frame(content.isWhole() ? content.head() : NOTHING);
         int indexBefore = active.indexBytes;
-        active.index(label, position, isNew);
+        active.index(label, encoded, position, isNew);
         if (!content.isWhole()) active.borrow(label, content);
         writtenBytes += active.indexBytes - indexBefore;
         return new Entry(label, active, position, cachedAt);

@@ -121,6 +121,13 @@ public final class Page {
         }
     }
 
+    long touch(List<Label> labels) {
+        long sum = 0;
+        for (int i = 0; i < labels.size(); i++)
+            sum += entries.touch(labels.get(i).key());
+        return sum + rivalries.touch(labels);
+    }
+
     List<Entry> batchesIn(long window) {
         return entries.at(batchesByWindow[(int) (window - firstWindow)]);
     }

@@ -37,6 +37,14 @@ final class Rivalries {
         return overlapping(label, newest.place(newest.first(hash(label))));
     }
 
+    long touch(List<Label> labels) {
+        var hashes = new int[labels.size()];
+        for (int i = 0; i < hashes.length; i++) hashes[i] = hash(labels.get(i));
+        long sum = 0;
+        for (int hash : hashes) sum += newest.touch(hash);
+        return sum;
+    }
+
     /** A source that sends in order is answered without a search. */
     private List<Entry> overlapping(Label label, int from) {
         List<Entry> found = List.of();

@@ -80,6 +80,7 @@ final class Segment {
     int indexBytes;
     int damagedSpans;
     boolean finished;
+    boolean isDeleted;
 
     private final Disk disk;
     private @Nullable RecordFile records;
@@ -132,7 +133,7 @@ final class Segment {
     }
 
     /** Enters a record under every page that it touches. A record that replaces another leaves the sums alone. */
-    void index(Label label, int position, boolean isNew) {
+    void index(Label label, WireReader encoded, int position, boolean isNew) {
         entries++;
         for (long page = Page.of(label.firstWindow()); page <= Page.of(label.lastWindow()); page++) {
             Part part = parts.get(page);
@@ -143,10 +144,16 @@ final class Segment {
             }
             if (part.lines == null) part.lines = new WireWriter().u8(RecordType.INDEX.ordinal());
             int before = part.lines.size();
-            label.write(part.lines.varint(position));
+            part.lines.varint(position).raw(encoded.array(), encoded.position(), encoded.remaining());
             indexBytes += part.lines.size() - before;
             if (isNew) part.keySum += Page.weight(label);
         }
+    }
+
+    private void indexFound(Label label, int position) {
+        var encoded = new WireWriter();
+        label.write(encoded);
+        index(label, new WireReader(encoded.toBytes()), position, true);
     }
 
     void borrow(Label label, Content content) {
@@ -258,7 +265,7 @@ final class Segment {
             switch (in.oneOf(TYPES)) {
                 case ENTRY -> {
                     Label label = Label.read(in);
-                    found.add(new Found(position, () -> index(label, position, true)));
+                    found.add(new Found(position, () -> indexFound(label, position)));
                 }
                 case PROGRESS -> {
                     syncedEnd[0] = Math.max(syncedEnd[0], in.i32());
@@ -273,7 +280,7 @@ final class Segment {
                 case PIECED_ENTRY -> {
                     Label label = Label.read(in);
                     borrow(label, Content.read(in));
-                    found.add(new Found(position, () -> index(label, position, true)));
+                    found.add(new Found(position, () -> indexFound(label, position)));
                 }
                 case PIECE -> {}
                 case INDEX, FOOTER, BORROWERS_FOOTER -> syncedEnd[0] = position;

@@ -14,7 +14,16 @@ final class Slots {
 
     /** The first slot with this hash, or the free one where it belongs. */
     int first(int hash) {
-        return from(hash >>> Integer.numberOfLeadingZeros(slots.length - 1), hash);
+        return from(home(hash), hash);
+    }
+
+    /** Reads where a search for this hash will begin. */
+    long touch(int hash) {
+        return slots[home(hash)];
+    }
+
+    private int home(int hash) {
+        return hash >>> Integer.numberOfLeadingZeros(slots.length - 1);
     }
 
     /** The next such slot. */

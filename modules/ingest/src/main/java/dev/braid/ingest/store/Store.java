@@ -46,6 +46,10 @@ public final class Store {
     private Fence fence = Fence.NONE;
     private long liveFromWindow;
     private long sealsAdded;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads.
+    private long touched;
+
     private int unsyncedAtStart;
     private boolean lostEntries;
 
@@ -174,6 +178,12 @@ public final class Store {
             if (pieces.reuse(late.key(), label) instanceof Piece piece) shared.add(piece);
             else return content;
         return new Content(notice.header().toBytes(), shared);
+    }
+
+    /** Filing would wait for memory twice for each batch of a block. Here those waits overlap. */
+    public void prefetch(List<Label> batches) {
+        long window = batches.getLast().firstWindow();
+        if (window >= liveFromWindow) touched = index.load(Page.of(window)).touch(batches);
     }
 
     /** How many seals have been added in this run. */
@@ -311,10 +321,10 @@ public final class Store {
         return content(entry) instanceof Content content ? Pieces.join(content, pieces::read) : null;
     }
 
-    /** An entry's content, or null if it is damaged. A large batch's pieces are checked only by {@link #preload}. */
+    /** An entry's content, or null if it is damaged or has expired. A large batch's pieces are checked only by {@link #preload}. */
     public @Nullable Content content(Entry entry) {
         if (cache.has(entry.cachedAt)) return Content.of(cache.get(entry.cachedAt));
-        if (isDamaged(entry.label().key())) return null;
+        if (isDamaged(entry.label().key()) || entry.segment.isDeleted) return null;
         if (preloaded.get(entry) instanceof Content content) return content;
         Content content = log.pending(entry.segment.salt, entry.position) instanceof WireReader record
                 ? Contents.of(bodyOf(record), pieces::read)
@@ -384,7 +394,7 @@ public final class Store {
         }
         var readers = new HashMap<Long, RecordFile>();
         for (Entry entry : cold)
-            if (!readers.containsKey(entry.segment.number) && segments.contains(entry.segment))
+            if (!readers.containsKey(entry.segment.number) && !entry.segment.isDeleted)
                 readers.put(entry.segment.number, entry.segment.openAgain());
         cold.removeIf(entry -> !readers.containsKey(entry.segment.number));
         if (cold.isEmpty()) {
@@ -395,7 +405,7 @@ public final class Store {
             for (RecordFile reader : readers.values()) reader.file().close();
             for (int i = 0; i < contents.size(); i++)
                 if (contents.get(i) instanceof Content content) preloaded.put(cold.get(i), content);
-                else if (segments.contains(cold.get(i).segment)) noteDamaged(cold.get(i));
+                else if (!cold.get(i).segment.isDeleted) noteDamaged(cold.get(i));
             use.run();
             for (int i = 0; i < contents.size(); i++) preloaded.remove(cold.get(i));
         });
@@ -424,7 +434,7 @@ public final class Store {
 
     /** Reads the entries in a damaged stretch of a segment, which marks them, and its index, which rebuilds that. */
     void noteDamage(Segment segment, int from, int until) {
-        if (!segments.contains(segment)) return;
+        if (segment.isDeleted) return;
         for (long page : segment.parts.keySet())
             for (Entry entry : entries(page))
                 if (entry.segment.number == segment.number && entry.position >= from && entry.position < until)
@@ -456,6 +466,8 @@ public final class Store {
             all.remove();
             openSegments.close(segment);
             disk.delete(segment.name);
+            segment.isDeleted = true;
+            pieces.forget(segment);
             log.retryGrowth();
         }
     }
