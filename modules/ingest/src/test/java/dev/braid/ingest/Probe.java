@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +54,9 @@ final class Probe {
 
     /** Whether it offers each batch first to any node, as behind a balancer. */
     boolean wanders;
+
+    /** What it sends through, by node, if it has no connections of its own. */
+    List<ConnectionPool> pools = List.of();
 
     /** Where in their period its batches end. */
     long phaseMillis;
@@ -170,7 +174,7 @@ final class Probe {
                 () -> attempt(one, (target + 1) % site.ids.size(), Math.min(2 * hedgeMillis, LONGEST_HEDGE_MILLIS));
         long deadline = site.world.millis() + TIMEOUT_MILLIS;
         Loop.Timer timer = after(naive ? TIMEOUT_MILLIS : hedgeMillis, moveOn);
-        site.send(target, TestSite.STREAM, one.batch, failoverMillis, outcome -> {
+        send(target, one.batch, outcome -> {
             if (site.world.millis() >= deadline) return;
             switch (outcome) {
                 case SaveOutcome.Saved receipt -> saved(one, target, receipt);
@@ -182,6 +186,11 @@ final class Probe {
                 default -> throw new AssertionError(name + " was refused: " + outcome);
             }
         });
+    }
+
+    private void send(int target, Batch batch, Consumer<SaveOutcome> reply) {
+        if (pools.isEmpty()) site.send(target, TestSite.STREAM, batch, failoverMillis, reply);
+        else pools.get(target).send(batch, failoverMillis, reply);
     }
 
     private void saved(Sent one, int target, SaveOutcome.Saved receipt) {

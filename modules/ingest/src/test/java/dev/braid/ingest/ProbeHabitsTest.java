@@ -80,6 +80,23 @@ class ProbeHabitsTest {
     }
 
     @Test
+    void aProbeThatIsCutOffFromOneNodeAfterAnotherHasItsWholeFailoverGrace() {
+        for (long phase = 0; phase < 1000; phase += 130) {
+            TestSite site = new TestSite(phase).start();
+            site.addProbes(9, false).forEach(probe -> probe.returnsHome = true);
+            Probe chased = site.addProbe(0, true);
+            site.run(13_000).runToPhase(phase).cutFromClients(0);
+            site.run(2900).cutFromClients(1);
+            site.run(2900).heal();
+            site.cutFromClients(1);
+            site.cutFromClients(2);
+            site.run(15_000).heal();
+            assertThat(chased.sent).anyMatch(sent -> sent.receiptMillis - sent.batch.until() >= 9000);
+            assertThat(chased.lateWindows()).isEmpty();
+        }
+    }
+
+    @Test
     void besideADeadNodeAnOddProbeHoldsWindowsOnlyUntilItsHabitShows() {
         TestSite site = new TestSite(1).start();
         site.addProbes(9, false);

@@ -14,6 +14,8 @@ public final class Availability {
     /** Less than a source's timeout, so a request that is abandoned within it came before the member woke. */
     private static final long WAKING_MILLIS = 2000;
 
+    private static final int MEAN_OF_RECEIPTS = 32;
+
     final ReadThrough readThrough;
     final Hearing hearing;
 
@@ -26,6 +28,8 @@ public final class Availability {
     private long shutOutAt;
     private long refusedAt = ReadThrough.NEVER;
     private long stoppedAt = ReadThrough.NEVER;
+    private double receiptMillis;
+    private long saturatedAt = ReadThrough.NEVER;
     private long doubtedAt;
     private long troubledAt;
 
@@ -73,6 +77,29 @@ public final class Availability {
         refusedAt = troubledAt = nowAt();
     }
 
+    /** Notes how long a new batch waited for its answer. */
+    void answered(long heldMillis) {
+        receiptMillis += ((double) heldMillis - receiptMillis) / MEAN_OF_RECEIPTS;
+    }
+
+    /** How long receipts have lately taken. */
+    long receiptMillis() {
+        return (long) receiptMillis;
+    }
+
+    /**
+     * Half of the sources are far behind. Their requests then also queue where no node sees them: in the kernel, at a proxy, or
+     * for a pool's connections.
+     */
+    void saturated() {
+        saturatedAt = nowAt();
+        doubt(readThrough.at());
+    }
+
+    boolean isSaturated() {
+        return nowAt() - saturatedAt < PeerWatch.FAILURE_MILLIS;
+    }
+
     long refusedAt() {
         return refusedAt;
     }
@@ -115,6 +142,11 @@ public final class Availability {
     /** Something has happened to the trio that may have held up a source's first batch. */
     void noteTrouble() {
         troubledAt = nowAt();
+    }
+
+    /** Whether the site may be why a batch has come so long after its end. */
+    boolean mayHaveHeldUp(long lagMillis) {
+        return wasTroubledWithin(lagMillis / 2) || readThrough.lagNanos() / 1_000_000 > lagMillis / 2;
     }
 
     boolean wasTroubledWithin(long millis) {

@@ -69,8 +69,8 @@ record GraceVerdict(Rule rule, long remainingMillis) {
         long grace = source.stream.graceMillis();
         long declaredWait = source.declaredWaitMillis(nowAt);
         // It has never been near the present, so its clock is slow.
-        if (declares && source.idle.leastLagMillis() > declaredWait) return declaredWait;
-        if (!declares && source.idle.leastLagMillis() > grace) return source.longWaitMillis(nowAt);
+        if (declares && source.lag.errorMillis() > declaredWait) return declaredWait;
+        if (!declares && source.lag.errorMillis() > grace) return source.longWaitMillis(nowAt);
         // It may be losing its failover time with every batch, at a failed node that it goes back to.
         long failoverLag = declares ? declaredWait : grace + Ingest.MOST_FAILOVER_MILLIS;
         if (lagMillis <= failoverLag + source.spans.expectedMillis()) return GracePeriod.longestMillis(source, nowAt);

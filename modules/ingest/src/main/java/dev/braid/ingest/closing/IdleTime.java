@@ -22,14 +22,6 @@ final class IdleTime {
 
     private long worstLagMillis;
 
-    /** The least that its coverage has lagged behind the present, which is mostly its clock's error. */
-    private long leastLagMillis;
-
-    private boolean lagIsMeasured;
-
-    /** The greatest lag that has been put down to the site, while the source may be a slow clock. */
-    private long excusedLagMillis = Long.MIN_VALUE;
-
     private long overtakenMillis;
     private int heldRequests;
 
@@ -57,8 +49,9 @@ final class IdleTime {
         return isHeld() ? availability.nowAt() : activeAt;
     }
 
-    long leastLagMillis() {
-        return leastLagMillis;
+    /** How long its receipts take, or the other sources' if that is longer. */
+    long receiptMillis() {
+        return Math.max(batchesSinceHold <= PEERS_TURNS ? lastHoldMillis : 0, availability.receiptMillis());
     }
 
     boolean isHeld() {
@@ -83,17 +76,6 @@ final class IdleTime {
         activeAt = availability.nowAt();
     }
 
-    /** Notes how far behind the present a batch ended as it came. Until one has, the source's clock passes for right. */
-    void measure(long lagMillis) {
-        leastLagMillis = lagIsMeasured ? Math.min(leastLagMillis, lagMillis) : lagMillis;
-        lagIsMeasured = true;
-    }
-
-    /** The source was known before this member started. Its next batches may be the backlog of an outage. */
-    void presumeRightClock() {
-        measure(0);
-    }
-
     /**
      * The source's gapless coverage has grown.
      *
@@ -105,28 +87,17 @@ final class IdleTime {
         count(0);
         long now = availability.nowAt();
         long stepMillis = graceMillis / 5;
-        // Uneven receipts make a slow clock seem to gain and lose, so near its least lag only new ground counts.
-        boolean mayBeSlowClock = leastLagMillis > graceMillis && lagMillis - leastLagMillis <= graceMillis;
-        if (!mayBeSlowClock) excusedLagMillis = Long.MIN_VALUE;
         boolean caughtUp = endsAt > now;
         boolean gained = lagMillis <= worstLagMillis - stepMillis;
-        boolean furtherBehind = lagMillis - Math.max(leastLagMillis, excusedLagMillis) > stepMillis;
-        // Receipts that take nearly a batch's span let it neither gain nor lose, and nothing then tells it from a slow
-        // clock.
-        boolean mostlyHeld =
-                lastHoldMillis > stepMillis && now - markAt >= graceMillis && 2 * idleMillis <= now - markAt;
         activeAt = now;
         if (caughtUp || gained) {
             countFrom(now);
             countedUntilAt = Math.max(countedUntilAt, endsAt);
             worstLagMillis = lagMillis;
-        } else if (furtherBehind && wasHeldBack(lagMillis - markLagMillis, stepMillis)) {
-            if (mayBeSlowClock) excusedLagMillis = lagMillis;
-            countFrom(now);
-        } else if (mostlyHeld && markAt >= restartedAt) countFrom(now);
+        } else if (wasHeldBack(lagMillis - markLagMillis, stepMillis)) countFrom(now);
         if (elsewhere && batchesSinceHold++ < PEERS_TURNS)
             countedUntilAt = Math.max(countedUntilAt, now + lastHoldMillis);
-        worstLagMillis = Math.max(worstLagMillis, mayBeSlowClock ? leastLagMillis : lagMillis);
+        worstLagMillis = Math.max(worstLagMillis, lagMillis);
         if (markAt < restartedAt) {
             markAt = now;
             markLagMillis = lagMillis;
@@ -151,11 +122,14 @@ final class IdleTime {
     /**
      * Whether the site is why the source has not gained. One that waits for each receipt is idle for a moment between its
      * batches, and those moments must not add up to a grace. A slow clock loses no ground, and is idle for most of its time.
+     * But so may any source seem at a slow site, where it also waits for connections.
      */
     private boolean wasHeldBack(long lostMillis, long stepMillis) {
+        if (markAt < restartedAt) return false;
         long elapsedMillis = availability.nowAt() - markAt;
         boolean wouldHaveKeptUp = idleMillis <= elapsedMillis - lostMillis;
-        return wouldHaveKeptUp && (lostMillis >= stepMillis || 2 * idleMillis <= elapsedMillis);
+        if (!wouldHaveKeptUp) return false;
+        return lostMillis >= stepMillis || 2 * idleMillis < elapsedMillis || availability.receiptMillis() > stepMillis;
     }
 
     private void countFrom(long at) {

@@ -14,6 +14,9 @@ public final class OutageDetector {
     /** The longest time between two surveys of one outage. */
     private static final long SURVEY_MILLIS = 100;
 
+    /** Fewer sources that are behind may be a dead one, and one that is failing over. */
+    private static final int LEAST_QUEUE = 3;
+
     private enum State {
         PUNCTUAL,
         /** It is sending, but has yet to reach the end of a window that has ended. */
@@ -49,16 +52,18 @@ public final class OutageDetector {
         long admittedUntil = indexIsFull.getAsBoolean() ? Windows.startMillis(window + Page.WINDOWS) : Long.MAX_VALUE;
         long throughMillis = nowMillis - (availability.nowAt() - at);
         int[] counts = new int[State.values().length];
-        int all = 0;
+        int all = 0, farBehind = 0;
         for (Source source : roster.awaited()) {
             if (!source.isRunning() || isGone(source, at)) continue;
             all++;
-            if (source.newestUntil <= admittedUntil)
-                counts[stateOf(source, window, at, throughMillis).ordinal()]++;
+            if (source.newestUntil > admittedUntil) continue;
+            counts[stateOf(source, window, at, throughMillis).ordinal()]++;
+            if (isFarBehind(source, throughMillis, nowMillis)) farBehind++;
         }
         int behind = counts[State.BEHIND.ordinal()], heldUp = counts[State.HELD_UP.ordinal()];
         int cutOff = counts[State.CUT_OFF.ordinal()], silent = counts[State.SILENT.ordinal()];
         if (halfOrMore(behind + heldUp + cutOff + silent, all)) all += finishedWitnesses(at);
+        if (farBehind >= LEAST_QUEUE && halfOrMore(farBehind, all)) availability.saturated();
         halfMissing = halfOrMore(behind + cutOff + silent, all);
         if (halfOrMore(cutOff + silent, all)) availability.shutOut(at - SURVEY_MILLIS, at);
         else if (halfMissing || halfOrMore(heldUp + cutOff, all - silent)) availability.doubt(at);
@@ -84,6 +89,14 @@ public final class OutageDetector {
         var overdue = new ArrayList<Source>();
         for (Source source : roster.awaited()) if (source.overdueMillis(at) > 0) overdue.add(source);
         return overdue;
+    }
+
+    /** Whether its next batch is long overdue, or later than its habit and this node's queue explain. */
+    private static boolean isFarBehind(Source source, long throughMillis, long nowMillis) {
+        long dueMillis = source.newestUntil + source.spans.expectedMillis(), grace = source.stream.graceMillis();
+        if (source.spans.habitualPauseMillis() > 0) return false;
+        return nowMillis > dueMillis + 2 * grace
+                || throughMillis > dueMillis + Math.max(0, source.lag.leastMillis()) + grace / 2;
     }
 
     private static boolean isBehind(Source source, long window, long throughMillis) {

@@ -139,7 +139,8 @@ public final class Polls {
         Answer answer = sides[slot].answer;
         if (answer == null || answer.question.window != window) return null;
         Evidence said = answer.evidence.get(source.id);
-        if (said == null || answer.question.askedAt < source.idle.restartedAt()) return null;
+        boolean madeHeadway = answer.question.askedAt < source.idle.restartedAt() && !source.lag.isSlow();
+        if (said == null || madeHeadway) return null;
         if (answer.question.askedAt >= source.triedAt) return said;
         return new Evidence(said.standing(), said.waitedMillis(), said.idleMillis(), 0, 0);
     }

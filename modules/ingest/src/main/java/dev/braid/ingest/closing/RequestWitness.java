@@ -55,8 +55,12 @@ public final class RequestWitness {
         long forwardingMillis = forwarded == null ? 0 : forwarded.delayMillis();
         long arrivedAt = now - availability.readThrough.lagNanos() / 1_000_000;
         source.idle.hold(forwardingMillis);
+        // A hedge's answer comes sooner, and that of a source which is not awaited may wait for a seal.
+        boolean isTypical = source.awaited && batch.until() > source.newestUntil;
         return outcome -> {
-            answered(source, outcome, forwardingMillis + availability.nowAt() - arrivedAt);
+            long heldMillis = forwardingMillis + availability.nowAt() - arrivedAt;
+            if (isTypical) availability.answered(heldMillis);
+            answered(source, outcome, heldMillis);
             reply.accept(outcome);
         };
     }
@@ -105,7 +109,7 @@ public final class RequestWitness {
         return new Evidence(
                 standing(source, batch),
                 Math.max(0, throughAt - startAt),
-                source.idle.millis(throughAt),
+                Math.max(source.idle.millis(throughAt), source.lag.slowMillis(throughAt)),
                 Math.max(0, throughAt - Math.max(startAt, activeAt)),
                 availability.soundMillis(Math.max(batch.waitFromAt(), activeAt), throughAt));
     }

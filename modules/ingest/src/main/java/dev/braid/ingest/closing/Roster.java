@@ -189,7 +189,7 @@ public final class Roster {
         labels.sort(Comparator.comparingLong(Label::from));
         for (Label label : labels) copy(label, UNKNOWN, nowMillis);
         // Their next batches may be the backlog of an outage, which must not pass for slow clocks.
-        for (Source source : sources.values()) source.idle.presumeRightClock();
+        for (Source source : sources.values()) source.lag.presumeRight();
         // The seals of closed windows are still to come, and may give up on a source that nothing later has vouched
         // for.
         for (Source source : awaited)
@@ -409,7 +409,8 @@ public final class Roster {
         if (isLive) source.triedAt = source.heardAt;
         if (source.progress(ledger.judgedBefore()) > progress) advance(source, taker, nowMillis);
         else if (isLive && leavesShortGap(source, batch, progress)) source.idle.overtaken(progress);
-        if (isLive) source.idle.measure(nowMillis - source.newestUntil);
+        // The batch that is owed may be timing out in one queue after another, while later ones get through.
+        if (isLive && availability.isSaturated()) source.idle.noteTried();
         if (joins && !source.awaited && source.stopsUntil > openMillis()) await(source, batch);
         if (!source.awaited) return batch.with(source.id, new Marks(countsFrom, open, Marks.NEVER));
         // A member that is behind must remember the window that the taker will promise. A batch that was fetched, or is
@@ -432,6 +433,12 @@ public final class Roster {
             if (Windows.of(batch.from()) == source.lapsedInWindow && Windows.of(batch.until()) > source.lapsedInWindow)
                 source.habits.lapsed(availability.nowAt());
         }
+        if (taker != UNKNOWN)
+            source.lag.measure(
+                    lagMillis,
+                    source.newestUntil == 0 ? 0 : batch.until() - batch.from(),
+                    source.idle.receiptMillis(),
+                    source.stream.graceMillis());
         source.newestUntil = batch.until();
         source.spans.add(batch.from(), batch.until(), prompt);
         source.sendsHere = taker == SELF;

@@ -14,6 +14,7 @@ final class Source {
     final Spans spans = new Spans();
     final Declaration declaration = new Declaration();
     final Habits habits = new Habits();
+    final ClockLag lag;
     final IdleTime idle;
     StreamDefinition stream;
 
@@ -60,6 +61,7 @@ final class Source {
     Source(SourceId id, StreamDefinition stream, Availability availability) {
         this.id = id;
         this.stream = stream;
+        lag = new ClockLag(availability);
         idle = new IdleTime(availability);
         heardAt = availability.nowAt();
     }

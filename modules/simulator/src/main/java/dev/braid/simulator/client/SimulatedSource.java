@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -301,10 +302,20 @@ public final class SimulatedSource {
         private final SentBatch sent;
         private final boolean[] busy = new boolean[nodes];
         private long waitMillis = manner == Manner.TURN_TAKING || manner == Manner.RETURNING ? 1000 : 50;
+        private final long startMillis = world.millis();
+        private final Set<NodeId> unreached = new HashSet<>();
         private boolean done;
 
         Delivery(SentBatch sent) {
             this.sent = sent;
+        }
+
+        /** To the nodes, a source that cuts have kept from them for the whole of its wait is a dead one. */
+        private void pardonIfChased() {
+            boolean usedItsWait = world.millis() - startMillis >= stream.failoverGraceMillis();
+            if (manner != Manner.NAIVE || unreached.size() < 2 || !usedItsWait) return;
+            cluster.census.add("excused", "cut from one node after another");
+            pardon().run();
         }
 
         void attempt(int turn) {
@@ -317,6 +328,7 @@ public final class SimulatedSource {
             if (busy[member]) return;
             busy[member] = true;
             long sentMillis = world.millis();
+            if (cluster.isCutFromClients(node(member))) unreached.add(node(member));
             send(sent, member, settled -> {
                 busy[member] = false;
                 long tookMillis = world.millis() - sentMillis;
@@ -328,6 +340,7 @@ public final class SimulatedSource {
                 if (settled && !done) {
                     done = true;
                     if (manner != Manner.RETURNING) preferred = manner == Manner.TURN_TAKING ? member + 1 : member;
+                    pardonIfChased();
                     saved(sent, Objects.requireNonNull(sent.receipt));
                 } else if (manner == Manner.NAIVE) world.after(Duration.ofMillis(100), () -> attempt(member + 1));
             });

@@ -205,6 +205,10 @@ public final class SimulatedCluster {
         };
     }
 
+    public boolean isCutFromClients(NodeId node) {
+        return shutOut.contains(node);
+    }
+
     /**
      * Whether, as a window ended, clients briefly lost their way to a whole trio, whose own links held. No node can tell
      * that from a silent source.

@@ -3,7 +3,6 @@ package dev.braid.simulator.fault;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
-import dev.braid.ingest.Ingest;
 import dev.braid.simulator.cluster.Dice;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.world.CappedLink;
@@ -11,9 +10,7 @@ import dev.braid.world.Machine;
 import dev.braid.world.VirtualNetwork;
 import dev.braid.world.VirtualPath;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -28,7 +25,6 @@ final class NetworkFaults {
     private final VirtualNetwork network;
     private final RandomGenerator random;
     private final Dice dice;
-    private final Map<String, Long> sendersSparedUntilMillis = new HashMap<>();
 
     /** A region, a site or a node. */
     private record Place(String name, List<NodeId> nodes, Set<String> names) implements Predicate<Machine> {
@@ -110,17 +106,8 @@ final class NetworkFaults {
         };
     }
 
-    /** A probe that meets such a cut at one node after another looks dead to all of them, which no promise covers. */
-    @Nullable
     Fault cutFromSenders(NodeId node) {
-        String site = cluster.topology.node(node).site();
-        if (cluster.world.millis() < sendersSparedUntilMillis.getOrDefault(site, 0L)) return null;
-        sendersSparedUntilMillis.put(site, Long.MAX_VALUE);
-        Runnable letClientsBack = cluster.shutClientsOut(List.of(node));
-        return new Fault("cut from clients alone", node.name(), () -> {
-            letClientsBack.run();
-            sendersSparedUntilMillis.put(site, cluster.world.millis() + Ingest.MOST_FAILOVER_MILLIS);
-        });
+        return new Fault("cut from clients alone", node.name(), cluster.shutClientsOut(List.of(node)));
     }
 
     private Fault lose() {

@@ -1,0 +1,56 @@
+# Closing at a saturated site
+
+## The problem
+
+Two faults pulled in opposite directions. Beyond its capacity, a site gave up on sound probes. Just below it, a site did not give up on slow clocks, and stayed 4 s behind: that is
+why the outside checker's `island` failed even when it had CPU enough.
+
+## Late rows
+
+We logged the evidence behind each verdict, and ran `scenarios/pause-at-peak.yaml` on one core. The probe that was given up on had been heard 326 ms before, and was 58 s behind like all the others.
+Its later batches were arriving. The one that the window lacked was waiting in the probes' shared pool of connections, where no node could see it. Most probes had covered that window, so the members
+called themselves sound, and gave it 500 ms.
+
+Read-through times cover only what has reached a node's sockets. But a slow node fills every queue in front of it: a pool, a proxy, the kernel's backlog. We had guessed that the kernel's was the cause; it was not needed.
+
+`SaturatedSiteTest` puts such pools before three nodes in virtual time. Seeds with late rows:
+
+| Rule | Late |
+| --- | --- |
+| As it was: the short waits start again while half of the sources have not reached the *window's end* | 9 of 200 |
+| Also while half are over a second behind the *present*, when any batch is a sign of life | 0 of those 200, and 9 of 1,500 with probes that join meanwhile |
+| **Also while half are 250 ms later than their own least lag and the node's queue explain** | 0 of 1,500 |
+
+The last row compares each source with itself, since a fleet that always sends 300 ms late must not pass for a saturated one. It takes three sources: with two, a dead probe and one that
+was failing over cost `OrdinaryDayTest` 0.7 s more.
+
+The price is that a probe which dies at a saturated site holds its window for `failover_grace`, or until half a second after the site has caught up. We kept that limit. Without it one dead probe would stop
+all results for as long as an overload lasts. So a probe is still late if none of its requests reaches any node for 10 s.
+
+## Slow clocks
+
+`experiments/overload/islet.json` is `island`'s busiest site by itself. On one core, its nine slow clocks held it for 37 s. A window gave up on them only if each had been idle for a `grace` at the same moment,
+and uneven receipts kept starting one or another's count again. Three patches in `IdleTime` had only made that rarer.
+
+`ClockLag` replaces them. It finds each clock slow by itself, and the finding stands until the source gains. A source that has never been near the present is slow once it is back at its least lag,
+although receipts were quick enough for a backlog to have shrunk by a `grace`.
+
+| First tried | Why not |
+| --- | --- |
+| Two seconds at the same lag | A right clock whose receipts take just a span stands still too |
+| And a long pause after one receipt | A member that gets only the hedges sees pauses that aren't there, and in time every member has |
+| And quick receipts at that moment | When the site recovers, receipts are quick before the source has had time to gain |
+
+A first batch that is over 2 s old, with no trouble at the site, gets no allowance for slow receipts.
+
+A slow clock that declares nothing still costs the long wait while some node hears no source, or refuses requests unread. A sound probe that loses as long at that node with every batch looks just the same, and is promised
+that wait. Those tests stay marked as expected to fail.
+
+## Cuts at one node after another
+
+The simulator's cuts between a node and its senders had been spaced out after a seed failed. They overlap freely again.
+
+No system can keep such a probe on time and also keep the promised waits. Take two runs. In the first, a probe dies while node A is cut off. The other probes fail over to B or C for a batch or two, and go back to A when it returns.
+In the second the probe lives, and B and C hear nobody in between because they are cut off too, just as it tries them. Every node gets the same bytes at the same moments. The first run has one failure, so its window must close after `failover_grace`, and then so does the second's.
+
+So the simulator pardons a probe only if it uses one node at a time, has met such a cut at two nodes with one batch, and has spent its whole `failover_grace` on that batch. Every other promise holds through these cuts.
