@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -152,6 +153,10 @@ public final class Disputes {
     /** Whether a batch of an unsealed window has lost, and so belongs in no seal. */
     public boolean isLiveLoser(Digest key) {
         return !liveLosers.isEmpty() && liveLosers.containsKey(key);
+    }
+
+    public Set<Digest> liveLosers() {
+        return liveLosers.keySet();
     }
 
     /** Whether a window's seal has to wait for a verdict. */

@@ -7,7 +7,6 @@ import dev.braid.wire.Words;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BatchSet {
     private static final int KEY_BYTES = 16;
+    private static final int NEARBY_KEYS = 32;
 
     private final Digest fingerprint;
     private final int size;
@@ -99,18 +99,50 @@ public final class BatchSet {
         return lows;
     }
 
-    /** Where the last key with a lower high half lies, or else the first key. */
+    /** Where the last key with a lower high half lies, or else the first key. Keys are hashes, so it is nearly always close to its share of the way. */
     private int search(byte[] keys, long high) {
-        int first = 0;
-        for (int left = size; left > 1; left -= left / 2)
+        int guess = (int) Math.unsignedMultiplyHigh(high - Long.MIN_VALUE, size);
+        if (size > 0)
+            guess = Math.clamp(guess + Math.multiplyHigh(high - Words.at(keys, guess * KEY_BYTES), size), 0, size - 1);
+        int first = Math.max(0, guess - NEARBY_KEYS), end = Math.min(size, guess + NEARBY_KEYS);
+        if (first > 0 && Words.at(keys, first * KEY_BYTES) >= high) first = 0;
+        if (end < size && Words.at(keys, end * KEY_BYTES) < high) end = size;
+        for (int left = end - first; left > 1; left -= left / 2)
             first += Words.at(keys, (first + left / 2) * KEY_BYTES) < high ? left / 2 : 0;
         return first * KEY_BYTES;
     }
 
+    /** The keys that the other set lacks, in order. */
+    List<Digest> minus(BatchSet other) {
+        byte[] own = Objects.requireNonNull(encoded), theirs = Objects.requireNonNull(other.encoded);
+        var extra = new ArrayList<Digest>();
+        for (int at = 0, theirAt = 0; at < own.length; ) {
+            int order = theirAt == theirs.length ? -1 : compare(own, at, theirs, theirAt);
+            if (order < 0) extra.add(new Digest(Words.at(own, at), Words.at(own, at + Long.BYTES)));
+            if (order <= 0) at += KEY_BYTES;
+            if (order >= 0) theirAt += KEY_BYTES;
+        }
+        return extra;
+    }
+
     BatchSet union(BatchSet other) {
         if (matches(other)) return this;
-        var keys = new HashSet<>(keys());
-        keys.addAll(other.keys());
-        return of(keys);
+        byte[] own = Objects.requireNonNull(encoded), extra = Objects.requireNonNull(of(other.minus(this)).encoded);
+        var out = new WireWriter(own.length + extra.length);
+        int at = 0;
+        for (int extraAt = 0; extraAt < extra.length; extraAt += KEY_BYTES) {
+            int from = at;
+            while (at < own.length && compare(own, at, extra, extraAt) < 0) at += KEY_BYTES;
+            out.raw(own, from, at - from).raw(extra, extraAt, KEY_BYTES);
+        }
+        out.raw(own, at, own.length - at);
+        return new BatchSet(Digest.of(out.array()), out.size() / KEY_BYTES, out.array());
+    }
+
+    private static int compare(byte[] keys, int at, byte[] others, int otherAt) {
+        int order = Long.compare(Words.at(keys, at), Words.at(others, otherAt));
+        return order != 0
+                ? order
+                : Long.compare(Words.at(keys, at + Long.BYTES), Words.at(others, otherAt + Long.BYTES));
     }
 }

@@ -45,6 +45,10 @@ final class Instance {
     @Nullable
     BatchSet onTime;
 
+    /** The batches that were here when a peer's set came before this member had closed the window. */
+    @Nullable
+    BatchSet heldEarly;
+
     /** The largest on-time set that a member is known to have closed with, in this life or another, without its keys. */
     @Nullable
     BatchSet closedWith;

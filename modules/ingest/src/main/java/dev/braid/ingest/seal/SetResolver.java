@@ -30,7 +30,7 @@ final class SetResolver {
     BatchSet held(Instance instance, Peer peer, BatchSet set) {
         BatchSet batches = withKeys(instance, peer, set);
         if (batches == null || (instance.onTime != null && batches.matches(instance.onTime))) return batches;
-        List<Digest> lacking = unions.lacking(instance.window, batches);
+        List<Digest> lacking = unions.lacking(instance.window, doubtful(instance, batches));
         if (lacking.isEmpty()) return unions.hasLoser(batches) ? null : batches;
         fetch.accept(instance.window, lacking);
         return null;
@@ -58,6 +58,14 @@ final class SetResolver {
         if (instance.window >= ledger.countsFrom()) return unions.onTime(instance.window);
         if (instance.onTime == null) instance.onTime = unions.onTime(instance.window);
         return instance.onTime;
+    }
+
+    /** Those of a set's keys that may not be here. Members' sets differ in a few of a busy trio's hundred thousand. */
+    private List<Digest> doubtful(Instance instance, BatchSet set) {
+        if (unions.hasDamage()) return set.keys();
+        if (instance.onTime != null) return set.minus(instance.onTime);
+        if (instance.heldEarly == null) instance.heldEarly = unions.onTime(instance.window);
+        return set.minus(instance.heldEarly);
     }
 
     void answer(Peer peer, long window, @Nullable Instance instance) {

@@ -46,17 +46,21 @@ final class Unions {
 
     /** Whether a set has a batch that has lost a dispute, in which case no seal is or will be that set. */
     boolean hasLoser(BatchSet set) {
-        return set.keys().stream().anyMatch(disputes::isLiveLoser);
+        return disputes.liveLosers().stream().anyMatch(set::contains);
+    }
+
+    boolean hasDamage() {
+        return !store.damaged().isEmpty();
     }
 
     /** Whether this member may vote for a set. */
     boolean holdsAll(long window, BatchSet set) {
-        return lacking(window, set).isEmpty() && !hasLoser(set);
+        return lacking(window, set.keys()).isEmpty() && !hasLoser(set);
     }
 
-    List<Digest> lacking(long window, BatchSet set) {
+    List<Digest> lacking(long window, List<Digest> keys) {
         var lacking = new ArrayList<Digest>();
-        for (Digest key : set.keys()) if (!store.holds(window, key)) lacking.add(key);
+        for (Digest key : keys) if (!store.holds(window, key)) lacking.add(key);
         return lacking;
     }
 

@@ -263,10 +263,13 @@ public final class SiteMessenger implements Messenger {
         };
         if (received >= sent) acknowledge.run();
         else
-            loop.schedule(OVERTAKEN_NANOS, () -> {
-                if (stream.received() == received) stream.connection.close();
-                else acknowledge.run();
-            });
+            // A timer can come due within one long pass, before the connection has been looked at again.
+            loop.schedule(
+                    OVERTAKEN_NANOS,
+                    () -> loop.schedule(0, () -> {
+                        if (stream.received() == received) stream.connection.close();
+                        else acknowledge.run();
+                    }));
     }
 
     private static WireWriter notice(int kind, long connection) {

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.wire.Digest;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BatchSetTest {
@@ -21,6 +23,21 @@ class BatchSetTest {
                 Digest key = draw(random);
                 assertThat(set.contains(key)).isEqualTo(keys.contains(key));
             }
+        }
+    }
+
+    @Test
+    void largeSetsAreSearchedJoinedAndSubtractedWhetherTheirKeysAreEvenOrCrowded() {
+        var random = new SplittableRandom(2);
+        for (int shift : List.of(0, 1, 8, 56)) {
+            List<Digest> keys = Stream.generate(() -> new Digest(random.nextLong() >> shift, random.nextLong()))
+                    .limit(5000)
+                    .toList();
+            BatchSet first = BatchSet.of(keys.subList(0, 3000)), second = BatchSet.of(keys.subList(2000, 5000));
+            assertThat(keys.stream().filter(first::contains).toList()).isEqualTo(keys.subList(0, 3000));
+            assertThat(first.minus(second))
+                    .isEqualTo(keys.subList(0, 2000).stream().sorted().toList());
+            assertThat(first.union(second).matches(BatchSet.of(keys))).isTrue();
         }
     }
 
