@@ -149,11 +149,11 @@ public final class Admission {
 
     /** Sends a peer the batches of a window that go beyond where some sources have reached there. */
     public void supply(Peer peer, long window, Map<SourceId, Long> reaches) {
-        for (Entry entry : store.batchesIn(window)) {
-            Label label = entry.label();
-            if (label.until() <= reaches.getOrDefault(label.source(), Long.MAX_VALUE)) continue;
-            if (store.content(entry) instanceof Content content) Copies.send(peer, Item.SPARE, label, content);
-        }
+        reaches.forEach((source, reach) -> {
+            for (Entry entry : store.batchesOf(source, window))
+                if (entry.label().until() > reach && store.content(entry) instanceof Content content)
+                    Copies.send(peer, Item.SPARE, entry.label(), content);
+        });
     }
 
     /** Stores a record fetched from a peer, perhaps with the peer's on-time mark. False if there is no room. */

@@ -8,7 +8,6 @@ import dev.braid.ingest.store.Store;
 import dev.braid.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -76,10 +75,12 @@ final class Unions {
             List<SourceId> second,
             Predicate<SourceId> beganEarlier) {
         if (first.isEmpty() && second.isEmpty()) return List.of();
+        List<SourceId> givenUpOn =
+                Stream.concat(first.stream(), second.stream()).distinct().toList();
         var labels = new ArrayList<Label>();
-        for (Digest key : batches.keys())
-            labels.add(Objects.requireNonNull(store.find(window, key)).label());
-        return MissingSources.among(
-                Stream.concat(first.stream(), second.stream()).toList(), labels, window, beganEarlier);
+        for (SourceId source : givenUpOn)
+            for (Entry entry : store.batchesOf(source, window))
+                if (batches.contains(entry.label().key())) labels.add(entry.label());
+        return MissingSources.among(givenUpOn, labels, window, beganEarlier);
     }
 }

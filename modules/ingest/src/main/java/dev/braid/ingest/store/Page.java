@@ -132,6 +132,10 @@ public final class Page {
         return entries.at(batchesByWindow[(int) (window - firstWindow)]);
     }
 
+    List<Entry> batchesOf(SourceId source, long window) {
+        return rivalries.batchesOf(source, window);
+    }
+
     /** The source's records that overlap this one, in the order of the log. */
     List<Entry> recordsAround(Label label) {
         return rivalries.overlapping(label);

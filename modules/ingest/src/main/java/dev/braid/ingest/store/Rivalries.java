@@ -1,5 +1,6 @@
 package dev.braid.ingest.store;
 
+import dev.braid.wire.Windows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -45,6 +46,20 @@ final class Rivalries {
         return sum;
     }
 
+    /** A source's batches that lie in a window, even if they span no time, in the order of the log. */
+    List<Entry> batchesOf(SourceId source, long window) {
+        var found = new ArrayList<Entry>();
+        for (int place = newest.place(newest.first(hash(source)));
+                place != Slots.NO_PLACE && reach.getLong(place) >= Windows.startMillis(window);
+                place = previous.getInt(place)) {
+            Entry entry = entries.at(place);
+            Label label = entry.label();
+            boolean isInWindow = label.firstWindow() <= window && window <= label.lastWindow();
+            if (isInWindow && label.kind() == Label.Kind.BATCH && label.source().equals(source)) found.add(entry);
+        }
+        return found.reversed();
+    }
+
     /** A source that sends in order is answered without a search. */
     private List<Entry> overlapping(Label label, int from) {
         List<Entry> found = List.of();
@@ -61,8 +76,12 @@ final class Rivalries {
 
     private int hash(Label label) {
         if (label.request() != null) return (int) ((label.request().low() * multiplier) >> Integer.SIZE);
-        String name = label.source().name();
-        long hash = label.source().stream().length();
+        return hash(label.source());
+    }
+
+    private int hash(SourceId source) {
+        String name = source.name();
+        long hash = source.stream().length();
         for (int at = 0; at < name.length(); at++) hash = (hash + name.charAt(at)) * multiplier;
         return (int) (hash >> Integer.SIZE);
     }

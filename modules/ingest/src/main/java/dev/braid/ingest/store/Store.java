@@ -219,6 +219,11 @@ public final class Store {
         return index.load(Page.of(window)).batchesIn(window);
     }
 
+    /** Those of one source, which is no one-off. */
+    public List<Entry> batchesOf(SourceId source, long window) {
+        return index.load(Page.of(window)).batchesOf(source, window);
+    }
+
     public List<Entry> endorsementsIn(long window) {
         Page page = index.load(Page.of(window));
         return page.endorsements.stream()
