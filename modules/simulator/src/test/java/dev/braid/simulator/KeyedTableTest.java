@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cluster.NodeId;
+import dev.braid.control.Caller;
 import dev.braid.control.Control;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.cluster.SimulatedCluster;
@@ -292,11 +293,29 @@ class KeyedTableTest extends TableScenario {
         assertThat(statuses).containsExactly(503);
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aTenantsChangesKeepTheirOrderTooAndTouchNoOtherRows(long seed) {
+        String script = """
+                CREATE TABLE owners (k BIGINT, v BIGINT, c VARCHAR, PRIMARY KEY (c, k)) WITH (tenant_column = 'c');
+                CREATE QUERY q AS SELECT k, v FROM owners WHERE c = 'c7'""";
+        var c7 = new Caller("c7", false, new Caller.Tenant("c7", 4, _ -> {}));
+        writeThroughAStorm(seed, Duration.ofSeconds(seed % 2 == 0 ? 1 : 40), c7, () -> {
+            startScript(script, PLANNER);
+            change("s0-1", "INSERT INTO owners VALUES (1, -9, 'other')");
+        });
+        assertThat(rowsOf("owners")).contains("{\"k\":1,\"v\":-9,\"c\":\"other\"}");
+    }
+
     private void writeThroughAStorm(long seed, Duration patience) {
+        writeThroughAStorm(seed, patience, Caller.NODE, () -> startScript(OWNERS + ALL_ROWS, PLANNER));
+    }
+
+    private void writeThroughAStorm(long seed, Duration patience, Caller caller, Runnable start) {
         var random = new Random(seed);
         for (int skipped = 0; skipped < seed % 1000; skipped++) world.forkRandom();
-        startScript(OWNERS + ALL_ROWS, PLANNER);
-        var writer = new Writer(random, patience);
+        start.run();
+        var writer = new Writer(random, patience, caller);
         writer.next();
 
         var nemesis = new Nemesis(cluster, _ -> true);
@@ -334,8 +353,10 @@ class KeyedTableTest extends TableScenario {
         private final TreeMap<Integer, Integer> rows = new TreeMap<>();
         private final Random random;
         private final Duration patience;
+        private final Caller caller;
 
-        Writer(Random random, Duration patience) {
+        Writer(Random random, Duration patience, Caller caller) {
+            this.caller = caller;
             this.patience = patience;
             this.random = random;
         }
@@ -348,7 +369,7 @@ class KeyedTableTest extends TableScenario {
             rows.put(key, value);
             if (deletes) rows.values().removeIf(other -> other < oldest);
             states.add(rows.entrySet().stream().map(Object::toString).collect(Collectors.joining(" ")));
-            send("INSERT INTO owners VALUES (" + key + ", " + value + ");"
+            send("INSERT INTO owners VALUES (" + key + ", " + value + (caller.tenant() == null ? ");" : ", 'c7');")
                     + (deletes ? "DELETE FROM owners WHERE v < " + oldest : ""));
         }
 
@@ -357,7 +378,8 @@ class KeyedTableTest extends TableScenario {
                     .nodes()
                     .get(random.nextInt(cluster.topology.nodes().size()))
                     .id();
-            var request = new Control.Request("POST", List.of("sql"), Map.of(), sql.getBytes(StandardCharsets.UTF_8));
+            var request = new Control.Request(
+                    "POST", List.of("sql"), Map.of(), sql.getBytes(StandardCharsets.UTF_8), caller, () -> true);
             var ended = new AtomicBoolean();
             Runnable again = () -> {
                 if (ended.getAndSet(true)) return;

@@ -75,7 +75,7 @@ public final class TenantView implements TableView {
 
     /** How many rows of others an insertion could replace. */
     private int exposedRows() {
-        if (table.key().contains(tenantColumn)) return 0;
+        if (table.hasTenantInKey()) return 0;
         Rows all = edit.rows();
         return all.size() - own(all).size();
     }

@@ -54,7 +54,13 @@ final class TableRequests {
         this.placer = placer;
         work = PlanningQueue.ofAnyNode(context);
         access = new TableAccess(new TableAccess.Parts(
-                context.loop(), context.ingest(), context.replicas(), staleness::hasJustWoken, context.heapBytes()));
+                context.loop(),
+                context.ingest(),
+                context.replicas(),
+                context.channel(),
+                () -> context.store().encoded() == null ? null : context.state().catalog(),
+                staleness::hasJustWoken,
+                context.heapBytes()));
     }
 
     static boolean mayChangeRows(Control.Request script) {

@@ -25,5 +25,7 @@ public enum MessageKind {
     VERSION_REQUEST,
     VERSION_REPLY,
     VALUE_REQUEST,
-    VALUE
+    VALUE,
+    TENANT_PART_REQUEST,
+    TENANT_PART
 }

@@ -1,17 +1,23 @@
 package dev.braid.control.table;
 
+import dev.braid.catalog.Catalog;
 import dev.braid.catalog.KeyedTable;
 import dev.braid.control.Caller;
 import dev.braid.control.catalog.Refusal;
+import dev.braid.control.messaging.ControlChannel;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.ingest.Ingest;
 import dev.braid.operators.plan.TableChange;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and changes tables with a primary key, from any node and with no placer. Changes to one table that wait here are saved together. */
@@ -24,7 +30,21 @@ public final class TableAccess {
     /** Larger requests, and reads of a whole table, go alone. */
     private static final int SMALL_BYTES = 16 << 10;
 
-    public record Parts(Loop loop, Ingest ingest, Replicas replicas, BooleanSupplier hasJustWoken, long heapBytes) {}
+    private static final int MOST_TENANTS_AT_ONCE = 32;
+
+    public record Parts(
+            Loop loop,
+            Ingest ingest,
+            Replicas replicas,
+            ControlChannel channel,
+            Supplier<@Nullable Catalog> catalog,
+            BooleanSupplier hasJustWoken,
+            long heapBytes) {
+        /** For reading a table. Its rows are copied a few times more on their way into a reply or a batch. */
+        long roomBytes() {
+            return heapBytes / 8;
+        }
+    }
 
     public sealed interface Outcome {}
 
@@ -49,8 +69,18 @@ public final class TableAccess {
             return changes.isEmpty();
         }
 
+        /** The tenant whose part of the table is all that it needs, since no other's row can have one of its keys. */
+        @Nullable
+        String soleTenant() {
+            return caller.tenant() instanceof Caller.Tenant tenant
+                            && table.definition().hasTenantInKey()
+                    ? tenant.name()
+                    : null;
+        }
+
         boolean goesWith(Request other) {
             return table.table().equals(other.table.table())
+                    && Objects.equals(soleTenant(), other.soleTenant())
                     && isRead() == other.isRead()
                     && isSmall()
                     && other.isSmall();
@@ -63,10 +93,15 @@ public final class TableAccess {
 
     private final Parts node;
     private final List<Request> waiting = new ArrayList<>();
-    private boolean busy;
+    private final TenantReads tenantReads;
+
+    /** The {@link Request#soleTenant} of each session that is under way, which may be null. */
+    private final Set<@Nullable String> busy = new HashSet<>();
 
     public TableAccess(Parts node) {
         this.node = node;
+        tenantReads = new TenantReads(node);
+        TenantPartServer.start(node);
     }
 
     /** The changes take effect in one window, or not at all. {@code bytes} is the size of their request. No try begins after the deadline. */
@@ -93,23 +128,29 @@ public final class TableAccess {
         change(table, List.of(), caller, 0, node.loop().nanos(), deadlineNanos, reply);
     }
 
-    /** One at a time, since each may hold a whole table. */
     private void next() {
-        if (busy) return;
         refuseStale();
-        if (waiting.isEmpty()) return;
+        while (waiting.stream().filter(this::mayBegin).findFirst().orElse(null) instanceof Request first) begin(first);
+    }
 
-        Request first = waiting.removeFirst();
+    /** Sessions that may hold a whole table take turns. So do one tenant's, so that each counts the rows of the last. */
+    private boolean mayBegin(Request request) {
+        String tenant = request.soleTenant();
+        return !busy.contains(tenant) && (tenant == null || busy.size() < MOST_TENANTS_AT_ONCE);
+    }
+
+    private void begin(Request first) {
+        waiting.remove(first);
         var group = new ArrayList<>(List.of(first));
         group.addAll(waiting.stream().filter(first::goesWith).toList());
         waiting.removeIf(first::goesWith);
 
-        busy = true;
+        busy.add(first.soleTenant());
 
         long deadlineNanos =
                 group.stream().mapToLong(Request::deadlineNanos).min().orElseThrow();
-        new TableSession(node, first.table(), group, deadlineNanos, outcomes -> {
-            busy = false;
+        new TableSession(node, tenantReads, first.table(), group, deadlineNanos, outcomes -> {
+            busy.remove(first.soleTenant());
             for (int i = 0; i < group.size(); i++) group.get(i).reply().accept(outcomes.get(i));
             node.loop().defer(this::next);
         });

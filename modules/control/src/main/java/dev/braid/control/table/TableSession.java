@@ -7,7 +7,6 @@ import dev.braid.control.catalog.Refusal;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.frame.Batch;
 import dev.braid.frame.JsonRows;
-import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.operators.QueryLimitException;
 import dev.braid.platform.Loop;
@@ -16,7 +15,6 @@ import dev.braid.sql.TableView;
 import dev.braid.sql.TenantView;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,18 +25,11 @@ import java.util.function.Consumer;
  * sent again for a later window. It keeps its number, so it can't undo what was done since.
  */
 final class TableSession {
-    private static final long RETRY_NANOS = Seconds.nanos(0.1);
     private static final long PATIENCE_NANOS = Seconds.nanos(20);
     private static final long READ_PATIENCE_NANOS = Seconds.nanos(6);
 
-    /** A guess of the first unsealed window may fall short by this much before it is worth asking again. */
-    private static final long SLACK_WINDOWS = 2;
-
     /** A trio takes no batch from over 10 s ahead. */
     private static final long MOST_LEAD_WINDOWS = 7;
-
-    /** The rows are copied a few times more on their way into a reply or a batch. */
-    private static final int HEAP_SHARE = 8;
 
     private final TableAccess.Parts node;
     private final KeyedTable table;
@@ -47,12 +38,8 @@ final class TableSession {
     private final long arrivedNanos;
     private final Consumer<List<TableAccess.Outcome>> reply;
     private final Loop.Timer timeout;
-    private Runnable cancelFetch = () -> {};
+    private Runnable cancelRead = () -> {};
     private String trouble = "it does not answer";
-    /** The first window that is open, or nearly so. */
-    private long readFrom;
-    /** When the first request arrived, by the trio's clock once that has answered. */
-    private long arrivedMillis;
 
     /** What each request gets once the batch is saved. Empty until that has been computed. */
     private List<TableAccess.Outcome> outcomes = List.of();
@@ -63,6 +50,7 @@ final class TableSession {
 
     TableSession(
             TableAccess.Parts node,
+            TenantReads tenantReads,
             KeyedTable table,
             List<TableAccess.Request> requests,
             long deadlineNanos,
@@ -76,77 +64,29 @@ final class TableSession {
                 .mapToLong(TableAccess.Request::arrivedNanos)
                 .min()
                 .orElseThrow();
-        arrivedMillis = arrivalBy(node.loop().wallMillis());
-        readFrom = Math.max(table.table().firstWindow(), Windows.of(node.loop().wallMillis()) - 1);
         timeout = node.loop()
                 .schedule(
                         Math.min(deadlineNanos - node.loop().nanos(), wantsRows ? READ_PATIENCE_NANOS : PATIENCE_NANOS),
                         this::giveUp);
-        readOpenWindows();
+        if (requests.getFirst().soleTenant() instanceof String tenant)
+            cancelRead =
+                    tenantReads.read(table, tenant, arrivedNanos, this::compute, reason -> fail(refusal(422, reason)));
+        else read();
     }
 
-    private long arrivalBy(long nowMillis) {
-        long agoMillis = (node.loop().nanos() - arrivedNanos) / 1_000_000;
-        return Math.max(nowMillis - agoMillis, Windows.startMillis(table.table().firstWindow()));
-    }
-
-    private void readOpenWindows() {
+    private void read() {
         if (done) return;
-        long first = Math.min(readFrom, Windows.of(arrivedMillis));
-        node.ingest().export(Topology.TABLES, table.stream(), first, Long.MAX_VALUE, false, outcome -> {
-            switch (outcome) {
-                case ExportOutcome.NotYet(String reason) -> retry(reason, this::readOpenWindows);
-                case ExportOutcome.Gone(long oldest) -> {
-                    arrivedMillis = Windows.startMillis(oldest);
-                    readAgainFrom(oldest);
-                }
-                case ExportOutcome.Pages pages -> {
-                    long open = Math.max(pages.sealedBefore(), table.table().firstWindow());
-                    arrivedMillis = Math.min(arrivalBy(pages.siteMillis()), Windows.endMillis(present(pages)) - 1);
-                    boolean hasAll = open >= readFrom && Windows.of(arrivedMillis) >= first;
-                    if (hasAll && open <= readFrom + SLACK_WINDOWS) readPages(pages, new ArrayList<>());
-                    else readAgainFrom(open);
-                }
-            }
-        });
+        cancelRead =
+                new OpenChanges(node, table, arrivedNanos, reason -> trouble = reason, this::readEarlierRows)::cancel;
     }
 
-    private void readAgainFrom(long window) {
-        readFrom = window;
-        node.loop().defer(this::readOpenWindows);
-    }
-
-    private void readPages(ExportOutcome.Pages pages, List<Batch> saved) {
-        if (done) return;
-        pages.next(
-                page -> {
-                    for (ExportOutcome.SavedBatch batch : page)
-                        if (batch.lateWindows().isEmpty()) saved.add(batch.batch());
-                    if (page.isEmpty()) readEarlierRows(windowAfter(present(pages), saved), saved);
-                    else readPages(pages, saved);
-                },
-                reason -> retry(reason, this::readOpenWindows));
-    }
-
-    /** The trio's clock only tells whether the first unsealed window has ended already. */
-    private long present(ExportOutcome.Pages pages) {
-        long window = Math.clamp(Windows.of(pages.siteMillis()), pages.sealedBefore(), pages.sealedBefore() + 1);
-        return Math.max(table.table().firstWindow(), window);
-    }
-
-    private static long windowAfter(long present, List<Batch> saved) {
-        long window = present;
-        for (Batch batch : saved) window = Math.max(window, Windows.of(batch.from()));
-        return window;
-    }
-
-    private void readEarlierRows(long window, List<Batch> saved) {
+    private void readEarlierRows(OpenChanges.Found changes) {
         boolean needed = wantsRows || requests.stream().anyMatch(TableSession::readsRows);
-        if (!needed || readFrom <= table.table().firstWindow()) compute(window, List.of(), saved);
+        if (!needed || changes.readFrom() <= table.table().firstWindow()) compute(changes, List.of());
         else
-            cancelFetch = node.replicas().fetchTable(table.table(), readFrom, parts -> {
-                if (parts == null) retry("no member has the table", this::readOpenWindows);
-                else compute(window, parts, saved);
+            cancelRead = node.replicas().fetchTable(table.table(), changes.readFrom(), parts -> {
+                if (parts == null) retry("no member has the table", this::read);
+                else compute(changes, parts);
             });
     }
 
@@ -155,17 +95,18 @@ final class TableSession {
         return request.caller().tenant() != null || request.changes().stream().anyMatch(TableEdit::readsRows);
     }
 
-    private void compute(long window, List<byte[]> parts, List<Batch> saved) {
+    private void compute(OpenChanges.Found changes, List<byte[]> parts) {
         long writer = node.loop().random().nextLong();
-        node.loop().offload(Loop.Priority.PROTECTED_QUERY, () -> edit(window, writer, parts, saved), Runnable::run);
+        node.loop().offload(Loop.Priority.PROTECTED_QUERY, () -> edit(changes, writer, parts), Runnable::run);
     }
 
     /** Gives the step to take on the loop. */
-    private Runnable edit(long window, long writer, List<byte[]> parts, List<Batch> saved) {
+    private Runnable edit(OpenChanges.Found changes, long writer, List<byte[]> parts) {
+        long window = changes.window();
         try {
-            var edit = new TableEdit(table.definition(), window, arrivedMillis, writer, node.heapBytes() / HEAP_SHARE);
+            var edit = new TableEdit(table.definition(), window, changes.arrivedMillis(), writer, node.roomBytes());
             parts.forEach(edit::addPart);
-            saved.forEach(edit::addSaved);
+            changes.saved().forEach(edit::addSaved);
             List<TableAccess.Outcome> computed = requests.stream()
                     .map(request -> request.caller().payFor(node.loop(), () -> serve(request, edit, window)))
                     .toList();
@@ -199,8 +140,11 @@ final class TableSession {
     }
 
     private Refusal refusal(int status, RuntimeException cause) {
-        return new Refusal(
-                status, table.name() + (wantsRows ? " can't be read: " : " was not changed: ") + cause.getMessage());
+        return refusal(status, String.valueOf(cause.getMessage()));
+    }
+
+    private Refusal refusal(int status, String reason) {
+        return new Refusal(status, table.name() + (wantsRows ? " can't be read: " : " was not changed: ") + reason);
     }
 
     private void begin(Batch batch, List<TableAccess.Outcome> computed) {
@@ -246,7 +190,7 @@ final class TableSession {
 
     private void retry(String reason, Runnable step) {
         trouble = reason;
-        if (!done) node.loop().schedule(RETRY_NANOS, step);
+        if (!done) node.loop().schedule(OpenChanges.RETRY_NANOS, step);
     }
 
     private void giveUp() {
@@ -273,7 +217,7 @@ final class TableSession {
         if (done) return;
         done = true;
         timeout.cancel();
-        cancelFetch.run();
+        cancelRead.run();
         reply.accept(answers);
     }
 }

@@ -72,6 +72,10 @@ public record TableDefinition(String name, Schema columns, List<Integer> key, Qu
         return plan.options().tenantColumn();
     }
 
+    public boolean hasTenantInKey() {
+        return plan.tenantIndex().stream().anyMatch(key::contains);
+    }
+
     public Schema changes() {
         return changesOf(columns);
     }

@@ -1,0 +1,133 @@
+package dev.braid.control.table;
+
+import dev.braid.catalog.KeyedTable;
+import dev.braid.cluster.Topology;
+import dev.braid.control.messaging.Seconds;
+import dev.braid.frame.Batch;
+import dev.braid.ingest.ExportOutcome;
+import dev.braid.wire.Windows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+
+/** Reads the changes of a table that its sealed rows may lack, or that came after a request. The table trio has every acknowledged one. */
+final class OpenChanges {
+    static final long RETRY_NANOS = Seconds.nanos(0.1);
+
+    /** A guess of the first unsealed window may fall short by this much before it is worth asking again. */
+    private static final long SLACK_WINDOWS = 2;
+
+    /**
+     * @param window the one for a change that follows these
+     * @param readFrom the first that is open, or nearly so
+     * @param arrivedMillis when the request arrived, by the trio's clock
+     * @param saved all since the earlier of those two
+     */
+    record Found(long window, long readFrom, long arrivedMillis, List<Batch> saved) {}
+
+    private final TableAccess.Parts node;
+    private final KeyedTable table;
+    private final LongUnaryOperator arrivalBy;
+    private final Consumer<String> trouble;
+    private final Consumer<Found> reply;
+    private long readFrom;
+    private long arrivedMillis;
+    private long trioAheadMillis;
+    private boolean done;
+
+    /** It tries until it is cancelled, and tells {@code trouble} why it has to try again. */
+    OpenChanges(
+            TableAccess.Parts node,
+            KeyedTable table,
+            long arrivedNanos,
+            Consumer<String> trouble,
+            Consumer<Found> reply) {
+        this.node = node;
+        this.table = table;
+        this.trouble = trouble;
+        this.reply = reply;
+        arrivalBy = nowMillis -> arrival(table, nowMillis, node.loop().nanos() - arrivedNanos);
+        arrivedMillis = arrivalBy.applyAsLong(node.loop().wallMillis());
+        readAgainFrom(
+                Math.max(table.table().firstWindow(), Windows.of(node.loop().wallMillis()) - 1));
+    }
+
+    static long arrival(KeyedTable table, long nowMillis, long agoNanos) {
+        return Math.max(
+                nowMillis - agoNanos / 1_000_000,
+                Windows.startMillis(table.table().firstWindow()));
+    }
+
+    /** The trio's clock, once it has answered. */
+    long trioMillis() {
+        return steadyMillis() + trioAheadMillis;
+    }
+
+    void cancel() {
+        done = true;
+    }
+
+    private long steadyMillis() {
+        return node.loop().nanos() / 1_000_000;
+    }
+
+    private void readOpenWindows() {
+        if (done) return;
+        long first = Math.min(readFrom, Windows.of(arrivedMillis));
+        node.ingest().export(Topology.TABLES, table.stream(), first, Long.MAX_VALUE, false, outcome -> {
+            switch (outcome) {
+                case ExportOutcome.NotYet(String reason) -> retry(reason, this::readOpenWindows);
+                case ExportOutcome.Gone(long oldest) -> {
+                    arrivedMillis = Windows.startMillis(oldest);
+                    readAgainFrom(oldest);
+                }
+                case ExportOutcome.Pages pages -> {
+                    trioAheadMillis = pages.siteMillis() - steadyMillis();
+                    long open = Math.max(pages.sealedBefore(), table.table().firstWindow());
+                    arrivedMillis =
+                            Math.min(arrivalBy.applyAsLong(pages.siteMillis()), Windows.endMillis(present(pages)) - 1);
+                    boolean hasAll = open >= readFrom && Windows.of(arrivedMillis) >= first;
+                    if (hasAll && open <= readFrom + SLACK_WINDOWS) readPages(pages, new ArrayList<>());
+                    else readAgainFrom(open);
+                }
+            }
+        });
+    }
+
+    private void readAgainFrom(long window) {
+        readFrom = window;
+        node.loop().defer(this::readOpenWindows);
+    }
+
+    private void readPages(ExportOutcome.Pages pages, List<Batch> saved) {
+        if (done) return;
+        pages.next(
+                page -> {
+                    if (done) return;
+                    for (ExportOutcome.SavedBatch batch : page)
+                        if (batch.lateWindows().isEmpty()) saved.add(batch.batch());
+                    if (page.isEmpty())
+                        reply.accept(new Found(windowAfter(present(pages), saved), readFrom, arrivedMillis, saved));
+                    else readPages(pages, saved);
+                },
+                reason -> retry(reason, this::readOpenWindows));
+    }
+
+    /** The trio's clock only tells whether the first unsealed window has ended already. */
+    private long present(ExportOutcome.Pages pages) {
+        long window = Math.clamp(Windows.of(pages.siteMillis()), pages.sealedBefore(), pages.sealedBefore() + 1);
+        return Math.max(table.table().firstWindow(), window);
+    }
+
+    private static long windowAfter(long present, List<Batch> saved) {
+        long window = present;
+        for (Batch batch : saved) window = Math.max(window, Windows.of(batch.from()));
+        return window;
+    }
+
+    private void retry(String reason, Runnable step) {
+        trouble.accept(reason);
+        if (!done) node.loop().schedule(RETRY_NANOS, step);
+    }
+}

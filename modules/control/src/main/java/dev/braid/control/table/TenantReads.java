@@ -1,0 +1,113 @@
+package dev.braid.control.table;
+
+import dev.braid.catalog.KeyedTable;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Topology;
+import dev.braid.control.messaging.ControlChannel;
+import dev.braid.control.messaging.MessageKind;
+import dev.braid.control.messaging.Seconds;
+import dev.braid.frame.Batch;
+import dev.braid.platform.Requests;
+import dev.braid.wire.Windows;
+import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * Gets one tenant's part of a table from a member of the table trio, in one round trip. A read changes nothing, so it is simply asked of the
+ * next member if one is slow. See journal/rules-as-rows.md.
+ */
+final class TenantReads {
+    private static final long NEXT_MEMBER_NANOS = Seconds.nanos(0.5);
+
+    /** A member's answer, with its clock as it left. */
+    record Part(long trioMillis, OpenChanges.Found changes, List<byte[]> frames) {
+        void write(WireWriter out) {
+            out.i64(trioMillis).i64(changes.window()).i64(changes.readFrom()).i64(changes.arrivedMillis());
+            out.list(changes.saved(), (_, batch) -> out.bytes(batch.bytes())).list(frames, WireWriter::bytes);
+        }
+
+        static Part read(WireReader in) {
+            return new Part(
+                    in.i64(),
+                    new OpenChanges.Found(in.i64(), in.i64(), in.i64(), in.list(_ -> Batch.decode(in.bytes()))),
+                    in.list(WireReader::bytes));
+        }
+    }
+
+    private record Read(
+            KeyedTable table,
+            long arrivedNanos,
+            BiConsumer<OpenChanges.Found, List<byte[]>> reply,
+            Consumer<String> refused) {}
+
+    private final TableAccess.Parts node;
+    private final Requests<Read> open;
+
+    /** The last that answered. */
+    private NodeId favourite;
+
+    TenantReads(TableAccess.Parts node) {
+        this.node = node;
+        open = new Requests<>(node.loop());
+        favourite = node.channel().self();
+        node.channel().on(MessageKind.TENANT_PART, this::receive);
+    }
+
+    /** It asks until what it gives is run. */
+    Runnable read(
+            KeyedTable table,
+            String tenant,
+            long arrivedNanos,
+            BiConsumer<OpenChanges.Found, List<byte[]>> reply,
+            Consumer<String> refused) {
+        var members = new ArrayList<>(Objects.requireNonNull(node.catalog().get())
+                .topology()
+                .trio(Topology.TABLES)
+                .members());
+        Collections.rotate(members, -Math.max(0, members.indexOf(favourite)));
+        var asked = new AtomicLong();
+        LongConsumer askNext = id -> {
+            asked.set(id);
+            WireWriter request =
+                    node.channel().start(MessageKind.TENANT_PART_REQUEST).i64(id);
+            request.text(table.stream()).text(tenant).varint(node.loop().nanos() - arrivedNanos);
+            node.channel().send(members.getFirst(), request);
+            Collections.rotate(members, -1);
+        };
+        open.start(
+                new Read(table, arrivedNanos, reply, refused), Integer.MAX_VALUE, NEXT_MEMBER_NANOS, askNext, () -> {});
+        return () -> open.finish(asked.get());
+    }
+
+    private void receive(ControlChannel.Message message) {
+        WireReader in = message.body();
+        long id = in.i64();
+        if (!(open.peek(id) instanceof Read read)) return;
+        if (!in.bool()) {
+            read.refused().accept(in.text());
+            return;
+        }
+        Part part = Part.read(in);
+        OpenChanges.Found changes = part.changes();
+        long arrivedMillis = Math.min(
+                OpenChanges.arrival(read.table(), part.trioMillis(), node.loop().nanos() - read.arrivedNanos()),
+                Windows.endMillis(changes.window()) - 1);
+        // It was held up on its way, and so lacks some of the changes since the request arrived.
+        if (arrivedMillis < changes.arrivedMillis()) return;
+
+        open.finish(id);
+        favourite = message.from();
+        read.reply()
+                .accept(
+                        new OpenChanges.Found(changes.window(), changes.readFrom(), arrivedMillis, changes.saved()),
+                        part.frames());
+    }
+}

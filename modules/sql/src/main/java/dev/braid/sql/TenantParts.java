@@ -1,0 +1,54 @@
+package dev.braid.sql;
+
+import dev.braid.frame.Batch;
+import dev.braid.frame.Rows;
+import dev.braid.frame.TextColumn;
+import dev.braid.operators.QueryLimitException;
+import dev.braid.operators.plan.TableDefinition;
+import dev.braid.wire.Windows;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Cuts a table whose key has its tenant column into one small table for each tenant, which a {@link TableEdit} takes like a whole one. */
+public final class TenantParts {
+    private TenantParts() {}
+
+    /** From the parts of the table as it was at a window. Throws {@link QueryLimitException} if reading them takes over {@code roomBytes}. */
+    public static Map<String, byte[]> ofRows(TableDefinition table, long window, List<byte[]> parts, long roomBytes) {
+        var whole = new TableEdit(table, window, Windows.startMillis(window), 0, roomBytes);
+        parts.forEach(whole::addPart);
+        var frames = new HashMap<String, byte[]>();
+        byTenant(whole.foundRows(), table.plan().tenantIndex().orElseThrow(), _ -> true)
+                .forEach((tenant, rows) -> frames.put(tenant, whole.frameOf(rows)));
+        return frames;
+    }
+
+    /** Some tenants' shares of saved batches. */
+    public static Map<String, List<Batch>> ofChanges(TableDefinition table, List<Batch> saved, Set<String> tenants) {
+        int tenantColumn =
+                TableDefinition.FIRST_COLUMN + table.plan().tenantIndex().orElseThrow();
+        var shares = new HashMap<String, List<Batch>>();
+        for (Batch batch : saved) {
+            var changes = new Rows(table.changes());
+            batch.appendTo(changes);
+            byTenant(changes, tenantColumn, tenants::contains)
+                    .forEach((tenant, own) -> shares.computeIfAbsent(tenant, _ -> new ArrayList<>())
+                            .add(Batch.of(batch.source(), batch.from(), batch.until(), true, own)));
+        }
+        return shares;
+    }
+
+    private static Map<String, Rows> byTenant(Rows rows, int tenantColumn, Predicate<String> wanted) {
+        var byTenant = new HashMap<String, Rows>();
+        TextColumn tenants = rows.texts(tenantColumn);
+        for (int row = 0; row < rows.size(); row++)
+            if (wanted.test(tenants.get(row)))
+                byTenant.computeIfAbsent(tenants.get(row), _ -> new Rows(rows.schema()))
+                        .addFrom(rows, row);
+        return byTenant;
+    }
+}
