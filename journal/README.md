@@ -12,6 +12,8 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [client-sending](client-sending.md) | When a client sends a batch, and to which node |
 | [agent-vouching](agent-vouching.md) | Gaps and routes after a lost feed, fping's reports, a client's backlog, and odd host names |
 | [feeds](feeds.md) | What the agent makes of other tools' output |
+| [pieces](pieces.md) | Large batches in pieces: a heap dump, and stamps that need no second copy |
+| [filing](filing.md) | The index in arrays, and where a small batch's time still goes |
 | [ticks](ticks.md) | Blocks, ticks and a trio that sleeps; the shape for shards and buckets |
 | [one-round-receipts](one-round-receipts.md) | A receipt after one round of syncs, and why two old disks can't be noticed |
 | [ingest-agreement](ingest-agreement.md) | How a trio agrees on a window's batches |

@@ -49,7 +49,7 @@ On three real nodes that share three cores of a busy machine, with 200 batches a
 | c21a1025, late | 28 to 30 | 1.5 to 2.0 |
 
 So a sender that awaits each receipt sends a backlog half as fast as before. From reading, its notice just misses the tick that confirmed the batch, and waits for the next.
-Sending and syncing notices at once is the thing to try, at the price of more syncs during a backlog.
+Notices have since [gone at once, and shared their batches' bytes](pieces.md).
 
 ## Allowed lateness
 

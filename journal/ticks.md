@@ -123,4 +123,4 @@ Serving one batch of 30 MiB to a peer held 210 MiB: the record, its content, a r
 Pulls are still not budgeted against each other, and a batch still travels whole.
 
 A large late batch's notice could miss its window for ever, since its request timed out before the lead had grown, and each resend began again. The lead now follows from the batch's size and from the misses that the log shows.
-With 12 MB on a shared 100 Mbit/s, that gave a receipt after 9 s and 38 MB of log, where there had been none after 62 s and 306 MB. A notice that takes over 8 s to copy still never arrives.
+With 12 MB on a shared 100 Mbit/s, that gave a receipt after 9 s and 38 MB of log, where there had been none after 62 s and 306 MB. A notice that took over 8 s to copy still never arrived. [Pieces](pieces.md) have replaced all of this.

@@ -437,8 +437,10 @@ class TableCustodyTest extends TableScenario {
         var parser =
                 new BatchParser(cluster.catalog().findStream("route_changes").schema());
         for (int second = 0; second < 100; second++) {
+            // The log would keep equal pieces only once.
+            String filler = String.valueOf(1000 + second).repeat(250);
             String rows = IntStream.range(0, 300)
-                    .mapToObj(row -> "{\"prefix\":\"10.0.0.0/8\",\"kind\":\"" + "x".repeat(1000) + row + "\"}")
+                    .mapToObj(row -> "{\"prefix\":\"10.0.0.0/8\",\"kind\":\"" + filler + row + "\"}")
                     .collect(Collectors.joining(","));
             byte[] body = ("{\"source\":\"burst\",\"rows\":[" + rows + "]}").getBytes(StandardCharsets.UTF_8);
             Batch batch = parser.request(body, null, new Digest(1, second)).batch();
