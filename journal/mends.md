@@ -30,10 +30,20 @@ With none of them the stop waits. The failing window is noted in the catalog: a 
 The last case costs windows, and waiting would not cure it, since a node that has restarted may be on an old disk and stays in doubt for good. A stack overflow counts as the input's fault only because
 a function's outcome must depend on its arguments alone.
 
-A gap is also possible in a catalog of 0.4, and where a waiting replacement's tables can't begin sooner. There a console node now concludes that the windows were never given once all have
+A gap is also possible in a catalog of 0.4. There a console node now concludes that the windows were never given once all have
 been asked and most lack everything from there on.
 
 The script that showed the fault now has the mend begin 0 windows after the failure, on real processes. Tests: `MendTest`, and `ChangeTest` in `results`.
+
+## The gap, closed
+
+The last proof was no rare case. A query that runs nodes out of memory restarts them, so they are in doubt just when it stops, and every console lost the windows up to the stop.
+
+Nobody can learn what a node on an empty disk had handed out. So there are three choices: a gap for all, empty windows for all, or the new text's rows, which a console in doubt may have had from the old text.
+Either text's rows are a right answer, and only the last choice loses none. A stop now ends where the known consoles are, and the proofs only say how far the doubt reaches. The mend's windows before that say `recomputed`.
+With no proof the stop still waits, since the doubt would have no end.
+
+A text that looks back on a table beyond its baseline also left a gap. Those windows now come from a short version on an empty stand-in table, and say `partial`.
 
 ## Three seeds
 

@@ -57,3 +57,32 @@ The third form is still worth building for plain aggregates if forced suspension
 
 Nothing is rewritten. Shares keep their file names, which the `Table` records. A version's old origin, or the checkpoints saved at its stop, becomes its baseline as the catalog is read. A running version with neither has only its replicas' checkpoints
 for the few seconds until the placer makes a baseline of them, and no replica leaves meanwhile. An old checkpointed table with a filter keeps that filter in its id, since the other rows are gone.
+
+## Three ways to a second table, and their end
+
+**An allowed lateness** was part of a table's id, so a query that waited began an empty table beside a full one.
+
+| Option | Why not |
+| --- | --- |
+| Read the table as a live query sees it | A late withdrawal would then miss the very windows that wait for it. |
+| Begin a second share as a copy of the first | Twice the disk and compaction, and rows that arrive during its first L windows fall between the two. |
+| **One share, and a little more for each reader** | Chosen. At window W a reader with lateness L has the share as of W, and the earlier rows that arrive before W + L. A trio adds those as it serves the seed, reading only notices. |
+
+That deleted the trios' delayed logs. They keep a few more checkpoints around W, or a reader's restart would compact an eighth of the log.
+A baseline serves any lateness too. A reader that waits longer than its owner applies the changes of the difference again, which brings the late rows that the owner had yet to get.
+
+**A filter on a place** went below the table, to spare the query the wait for other sites. Only the simplest forms were lifted out of the id again, and none over an aggregate, so `region LIKE 'eu%'` got an empty table.
+I began to list the shapes that are safe. Instead the planner now plans both ways, and keeps the filter below only if the tables' ids come out the same. Otherwise the query waits for all the table's sites,
+which costs time and no answer. 0.4's plan stays as a candidate, and is taken if it continues a stored table.
+
+**Late rows** stopped at the first operator above a site. Running them through any plan as a second of their own would give a count of the late rows alone, which could replace the right one.
+Recomputing their second needs every site's input again, for each second of a backlog. So `LatePaths` lets them through exactly where one row decides the table's row: `MAX(ts)`, `ARG_MAX`, `DISTINCT`,
+each group's newest, and look-ups in tables. Those operators are built a second time, so a live use of the same view sees no late row. A table of sums holds results, and agrees with a query over the same view.
+
+Checkpointed tables therefore stay. Ending them would refuse "when did this last pass its limit", and every stored table of that kind.
+
+## Deleted keys
+
+A deleted key is needed only while an older row can still come. The retention can't be that bound, since replicas hear of a change at different times. So it is fixed: a row over a week late reaches no table,
+and a change to a keyed table lands within ten minutes of its number. Forgetting after that shows in no result, so each replica sweeps when it likes: whenever its keys have grown by half.
+Shares of keyed tables drop deletions by the window that they are of, so all members have the same bytes. A share or baseline of a stream's `LATEST` keeps every key, since those are rows to a reader with another filter.

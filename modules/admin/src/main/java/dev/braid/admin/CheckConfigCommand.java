@@ -47,7 +47,7 @@ public final class CheckConfigCommand implements Tool {
         ClusterFile file = clusterFile.read();
         Topology topology = file.topology();
         List<NodeId> members = Members.founding(topology);
-        Catalog catalog = InitialCatalog.plan(file, new SqlPlanner(), members.getFirst())
+        Catalog catalog = InitialCatalog.plan(file, new SqlPlanner(), members.getFirst(), System.currentTimeMillis())
                 .build(members, members.getFirst(), 0)
                 .catalog();
         checkMachineSettings(file);

@@ -73,4 +73,17 @@ public record Baseline(
                 lackingSites,
                 changed);
     }
+
+    /** The same checkpoints, with the changes of so many earlier windows applied again. */
+    public Baseline replayingMore(long windows, Table table) {
+        return new Baseline(
+                fromWindow - windows,
+                rightFromWindow,
+                Math.max(inputFromWindow - windows, table.inputFromWindow()),
+                regional,
+                checkpoints,
+                absentSites,
+                lackingSites,
+                false);
+    }
 }

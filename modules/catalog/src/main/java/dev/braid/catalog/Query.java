@@ -155,7 +155,11 @@ public record Query(
 
     /** The first window whose whole look-back this version has. Earlier ones are partial. It may decode the plan. */
     public long wholeFromWindow() {
-        return inputFromWindow + LookBack.of(plan);
+        return hasStandInTable() ? OPEN : inputFromWindow + LookBack.of(plan);
+    }
+
+    public boolean hasStandInTable() {
+        return tables.stream().anyMatch(use -> use.table().isStandIn());
     }
 
     /** The column that says whose each row is. Without one, tenants see nothing of it. */

@@ -18,6 +18,17 @@ public record Table(
         long firstWindow,
         long inputFromWindow,
         @Nullable String shareName) {
+    private static final String STAND_IN = "stand-in for ";
+
+    /** An empty table that no other version reads, for windows that can't have this one's past. */
+    public Table standIn(long fromWindow) {
+        return new Table(STAND_IN + id, fromWindow, fromWindow, null);
+    }
+
+    public boolean isStandIn() {
+        return id.startsWith(STAND_IN);
+    }
+
     public static Table ofShares(String id, long firstWindow) {
         return new Table(id, firstWindow, firstWindow, id);
     }

@@ -30,7 +30,7 @@ class EncodedCatalogTest {
     private final EncodedCatalog first = EncodedCatalog.first(
             7,
             InitialCatalog.plan(
-                            ClusterFile.of(topology, new byte[32], Plans.LANTERNET), new Plans(), members.getFirst())
+                            ClusterFile.of(topology, new byte[32], Plans.LANTERNET), new Plans(), members.getFirst(), 0)
                     .build(members, members.getFirst(), 100));
 
     private static EncodedCatalog edit(EncodedCatalog base, Consumer<Draft> edit) {

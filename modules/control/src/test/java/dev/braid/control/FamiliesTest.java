@@ -35,7 +35,7 @@ class FamiliesTest {
     void theFinalReplicasOfOneJobShareTheirNodes() {
         List<NodeId> members = Members.founding(topology);
         Catalog catalog = InitialCatalog.plan(
-                        ClusterFile.of(topology, new byte[32], script()), new SqlPlanner(), members.getFirst())
+                        ClusterFile.of(topology, new byte[32], script()), new SqlPlanner(), members.getFirst(), 0)
                 .build(members, members.getFirst(), 1)
                 .catalog();
         assertThat(catalog.sharedJobs().getFirst().served())

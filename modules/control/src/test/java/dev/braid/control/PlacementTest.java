@@ -112,7 +112,7 @@ class PlacementTest {
 
     private static ClusterState first(Topology topology, String sql) {
         List<NodeId> members = Members.founding(topology);
-        return InitialCatalog.plan(ClusterFile.of(topology, new byte[32], sql), new Plans(), members.getFirst())
+        return InitialCatalog.plan(ClusterFile.of(topology, new byte[32], sql), new Plans(), members.getFirst(), 0)
                 .build(members, members.getFirst(), 1);
     }
 

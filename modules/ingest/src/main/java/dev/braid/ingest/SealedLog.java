@@ -37,6 +37,11 @@ public interface SealedLog {
     /** The same with the window's arrivals, which {@link #read} leaves out: a backlog can be many times a window's size. */
     void readWithArrivals(long window, String stream, Consumer<SealedWindow> reply, Runnable gone);
 
+    /** Only the arrivals. */
+    default void readArrivals(long window, String stream, Consumer<List<LateRows>> reply, Runnable gone) {
+        readWithArrivals(window, stream, read -> reply.accept(read.arrivals()), gone);
+    }
+
     /**
      * This log as a query with an allowed lateness sees it. Each window is sealed so many windows later, and its batches
      * include those that have arrived by then. Its arrivals are the rows of earlier windows that came too late even for that.

@@ -7,6 +7,9 @@ public interface Compactor {
     /** Takes a frame of the table's site stage, or one that a compactor gave, in any order. */
     void add(byte[] frame);
 
+    /** Drops the deletions of a table with a primary key that nothing can contest from a window on. It must have all earlier changes. */
+    default void forgetDeletions(long window) {}
+
     /** The rows as canonical frames, divided by the hash of their keys. */
     List<byte[]> frames(int parts);
 

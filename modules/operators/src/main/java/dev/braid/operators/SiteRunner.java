@@ -30,7 +30,7 @@ public interface SiteRunner {
     }
 
     /** For tables: one or more frames for each window that has late rows, as it would have been with those rows alone. */
-    default List<byte[]> runLate(List<LateRows> arrivals) {
+    default List<byte[]> runLate(List<LateRows> arrivals, long arrivalWindow) {
         throw new UnsupportedOperationException("this stage feeds no table");
     }
 

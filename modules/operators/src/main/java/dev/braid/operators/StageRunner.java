@@ -1,5 +1,6 @@
 package dev.braid.operators;
 
+import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
 
@@ -23,8 +24,16 @@ public interface StageRunner {
     /** Takes in one producer's frame, in any order. A producer that is left out counts as empty. */
     void accept(int input, byte[] frame);
 
-    /** Takes late rows that came with an input's frame, before that input is complete. Only a LATEST that reads the input directly sees them. */
+    /** Takes late rows that came with an input's frame, before that input is complete. They reach only tables. */
     void acceptLate(int input, byte[] rows);
+
+    /** After {@link #finish()}, what it has made of late rows for the tables of later stages. */
+    default List<byte[]> lateRows() {
+        return List.of();
+    }
+
+    /** Lets a LATEST whose rows the trios keep forget the keys that it hides, once no older row of theirs can come. */
+    default void forgetHiddenKeys(int operator) {}
 
     /** Says that an input has no more frames for this window, so that work on it can start. It changes no result. */
     default void complete(int input) {}

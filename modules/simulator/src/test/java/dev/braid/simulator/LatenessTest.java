@@ -6,12 +6,15 @@ import dev.braid.catalog.Query;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.check.ArrivalWatch;
 import dev.braid.simulator.check.ResultCheck;
+import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queries with an allowed lateness that is longer than anything which the placer and the replicas would otherwise put up with. */
 class LatenessTest extends TableScenario {
@@ -76,6 +79,52 @@ class LatenessTest extends TableScenario {
         assertThat(without.leftOutSites()).containsExactly("s2");
         assertThat(console.nextWindow()).isGreaterThan(Windows.of(world.millis()) - 902);
         check();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT ts, target FROM measurements",
+                "SELECT DISTINCT ts, target FROM measurements",
+                "SELECT MAX(ts) AS ts, target, ARG_MAX(source, ts) AS probe FROM measurements GROUP BY target",
+                "SELECT ts, target FROM measurements QUALIFY ROW_NUMBER() OVER (PARTITION BY target ORDER BY ts DESC) = 1",
+                "SELECT ts, target, owner FROM measurements LEFT JOIN owners ON LONGEST_MATCH(prefix, target)"
+            })
+    void aBacklogReachesATableThatChoosesRowsThoughItsQueryBeginsToWaitMeanwhile(String rows) {
+        String newest =
+                "SELECT SUM(EPOCH_MS(ts) %% 1000000) AS n FROM LATEST((%s), DESCRIPTOR(ts), DESCRIPTOR(target))";
+        startScript(
+                "CREATE TABLE owners (prefix CIDR, owner VARCHAR, PRIMARY KEY (prefix));"
+                        + text(0, newest.formatted(rows)) + ";CREATE QUERY plain AS "
+                        + newest.formatted("SELECT * FROM seen"),
+                PLANNER);
+        new Console(cluster, site("s0"), 0, "plain", newest("plain").firstWindow(), deliveries);
+        feed("s0");
+        expire();
+        assertThat(send("PUT retention", "{\"retention_s\": 600}")).isEqualTo(200);
+        world.runFor(Duration.ofSeconds(100 - Windows.of(world.millis()) % 60));
+        sources.getFirst().stop();
+        for (int number = 1; number < 4; number++)
+            sources.add(new SimulatedSource(
+                    cluster,
+                    site("s0"),
+                    cluster.catalog().findStream(DrawnGeography.MEASUREMENTS),
+                    number,
+                    SimulatedSource.Manner.DECLARING));
+        sources.subList(1, 4).forEach(SimulatedSource::start);
+        world.runFor(Duration.ofSeconds(2));
+        sources.getLast().fallSilent(Duration.ofSeconds(25));
+        world.runFor(Duration.ofSeconds(28));
+        sources.forEach(SimulatedSource::stop);
+        assertThat(sources.getLast().lateWindows()).hasSizeGreaterThan(20);
+        long sum = keysAfter(5);
+        assertThat(sum).isEqualTo(numberIn(deliveries.of("plain").lastEntry().getValue()));
+
+        assertThat(send("POST queries", text(20, newest.formatted(rows)).replace(" q ", " report ")))
+                .isEqualTo(200);
+        new Console(cluster, site("s0"), 0, "report", newest("report").firstWindow(), deliveries);
+        world.runFor(Duration.ofSeconds(30));
+        assertThat(numberIn(deliveries.of("report").lastEntry().getValue())).isEqualTo(sum);
     }
 
     private void begin(int seconds, String select) {

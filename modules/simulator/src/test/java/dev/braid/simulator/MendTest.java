@@ -9,6 +9,7 @@ import dev.braid.cluster.Site;
 import dev.braid.operators.plan.StageTable;
 import dev.braid.operators.plan.UserFunction;
 import dev.braid.replica.Replicas;
+import dev.braid.results.ResultWindow;
 import dev.braid.simulator.client.Console;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stopped query that is replaced goes on where it stopped, and that costs nothing else. */
 public class MendTest extends TableScenario {
@@ -106,6 +108,49 @@ public class MendTest extends TableScenario {
         assertThat(mend().firstWindow())
                 .isGreaterThanOrEqualTo(deliveries.of("q").lastKey() + 1);
         assertThat(cluster.catalog().queries().getFirst().endWindow()).isEqualTo(beyond.nextWindow());
+    }
+
+    @Test
+    void aMendSkipsNoWindowThoughTheConsoleNodesThatKnewHaveRestartedOrDied() {
+        start("measurements");
+        feed("s0");
+        run(5);
+        for (Replica replica : finalReplicas()) crashOutOfMemory(cluster.machine(replica.node()));
+        cluster.machine(new NodeId("s1-3")).kill();
+        await(() -> newest().stoppedBecause() != null, 60);
+        run(10);
+        long next = console.nextWindow();
+        assertThat(mend().firstWindow()).isEqualTo(next);
+        // Its trio waits for it, since another member restarted as it died.
+        cluster.machine(new NodeId("s1-3")).start();
+        console = new Console(cluster, site("s0"), 0, "q", next - 1, deliveries);
+        keysAfter(30);
+        assertThat(deliveries.of("q").get(next).recomputed()).isTrue();
+        assertThat(deliveries.of("q").get(next - 1).recomputed()).isFalse();
+        assertThat(deliveries.of("q").lastEntry().getValue().recomputed()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void windowsThatLookBackBeyondATablesBaselineComeMarkedPartial(boolean replacementWaits) {
+        start(DERIVED_TABLE);
+        long keys = fillAndExpire();
+        run(70);
+        String text = "CREATE OR REPLACE QUERY q AS WITH sizes AS (SELECT THIS_SECOND() AS ts, COUNT(*) AS n FROM "
+                + DERIVED_TABLE
+                + ") SELECT MIN(n) AS n FROM HOP(TABLE sizes, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '2' MINUTE)";
+        if (replacementWaits) Requests.ok(cluster, ASKED, "POST queries", text);
+        Query old = cluster.catalog().queries().getFirst();
+        crashOutOfMemory(cluster.machine(new NodeId("s0-1")), old);
+        await(() -> cluster.catalog().queries().getFirst().stoppedBecause() != null, 30);
+        long stop = console.nextWindow();
+        if (!replacementWaits) Requests.ok(cluster, ASKED, "POST queries", text);
+        console = new Console(cluster, site("s0"), 0, "q", stop - 1, deliveries);
+        assertThat(keysAfter(150)).isEqualTo(keys);
+        assertThat(deliveries.of("q").tailMap(stop).values())
+                .anyMatch(ResultWindow::partial)
+                .allMatch(window -> window.partial() || numberIn(window) == keys);
+        assertThat(deliveries.of("q").lastEntry().getValue().partial()).isFalse();
     }
 
     @Test

@@ -108,6 +108,46 @@ class SharedTableTest extends TableScenario {
         new ResultCheck(cluster, sources, deliveries).run();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {TABLE, UNION_TABLE, DERIVED_TABLE, JOIN_TABLE})
+    void queriesWithAnyAllowedLatenessSeeTheTable(String table) {
+        start(table);
+        long keys = fillAndExpire();
+        for (int lateness : List.of(20, 5, 0)) {
+            String name = "waits" + lateness;
+            String text = query("n", table).replace(" q ", " %s WITH (allowed_lateness = '" + lateness + " s') ");
+            assertThat(send("POST queries", text.formatted(name))).isEqualTo(200);
+            assertThat(send("POST queries", text.formatted("q"))).isEqualTo(200);
+            new Console(cluster, site("s0"), 0, name, newest(name).firstWindow(), deliveries);
+            world.runFor(Duration.ofSeconds(30));
+            assertThat(deliveries.of(name).values())
+                    .extracting(TableScenario::numberIn)
+                    .containsOnly(keys);
+        }
+        assertThat(keysAfter(5)).isEqualTo(keys);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "region = '%s'",
+                "region LIKE '%s%%'",
+                "(region = '%s' OR region = 'x')",
+                "(region = '%s' OR FAMILY(target) = 5)"
+            })
+    void noFilterOnAPlaceMakesAnotherTable(String filter) {
+        String rows =
+                "LATEST((SELECT ts, region, target FROM measurements), DESCRIPTOR(ts), DESCRIPTOR(region, target))";
+        startScript(query("n", REGIONAL_TABLE) + ";" + query("n", rows).replace(" q ", " r "), PLANNER);
+        long keys = fillAndExpire();
+        create(
+                "of_groups",
+                REGIONAL_TABLE + " WHERE " + filter.formatted(site("s0").region()));
+        create("of_rows", rows + " WHERE " + filter.formatted(site("s0").region()));
+        assertThat(keysOf("of_groups", 15)).isEqualTo(keys);
+        assertThat(keysOf("of_rows", 0)).isEqualTo(keys);
+    }
+
     @Test
     void aStoppedQueryKeepsTheTableForANewOne() {
         start(DERIVED_TABLE);

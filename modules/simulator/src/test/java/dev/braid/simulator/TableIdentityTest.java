@@ -41,7 +41,8 @@ class TableIdentityTest extends TableScenario {
         long keys = fill();
         String region = site("s0").region();
         assertThat(send("POST queries", query("n", REGIONAL_TABLE + " WHERE region = '" + region + "'")))
-                .isEqualTo(409);
+                .isEqualTo(200);
+        assertThat(keysAfter(8)).isEqualTo(keys);
         String within = query("n", REGIONAL_TABLE.replace("regional", "t"))
                 .replace("AS SELECT", "AS WITH t AS (SELECT * FROM regional WHERE FAMILY(target) = 4) SELECT");
         assertThat(send("POST queries", within)).isEqualTo(409);

@@ -106,9 +106,13 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
     }
 
     void crashOutOfMemory(Machine crashed) {
+        crashOutOfMemory(crashed, newest());
+    }
+
+    void crashOutOfMemory(Machine crashed, Query blamed) {
         crashed.losePower();
         Map<String, byte[]> files = crashed.disk().copy();
-        files.put(CrashNote.FILE, new CrashNote(Dataflow.fileName(newest()), "it ran a node out of memory").encode());
+        files.put(CrashNote.FILE, new CrashNote(Dataflow.fileName(blamed), "it ran a node out of memory").encode());
         crashed.disk().restore(files);
         crashed.start();
     }

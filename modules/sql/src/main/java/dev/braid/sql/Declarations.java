@@ -8,6 +8,7 @@ import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.SqlException;
+import dev.braid.operators.plan.StageTable;
 import dev.braid.operators.plan.TableChange;
 import dev.braid.operators.plan.TableDefinition;
 import dev.braid.sql.algebra.Budget;
@@ -34,14 +35,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What the statements so far have declared. */
 final class Declarations {
     private final Budget budget = new Budget();
 
-    /** Only one of a query's two plans is stored. */
-    private final Budget formerBudget = new Budget();
+    /** Only one of a query's plans is stored. */
+    private final Budget formerBudget = new Budget(), wholeTablesBudget = new Budget();
 
     private final Namespace names;
     private final Map<String, Statement> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
@@ -149,19 +151,20 @@ final class Declarations {
             case Statement.Query(var asked, RankingMode rankingMode, var select) -> {
                 Relation query = bind(select);
                 QueryOptions options = asked.withTenantColumn(tenantColumn(asked.tenantColumn(), query, statement));
-                QueryPlan plan = plan(query, Optimizer.optimize(query.rel()), select, rankingMode)
-                        .with(options);
-                QueryPlan formerPlan =
-                        formerBudget.statement(() -> Optimizer.optimizeAsFormerly(query.rel()) instanceof Rel rel
-                                ? plan(query, rel, select, rankingMode).with(options)
-                                : plan);
-                boolean hidesText =
-                        query.rel().types().stream().skip(plan.output().size()).anyMatch(Type.VARCHAR::equals);
+                Function<Rel, QueryPlan> planning =
+                        rel -> plan(query, rel, select, rankingMode).with(options);
+                QueryPlan in04 = planning.apply(Optimizer.optimize(query.rel()));
+                QueryPlan in03 = formerBudget.statement(() ->
+                        Optimizer.optimizeAsFormerly(query.rel()) instanceof Rel rel ? planning.apply(rel) : in04);
+                QueryPlan whole = wholeTablesBudget.statement(() ->
+                        Optimizer.optimizeWithWholeTables(query.rel()) instanceof Rel rel ? planning.apply(rel) : in04);
+                // A filter may spare a query the wait for some sites, but not by giving it a table of its own.
+                QueryPlan plan = tableIds(in04).equals(tableIds(whole)) ? in04 : whole;
                 return new Planner.DeclaredQuery(
                         name,
                         statement.sql(),
-                        hidesText ? plan.weighingShownColumns() : plan,
-                        formerPlan,
+                        weighed(plan, query),
+                        List.of(weighed(in04, query), in03),
                         statement.replace());
             }
             case Statement.View(var select) -> {
@@ -196,6 +199,16 @@ final class Declarations {
             }
         }
         return new Planner.DeclaredName(name, statement.sql(), statement.replace());
+    }
+
+    private static Set<String> tableIds(QueryPlan plan) {
+        return Set.copyOf(Lists.map(StageTable.all(plan), StageTable::id));
+    }
+
+    private static QueryPlan weighed(QueryPlan plan, Relation query) {
+        boolean hidesText =
+                query.rel().types().stream().skip(plan.output().size()).anyMatch(Type.VARCHAR::equals);
+        return hidesText ? plan.weighingShownColumns() : plan;
     }
 
     /** As the relation spells it. */

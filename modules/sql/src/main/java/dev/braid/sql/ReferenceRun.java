@@ -10,6 +10,7 @@ import dev.braid.operators.FrozenState;
 import dev.braid.operators.Result;
 import dev.braid.operators.SiteRunner;
 import dev.braid.operators.StageRunner;
+import dev.braid.operators.plan.LatePaths;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.LookBack;
 import dev.braid.operators.plan.QueryPlan;
@@ -56,7 +57,7 @@ public final class ReferenceRun {
     private final List<List<List<Output>>> outputs = new ArrayList<>();
 
     private final int longestLag;
-    private final List<Integer> tableFeeders;
+    private final LatePaths latePaths;
     private final long wholeFrom;
     private List<List<Output>> latest = List.of();
     private long window;
@@ -80,7 +81,7 @@ public final class ReferenceRun {
                 .toArray();
         this.query = query;
         window = firstWindow;
-        tableFeeders = LatestTable.of(plan).stream().map(LatestTable::siteStage).toList();
+        latePaths = new LatePaths(plan);
         wholeFrom = firstWindow + LookBack.of(plan);
         longestLag = plan.stages().stream()
                 .flatMap(stage -> stage.inputs().stream())
@@ -99,8 +100,12 @@ public final class ReferenceRun {
         return result < wholeFrom;
     }
 
-    /** Before the first window, has a table take the changes from another window on. Earlier ones must come straight from sites, whose trios would have kept them. */
-    public void startTable(int stage, int operator, long firstWindow, LongFunction<List<Input>> inputs) {
+    /** Before the first window, has a table take the changes from another window on. Earlier ones must come straight from sites, whose trios would have kept them.
+     *
+     * @param awaited the rows from before the table began that arrived within the query's allowed lateness after that
+     */
+    public void startTable(
+            int stage, int operator, long firstWindow, List<Input> awaited, LongFunction<List<Input>> inputs) {
         for (String region : plan.stages().get(stage).scope() == Stage.Scope.REGION ? regions : List.of(""))
             for (int slice = 0; slice < slices[stage]; slice++)
                 runner(stage, region, slice).startTable(operator, firstWindow + 1);
@@ -108,8 +113,9 @@ public final class ReferenceRun {
         for (LatestTable table : LatestTable.of(plan)) {
             if (table.stage() != stage || table.operator() != operator) continue;
             var shares = new TreeMap<String, Compactor>();
-            for (long past = firstWindow; past < window; past++)
-                for (Output output : runSites(table.siteStage(), past, inputs.apply(past))) {
+            for (long past = firstWindow - 1; past < Math.max(window, firstWindow); past++)
+                for (Output output :
+                        runSites(table.siteStage(), past, past < firstWindow ? awaited : inputs.apply(past))) {
                     Compactor share = shares.computeIfAbsent(output.region(), _ -> query.compactor(table));
                     share.add(output.frame());
                     output.late().forEach(share::add);
@@ -208,10 +214,9 @@ public final class ReferenceRun {
             SiteRunner runner = siteRunners.computeIfAbsent(
                     List.of(index, input.region(), input.site()),
                     _ -> query.siteRunner(index, input.region(), input.site()));
-            List<byte[]> late =
-                    tableFeeders.contains(index) && !input.arrivals().isEmpty()
-                            ? runner.runLate(input.arrivals())
-                            : List.of();
+            List<byte[]> late = latePaths.leave(index) && !input.arrivals().isEmpty()
+                    ? runner.runLate(input.arrivals(), window + plan.latenessWindows())
+                    : List.of();
             made.add(new Output(input.region(), runner.run(window, input.batches()), late));
         }
         return made;
@@ -227,7 +232,7 @@ public final class ReferenceRun {
             for (int slice = 0; slice < count; slice++) {
                 StageRunner runner = runner(index, region, slice);
                 feed(runner, stage, region, slice, count);
-                made.add(new Output(region, runner.finish(), List.of()));
+                made.add(new Output(region, runner.finish(), runner.lateRows()));
                 runner.advance();
             }
         }

@@ -43,7 +43,7 @@ final class Agreement {
         var sliced = new ReferenceRun(plan, Engine.compile(plan), TestData.REGIONS, TestData.FIRST, 3);
         var late = new ReferenceRun(plan, Engine.compile(plan), TestData.REGIONS, TestData.FIRST + 2, 2);
         for (LatestTable table : LatestTable.of(plan))
-            late.startTable(table.stage(), table.operator(), TestData.FIRST, data::inputs);
+            late.startTable(table.stage(), table.operator(), TestData.FIRST, List.of(), data::inputs);
         long lateIsRight = late.window() + history(plan, plan.stages().size() - 1);
         int compared = 0;
         for (long window = TestData.FIRST; window < TestData.FIRST + TestData.WINDOWS; window++) {

@@ -33,8 +33,8 @@ class LongSortKeyTest {
 
     @Test
     void aPlanOfAnEarlierReleaseGivesTheRowsThatItDid() {
-        assertThat(rowsGiven(QUERY.formerPlan(), "x".repeat(1000))).isEqualTo(4109);
-        for (Stage stage : QUERY.formerPlan().stages())
+        assertThat(rowsGiven(QUERY.plans().getLast(), "x".repeat(1000))).isEqualTo(4109);
+        for (Stage stage : QUERY.plans().getLast().stages())
             assertThat(new String(stage.program(), StandardCharsets.UTF_8)).doesNotContain("shownColumns");
     }
 

@@ -73,7 +73,7 @@ class PlaceFiltersTest {
         Planner.DeclaredQuery declared =
                 Agreement.declare(TestData.STREAMS, script(CHAIN.formatted("", "", "a.region = 'europe'")));
         assertThat(readsOceania(declared.plan())).isFalse();
-        assertThat(readsOceania(declared.formerPlan())).isTrue();
+        assertThat(readsOceania(declared.plans().getLast())).isTrue();
     }
 
     private static String script(String select) {

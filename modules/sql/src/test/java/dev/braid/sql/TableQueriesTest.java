@@ -6,12 +6,15 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.Net;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
+import dev.braid.operators.Compactor;
 import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.Engine;
 import dev.braid.operators.StageRunner;
 import dev.braid.operators.plan.LatestTable;
+import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
+import dev.braid.operators.plan.TableDefinition;
 import dev.braid.operators.plan.UserFunction;
 import java.sql.SQLException;
 import java.util.List;
@@ -103,6 +106,7 @@ public class TableQueriesTest {
     @Test
     void fourSlicesEachHoldAboutAQuarterOfATable() {
         var routes = new Routes("MAX(n)");
+        assertThat(routes.edges).allMatch(Stage.Edge::sliced);
         byte[] changes = routes.changes(TestData.FIRST, 100_000, 2);
         StageRunner whole = routes.runner();
         routes.run(whole, changes);
@@ -112,6 +116,47 @@ public class TableQueriesTest {
             routes.run(slice, share);
             assertThat(slice.stateBytes()).isLessThan(whole.stateBytes() * 3 / 10);
         }
+    }
+
+    @Test
+    void keysThatComeAndGoTakeBoundedMemoryAndStayDeletedWhileLateRowsCanCome() {
+        QueryPlan plan = Agreement.plan("CREATE QUERY q AS SELECT COUNT(*) AS n FROM " + TABLE + " WHERE n = 0");
+        var routes = new Routes(plan);
+        long day = 24 * 3600;
+        long now = TestData.FIRST + 100 * day;
+        StageRunner forgetful = routes.query.stageRunner(routes.table.stage(), now);
+        StageRunner exact = routes.query.stageRunner(routes.table.stage(), now);
+        forgetful.forgetHiddenKeys(routes.table.operator());
+        for (StageRunner runner : List.of(forgetful, exact)) {
+            routes.run(runner, routes.changes(now - 8 * day, 100_000, 2));
+            routes.run(runner, routes.changes(now - 6 * day, 5000, 1));
+            routes.run(runner, routes.changes(now - 8 * day, 100_000, 2));
+            routes.run(runner, routes.changes(now - 6 * day - 1, 5000, 1, 1));
+        }
+        assertThat(forgetful.finish()).isEqualTo(exact.finish());
+        assertThat(forgetful.stateBytes()).isLessThan(exact.stateBytes() / 10);
+    }
+
+    @Test
+    void aShareOfAKeyedTableDropsADeletionOnceNothingCanContestIt() {
+        List<Planner.Declaration> script = new SqlPlanner()
+                .plan(
+                        List.of(),
+                        "CREATE TABLE t (k BIGINT, PRIMARY KEY (k)); INSERT INTO t VALUES (1), (2); DELETE FROM t WHERE k = 1");
+        TableDefinition table = ((Planner.DeclaredTable) script.getFirst()).table();
+        var edit = new TableEdit(table, TestData.FIRST, TestData.FIRST * 1000, 1, Long.MAX_VALUE);
+        for (Planner.Declaration change : script.subList(1, 3)) edit.apply(((Planner.DeclaredChange) change).change());
+        Compactor share = Engine.compile(table.plan())
+                .compactor(LatestTable.of(table.plan()).getFirst());
+        edit.frames().forEach(share::add);
+        byte[] whole = share.frames(1).getFirst();
+        share.forgetDeletions(TestData.FIRST + TableDefinition.MOST_DELAY_WINDOWS);
+        assertThat(share.frames(1).getFirst()).isEqualTo(whole);
+        share.forgetDeletions(TestData.FIRST + 2 * TableDefinition.MOST_DELAY_WINDOWS);
+        assertThat(share.frames(1).getFirst()).isNotEqualTo(whole);
+        var later = new TableEdit(table, TestData.FIRST + 2000, TestData.FIRST * 1000, 1, Long.MAX_VALUE);
+        later.addPart(share.frames(1).getFirst());
+        assertThat(later.rows().size()).isOne();
     }
 
     private static void agree(TestData data, String view, String braid, String duck) throws SQLException {
@@ -132,17 +177,20 @@ public class TableQueriesTest {
 
         final CompiledQuery query;
         final LatestTable table;
+        final List<Stage.Edge> edges;
 
         Routes(String aggregate) {
-            QueryPlan plan = Agreement.plan("""
+            this(Agreement.plan("""
                     CREATE FUNCTION counted AS 'dev.braid.sql.TableQueriesTest.counted' LANGUAGE JAVA;
                     CREATE QUERY q AS WITH v AS (SELECT prefix, %s AS n FROM %s GROUP BY prefix)
                     SELECT v.n, COUNT(*) FROM m JOIN v ON LONGEST_MATCH(v.prefix, m.target) GROUP BY v.n
-                    """.formatted(aggregate, TABLE));
+                    """.formatted(aggregate, TABLE)));
+        }
+
+        Routes(QueryPlan plan) {
             query = Engine.compile(plan);
             table = LatestTable.of(plan).getFirst();
-            Stage stage = plan.stages().get(table.stage());
-            assertThat(stage.inputs()).allMatch(Stage.Edge::sliced);
+            edges = plan.stages().get(table.stage()).inputs();
         }
 
         StageRunner runner() {
@@ -150,13 +198,17 @@ public class TableQueriesTest {
         }
 
         byte[] changes(long window, int prefixes, int peers) {
+            return changes(window, prefixes, peers, 1000);
+        }
+
+        byte[] changes(long window, int prefixes, int peers, int values) {
             var rows = new Rows(SCHEMA);
             for (long prefix = 0; prefix < prefixes; prefix++)
                 for (int peer = 0; peer < peers; peer++) {
                     rows.longs(0).add(window * 1000);
                     rows.nets(1).add(new Net(prefix * 97 << 40, 0, 24));
                     rows.texts(2).add("peer " + peer);
-                    rows.longs(3).add(prefix % 1000);
+                    rows.longs(3).add(prefix % values);
                 }
             var batch = Batch.of("collector", window * 1000, window * 1000 + 1000, false, rows);
             return query.siteRunner(table.siteStage(), "europe", "ams").run(window, List.of(batch));

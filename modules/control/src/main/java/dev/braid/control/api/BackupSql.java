@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.stream.Stream;
 
 /** What a cluster lacks of a backup's SQL, with each query planned on the definitions that it was running on. Slow. */
 final class BackupSql {
@@ -266,7 +265,7 @@ final class BackupSql {
 
     private static boolean hasFingerprint(Planned planned, String fingerprint) {
         Planner.DeclaredQuery query = planned.query();
-        return Stream.of(query.plan(), query.formerPlan())
+        return query.plans().stream()
                 .anyMatch(
                         plan -> fingerprint(Definitions.key(query.sql(), plan)).equals(fingerprint));
     }

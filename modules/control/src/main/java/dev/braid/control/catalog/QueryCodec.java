@@ -57,6 +57,7 @@ public final class QueryCodec {
         Fields.writeOptional(out.varint(0), query.pausedBecause(), WireWriter::text);
         out.bool(false).bool(false).list(query.tables(), TableCodec::write);
         out.varint(query.lineage().firstVersion()).varint(query.lineage().fromWindow());
+        out.varint(query.lineage().recomputedBefore()).varint(query.lineage().doubtedBefore());
     }
 
     /** The reader must end where the query does. Fields added since 0.2 follow the base, while bytes remain. */
@@ -72,7 +73,9 @@ public final class QueryCodec {
                 Fields.readOptional(in, FormerTables::readOrigin),
                 Fields.readOptional(in, FormerTables::readOrigin));
         query = query.withTables(in.remaining() == 0 ? former.of(query) : Fields.readList(in, TableCodec::read));
-        return in.remaining() == 0 ? query : query.with(new Lineage(in.varint(), in.varint()));
+        return in.remaining() == 0
+                ? query
+                : query.with(new Lineage(in.varint(), in.varint(), in.varint(), in.varint()));
     }
 
     /** The fields that 0.2 wrote. */

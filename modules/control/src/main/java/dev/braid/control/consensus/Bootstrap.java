@@ -131,11 +131,12 @@ public final class Bootstrap {
 
     private void plan() {
         planning = true;
+        long nowMillis = loop.wallMillis();
         loop.offload(
                 Loop.Priority.PROTECTED_QUERY,
                 () -> {
                     try {
-                        return new Planned(InitialCatalog.plan(file, planner, channel.self()), null);
+                        return new Planned(InitialCatalog.plan(file, planner, channel.self(), nowMillis), null);
                     } catch (MalformedException mistake) {
                         return new Planned(null, mistake.getMessage());
                     }

@@ -38,9 +38,9 @@ public final class InitialCatalog {
     }
 
     /** Throws a {@link MalformedException} that names the script and the place of a mistake. Slow. */
-    public static InitialCatalog plan(ClusterFile file, Planner planner, NodeId placer) {
+    public static InitialCatalog plan(ClusterFile file, Planner planner, NodeId placer, long nowMillis) {
         var outliner = new Outliner(planner);
-        var initial = new InitialCatalog(file, declare(file, planner, outliner, placer), outliner);
+        var initial = new InitialCatalog(file, declare(file, planner, outliner, placer, nowMillis), outliner);
         ClusterState unplaced = initial.build(List.of(), placer, 0);
         var draft = new Draft(unplaced);
         Families.shareFromTheStart(draft, draft.queries);
@@ -53,6 +53,10 @@ public final class InitialCatalog {
     public ClusterState build(List<NodeId> members, NodeId placer, long firstWindow) {
         Draft draft = Draft.first(file.topology(), members, placer, firstWindow);
         draft.keepWindows = file.keepWindows();
+        long earliest = firstWindow;
+        for (Planner.Declaration declaration : declarations)
+            if (declaration instanceof Planner.DeclaredQuery query)
+                earliest = Math.min(earliest, firstWindow - query.plan().latenessWindows());
         for (Planner.Declaration declaration : declarations) {
             if (declaration instanceof Planner.DeclaredQuery query) {
                 draft.definitions = draft.definitions.binding(
@@ -61,7 +65,9 @@ public final class InitialCatalog {
                 long first = firstWindow - query.plan().latenessWindows();
                 draft.keepInput(query.plan(), first);
                 draft.queries.add(TableChoice.withEmptyTables(
-                                draft, draft.newVersion(query.name(), query.sql(), query.plan(), first, first))
+                                draft,
+                                draft.newVersion(query.name(), query.sql(), query.plan(), first, first),
+                                earliest)
                         .with(Priority.PROTECTED));
             } else if (declaration instanceof Planner.DeclaredTable table)
                 KeyedTables.declare(draft, table, outliner, firstWindow, _ -> true);
@@ -78,13 +84,14 @@ public final class InitialCatalog {
     }
 
     private static List<Planner.Declaration> declare(
-            ClusterFile file, Planner planner, Outliner outliner, NodeId placer) {
+            ClusterFile file, Planner planner, Outliner outliner, NodeId placer, long nowMillis) {
         var declarations = new ArrayList<Planner.Declaration>();
         Draft defined = Draft.first(file.topology(), List.of(), placer, 0);
         var queries = new HashMap<String, Planner.Declaration>();
         for (ClusterFile.Script script : file.scripts()) {
             try {
-                for (Planner.Declaration declaration : planner.plan(defined.definitions.texts(), script.text())) {
+                for (Planner.Declaration declaration :
+                        planner.planStartingAt(defined.definitions.texts(), script.text(), nowMillis)) {
                     declarations.add(declaration);
                     if (declaration instanceof Planner.DeclaredChange || declaration instanceof Planner.Dropped)
                         throw new MalformedException(

@@ -104,10 +104,7 @@ public final class HandoverJudge {
                         : cutovers.firstNotGiven(state, chain, earliest, false));
     }
 
-    /**
-     * A mend begins at this end, so no console may have had that window, even through a node that is silent or has restarted. A broken
-     * version gives no more, so a later end leaves a gap. See journal/mends.md.
-     */
+    /** How far a failed query may have come, even through a node that is silent or has restarted. See journal/mends.md. */
     private OptionalLong endOfFailed(ClusterState state, List<Query> chain, Handover handover) {
         long known = cutovers.firstNotGiven(state, chain, handover.earliestEnd(), true);
         if (cutovers.allConsolesRemember(state, chain, known)) return OptionalLong.of(known);

@@ -193,14 +193,17 @@ public final class Handovers {
         });
     }
 
-    private void endVersions(ClusterState state, Draft draft, Handover handover, long agreedEnd) {
+    private void endVersions(ClusterState state, Draft draft, Handover handover, long reach) {
         String reason = handover.stoppedBecause();
+        // A failed version gives no more, so an end beyond the known consoles would leave them a gap.
+        long agreedEnd = reason == null
+                ? reach
+                : Math.min(reach, Math.max(judge.cutAfterFailure(state, handover.name()), handover.earliestEnd()));
         // Consoles may have had either of a disputed window's results, so it is taken back with all that follow it.
         long end = Math.min(agreedEnd, Math.max(StopReasons.disputedWindow(reason), handover.earliestEnd()));
         var successors = new Successors(view, state, draft, handover, end);
         Query last = successors.lastKept();
-        // Consoles may have gone on to a later version, or its tables can't start sooner. It then starts as it would
-        // have.
+        // Consoles may have gone on to a later version, or that has lost its tables. It then starts as it would have.
         if (reason != null && (agreedEnd > last.endWindow() || successors.obstacle() != null)) {
             draft.changeVersion(last.id(), failed -> failed.endingAt(failed.endWindow(), reason));
             return;
@@ -212,8 +215,17 @@ public final class Handovers {
             }
         draft.changeVersion(last.id(), query -> query.endingAt(end, reason));
         successors.add();
+        if (reach > agreedEnd) doubt(draft, last, reach);
 
         LOG.info("The present version of {} ends before window {}", handover.name(), end);
+    }
+
+    private static void doubt(Draft draft, Query failed, long reach) {
+        draft.changeVersion(
+                failed.id(), version -> version.with(version.lineage().doubting(reach)));
+        draft.queries.replaceAll(version -> version.name().equals(failed.name()) && version.id() > failed.id()
+                ? version.with(version.lineage().recomputing(reach))
+                : version);
     }
 
     private static void giveUp(Draft draft, Handover handover) {

@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts planned statements into a draft: it defines what they declare, and creates, replaces or mends their queries. */
@@ -136,7 +135,7 @@ public final class ScriptEditor {
     /** The query was planned on the draft's definitions before this place. */
     public void declareQuery(Draft draft, Planner.DeclaredQuery declared, int place, OptionalLong from) {
         declareQuery(draft, declared, from);
-        for (QueryPlan plan : List.of(declared.plan(), declared.formerPlan()))
+        for (QueryPlan plan : declared.plans())
             draft.definitions = draft.definitions.binding(Definitions.key(declared.sql(), plan), place);
     }
 
@@ -190,7 +189,13 @@ public final class ScriptEditor {
         if (stopped != null && stopped.endWindow() >= oldest) first = stopped.endWindow();
         else if (from.isEmpty()) first = clearOfEarlierVersions(name, first);
         var tables = new TableChoice(view, state, draft, stopped);
-        if (from.isEmpty()) first = tables.earliestStart(plan, draft.triosFor(plan), first);
+        long wish = first;
+        if (from.isEmpty()) first = tables.earliestStart(plan, draft.triosFor(plan), wish);
+        if (stopped != null && stopped.endWindow() == wish && wish < first) {
+            TableChoice.Start gap = tables.withStandIns(plan, wish, Past.inputFrom(view, state, stopped, plan, wish));
+            Query filler = draft.newVersion(name, declared.sql(), gap.plan(), wish, gap.inputFromWindow());
+            gap.add(draft, draft.succeeding(stopped, filler).endingAt(first, null));
+        }
         long inputFrom = stopped == null ? first : Past.inputFrom(view, state, stopped, plan, first);
         TableChoice.Start start = switch (tables.to(plan, draft.triosFor(plan), first, inputFrom)) {
             case TableChoice.Start possible -> possible;
@@ -229,7 +234,7 @@ public final class ScriptEditor {
     /** Whether a version has this statement's text and plan. */
     public static boolean isSame(Query query, Planner.DeclaredQuery declared) {
         return query.sql().equals(declared.sql())
-                && Stream.of(declared.plan(), declared.formerPlan())
+                && declared.plans().stream()
                         .anyMatch(plan -> QueryCodec.isSamePlan(unbounded(query.plan()), unbounded(plan)));
     }
 

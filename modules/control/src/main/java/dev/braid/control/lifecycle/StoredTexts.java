@@ -69,7 +69,7 @@ public final class StoredTexts {
                     if (planner.planStored(definitions.texts(meaning), query.sql())
                                             .getFirst()
                                     instanceof Planner.DeclaredQuery declared
-                            && Horizons.lookBack(declared.formerPlan()) <= Horizons.lookBack(query.plan()))
+                            && Horizons.lookBack(declared.plans().getLast()) <= Horizons.lookBack(query.plan()))
                         return Optional.empty();
                 } catch (SqlException refusal) {
                     if (refusal.asksForEarlierRows() && fault.isEmpty())

@@ -85,9 +85,18 @@ final class Successors {
         Query failed = lastKept();
         List<Query> waiting =
                 past.stream().dropWhile(version -> isSameText(version, failed)).toList();
-        if (!waiting.isEmpty() && cut < waiting.getFirst().firstWindow())
-            begin(waiting.getFirst(), failed, waiting.getFirst().firstWindow());
+        if (!waiting.isEmpty() && cut < waiting.getFirst().firstWindow()) fillGap(waiting.getFirst(), failed);
         waiting.forEach(this::renew);
+    }
+
+    private void fillGap(Query text, Query failed) {
+        long inputFrom = Past.inputFrom(view, state, failed, text.plan(), cut);
+        begin(text, failed, inputFrom, text.firstWindow());
+        if (versions.getLast().tables() instanceof TableChoice.Start) return;
+        TableChoice.Start standIns =
+                new TableChoice(view, state, draft, failed).withStandIns(text.plan(), cut, inputFrom);
+        versions.add(new Next(
+                text, failed, cut, text.firstWindow(), versions.removeLast().silentSites(), standIns));
     }
 
     /** The last version that stays. It may be left empty, so that its readers learn what became of it. */
@@ -230,6 +239,8 @@ final class Successors {
     private TableChoice.Outcome tables(
             Query version, Query follows, List<String> silentSites, long firstWindow, long inputFromWindow) {
         var choice = new TableChoice(view, state, draft, follows);
+        if (version.hasStandInTable())
+            return choice.withStandIns(version.plan(), firstWindow, Math.min(firstWindow, inputFromWindow));
         Function<List<String>, TableChoice.Outcome> over =
                 trios -> choice.to(version.plan(), trios, firstWindow, Math.min(firstWindow, inputFromWindow));
         List<String> trios = draft.triosFor(version.plan(), silentSites);

@@ -11,6 +11,7 @@ import dev.braid.cluster.Topology;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
+import dev.braid.operators.plan.LatePaths;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.ReplayStart;
 import dev.braid.wire.Windows;
@@ -134,10 +135,26 @@ final class BaselineChoice {
                 .filter(offer -> offer.baseline().rightFromWindow() <= rightFrom)
                 .min(Comparator.comparingLong((Offer offer) -> keptSites(use, offer.baseline()))
                         .thenComparingLong(offer -> lackedSites(offer.baseline()))
+                        .thenComparing(offer -> !waitsAlike(offer))
                         .thenComparingLong(offer -> -offer.baseline().fromWindow()))
                 .orElse(null);
         boolean canRebuild = isKept(Objects.requireNonNull(use.baseline()));
-        return best != null && canRebuild && !isExact(use, best.baseline()) ? null : best;
+        return best != null && canRebuild && !(isExact(use, best.baseline()) && waitsAlike(best)) ? null : best;
+    }
+
+    private boolean waitsAlike(Offer offer) {
+        return offer.owner().plan().latenessWindows() == plan.latenessWindows();
+    }
+
+    /** A version that waits longer gets a late row so many windows sooner, so it goes back for those that the owner had yet to get. */
+    private Offer offer(TableUse use, Baseline baseline, Query owner) {
+        long longer = plan.latenessWindows() - owner.plan().latenessWindows();
+        long sooner = Math.min(longer, baseline.fromWindow() - use.table().firstSeenIn());
+        return new Offer(
+                sooner > 0 && new LatePaths(plan).carries(use.stage(), use.operator())
+                        ? baseline.replayingMore(sooner, use.table())
+                        : baseline,
+                owner);
     }
 
     /** A region's stage can't pick its own keys out of a table that was kept for all regions. */
@@ -145,7 +162,7 @@ final class BaselineChoice {
         boolean regional = Objects.requireNonNull(use.baseline()).regional();
         return state.catalog().queries().stream()
                 .filter(owner -> owner.hasUnboundedHistory() && state.catalog().keepsTables(owner))
-                .flatMap(owner -> baselinesOf(owner, use.table()).map(baseline -> new Offer(baseline, owner)))
+                .flatMap(owner -> baselinesOf(owner, use.table()).map(baseline -> offer(use, baseline, owner)))
                 .filter(offer -> !offer.baseline().isBeginning() && isKept(offer.baseline()))
                 .filter(offer -> offer.baseline().regional() || !regional)
                 .filter(offer ->
@@ -194,6 +211,7 @@ final class BaselineChoice {
 
         Baseline source = offer.baseline();
         boolean sameRows = isExact(use, source)
+                && waitsAlike(offer)
                 && offer.owner().inputFromWindow() == inputFrom
                 && trios.containsAll(offer.owner().trios());
         return new Baseline(

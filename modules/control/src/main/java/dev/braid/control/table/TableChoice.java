@@ -18,6 +18,7 @@ import dev.braid.operators.plan.StageTable;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -65,15 +66,18 @@ public final class TableChoice {
         this.follows = follows;
     }
 
-    /** For a version of a new cluster, which has no earlier table. */
-    public static Query withEmptyTables(Draft draft, Query version) {
+    /** For a version of a new cluster, which has no earlier table. Shares begin where its earliest query does, so that all can read them. */
+    public static Query withEmptyTables(Draft draft, Query version, long sharesFromWindow) {
         return version.withTables(StageTable.all(version.plan()).stream()
                 .map(latest -> TableUse.of(
                         latest,
                         Objects.requireNonNullElseGet(
                                 keyedTable(draft, latest, version.plan()),
                                 () -> emptyTable(
-                                        latest, version.plan(), version.firstWindow(), version.inputFromWindow()))))
+                                        latest,
+                                        version.plan(),
+                                        hasShares(latest, version.plan()) ? sharesFromWindow : version.firstWindow(),
+                                        version.inputFromWindow()))))
                 .toList());
     }
 
@@ -83,7 +87,7 @@ public final class TableChoice {
         if (wouldEmptyATable(planned, uses))
             return new Obstacle(
                     "a LATEST table of " + Objects.requireNonNull(follows).name()
-                            + " would start empty, since the new text gives it more columns, or changes which rows reach it, as a filter inside it or another allowed_lateness does;"
+                            + " would start empty, since the new text gives it more columns, or changes which rows reach it, as a filter inside it does;"
                             + " keep the table as it was, or drop the query first and send its rows again");
 
         QueryPlan plan = withBaselines(planned, uses);
@@ -95,6 +99,17 @@ public final class TableChoice {
                     "the query can't have regional feeds, since only checkpoints have the older rows of its LATEST table;"
                             + " leave the option out, or drop the queries that read that table and send its rows again");
         return new BaselineChoice(view, state, follows, plan, trios).start(uses, firstWindow, inputFromWindow);
+    }
+
+    /** For a version that fills a gap which no baseline reaches. Its windows are all partial. */
+    public Start withStandIns(QueryPlan planned, long firstWindow, long inputFromWindow) {
+        List<StageTable> latests = StageTable.all(planned);
+        var uses = new ArrayList<>(tablesFor(planned, firstWindow, inputFromWindow));
+        for (int i = 0; i < uses.size(); i++) {
+            Table table = uses.get(i).table();
+            if (!table.hasShares()) uses.set(i, TableUse.of(latests.get(i), table.standIn(inputFromWindow)));
+        }
+        return new Start(withBaselines(planned, uses), inputFromWindow, inputFromWindow, List.copyOf(uses));
     }
 
     /** The first window from {@code wish} on at which a version can begin. It is later if it looks back on a table further than any baseline lies. */
@@ -116,11 +131,18 @@ public final class TableChoice {
                         .anyMatch(use -> !oldestLike(use.table(), now).equals(use.table()));
     }
 
-    /** Of a text's two plans, the one that keeps more of the tables that it follows. */
+    /** Of a text's plans, the first that keeps the most of the tables that it follows, and then begins the fewest. */
     public QueryPlan planOf(Planner.DeclaredQuery declared) {
-        return ending(declared.formerPlan()).size() < ending(declared.plan()).size()
-                ? declared.formerPlan()
-                : declared.plan();
+        return Collections.min(
+                declared.plans(),
+                Comparator.comparingInt((QueryPlan plan) -> ending(plan).size()).thenComparingLong(this::newTables));
+    }
+
+    private long newTables(QueryPlan plan) {
+        long now = Windows.of(view.millis());
+        return StageTable.all(plan).stream()
+                .filter(latest -> keptByOthers(now).noneMatch(kept -> latest.canRead(kept.id())))
+                .count();
     }
 
     private List<TableUse> tablesFor(QueryPlan plan, long firstWindow, long inputFromWindow) {
@@ -148,8 +170,12 @@ public final class TableChoice {
                 : Objects.requireNonNull(draft.findTable(name)).table();
     }
 
+    private static boolean hasShares(StageTable latest, QueryPlan plan) {
+        return !LatestTable.at(plan, latest.stage(), latest.operator()).isEmpty();
+    }
+
     private static Table emptyTable(StageTable latest, QueryPlan plan, long firstWindow, long inputFromWindow) {
-        return !LatestTable.at(plan, latest.stage(), latest.operator()).isEmpty()
+        return hasShares(latest, plan)
                 ? Table.ofShares(latest.id(), firstWindow)
                 : new Table(latest.id(), firstWindow, inputFromWindow, null);
     }

@@ -9,6 +9,7 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.JsonRows;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.operators.QueryLimitException;
+import dev.braid.operators.plan.TableDefinition;
 import dev.braid.platform.Loop;
 import dev.braid.sql.TableEdit;
 import dev.braid.sql.TableView;
@@ -44,6 +45,7 @@ final class TableSession {
     /** What each request gets once the batch is saved. Empty until that has been computed. */
     private List<TableAccess.Outcome> outcomes = List.of();
 
+    private long computedFor;
     private long leadWindows;
     private boolean mayBeSaved;
     private boolean done;
@@ -148,6 +150,7 @@ final class TableSession {
     }
 
     private void begin(Batch batch, List<TableAccess.Outcome> computed) {
+        computedFor = Windows.of(batch.from());
         outcomes = computed;
         if (batch.rowCount() == 0) end(outcomes);
         else if (node.hasJustWoken().getAsBoolean())
@@ -182,6 +185,11 @@ final class TableSession {
 
     /** A further try of a large batch shares the pieces of the first. Each aims further ahead, for a trio that is far away. */
     private void saveLater(Batch batch, long openWindow) {
+        // Only after a long pause. The table may have forgotten a deletion that these changes must lose to.
+        if (openWindow + leadWindows - computedFor > TableDefinition.MOST_DELAY_WINDOWS / 2) {
+            giveUp();
+            return;
+        }
         Batch later = batch.stampedAt(Windows.startMillis(openWindow + leadWindows));
         leadWindows = Math.min(2 * leadWindows + 1, MOST_LEAD_WINDOWS);
         trouble = "it is too slow to save these changes in the present window";

@@ -28,14 +28,15 @@ public final class SealedWindows implements SealedLog {
     private static final Seal EMPTY = new Seal(BatchSet.of(List.of()), List.of());
     private static final int MAX_FETCHING_READS = 8;
 
+    private enum Wanted {
+        BATCHES,
+        ARRIVALS,
+        BOTH
+    }
+
     /** @param lateness how many later windows' arrivals count in it */
     private record Read(
-            long window,
-            String stream,
-            long lateness,
-            boolean withArrivals,
-            Consumer<SealedWindow> reply,
-            Runnable gone) {}
+            long window, String stream, long lateness, Wanted wanted, Consumer<SealedWindow> reply, Runnable gone) {}
 
     private final Loop loop;
     private final Store store;
@@ -97,12 +98,17 @@ public final class SealedWindows implements SealedLog {
 
     @Override
     public void read(long window, String stream, Consumer<SealedWindow> reply, Runnable gone) {
-        start(new Read(window, stream, 0, false, reply, gone));
+        start(new Read(window, stream, 0, Wanted.BATCHES, reply, gone));
     }
 
     @Override
     public void readWithArrivals(long window, String stream, Consumer<SealedWindow> reply, Runnable gone) {
-        start(new Read(window, stream, 0, true, reply, gone));
+        start(new Read(window, stream, 0, Wanted.BOTH, reply, gone));
+    }
+
+    @Override
+    public void readArrivals(long window, String stream, Consumer<List<LateRows>> reply, Runnable gone) {
+        start(new Read(window, stream, 0, Wanted.ARRIVALS, read -> reply.accept(read.arrivals()), gone));
     }
 
     @Override
@@ -152,9 +158,11 @@ public final class SealedWindows implements SealedLog {
         if (late == null) return false;
         for (Entry entry : late) if (!seal.batches().contains(entry.label().key())) entries.add(entry);
         int missing = missingSources(read, seal, entries);
-        Consumer<List<LateRows>> goOn = arrived ->
-                load(read, entries, new SealedWindow(read.window, List.of(), tooLate(read, arrived), missing));
-        if (!read.withArrivals) goOn.accept(List.of());
+        Consumer<List<LateRows>> goOn = arrived -> load(
+                read,
+                read.wanted == Wanted.ARRIVALS ? List.of() : entries,
+                new SealedWindow(read.window, List.of(), tooLate(read, arrived), missing));
+        if (read.wanted == Wanted.BATCHES) goOn.accept(List.of());
         else
             arrivals.read(
                     read.window + read.lateness,
@@ -262,12 +270,12 @@ public final class SealedWindows implements SealedLog {
 
         @Override
         public void read(long window, String stream, Consumer<SealedWindow> reply, Runnable gone) {
-            log.start(new Read(window, stream, lateness, false, reply, gone));
+            log.start(new Read(window, stream, lateness, Wanted.BATCHES, reply, gone));
         }
 
         @Override
         public void readWithArrivals(long window, String stream, Consumer<SealedWindow> reply, Runnable gone) {
-            log.start(new Read(window, stream, lateness, true, reply, gone));
+            log.start(new Read(window, stream, lateness, Wanted.BOTH, reply, gone));
         }
 
         @Override

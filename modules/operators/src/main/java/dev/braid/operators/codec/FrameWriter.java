@@ -64,6 +64,10 @@ public final class FrameWriter implements Sink {
         return out.raw(frame, HEADER_BYTES, frame.length - HEADER_BYTES).toBytes();
     }
 
+    public boolean isEmpty() {
+        return out.size() == HEADER_BYTES;
+    }
+
     public long bytes() {
         return out.array().length;
     }

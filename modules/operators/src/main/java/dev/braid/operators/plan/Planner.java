@@ -2,6 +2,7 @@ package dev.braid.operators.plan;
 
 import dev.braid.frame.StreamDefinition;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Turns SQL into plans. It is slow, and may be called from any thread. */
 public interface Planner {
@@ -30,12 +31,17 @@ public interface Planner {
     /**
      * A query. If {@code replace}, it may take the place of one with its name.
      *
-     * @param formerPlan as 0.3 planned it, so that its tables can go on
+     * @param formerPlans as earlier releases planned it, newest first, so that its tables can go on
      */
-    record DeclaredQuery(String name, String sql, QueryPlan plan, QueryPlan formerPlan, boolean replace)
+    record DeclaredQuery(String name, String sql, QueryPlan plan, List<QueryPlan> formerPlans, boolean replace)
             implements Declaration {
         public DeclaredQuery(String name, String sql, QueryPlan plan, boolean replace) {
-            this(name, sql, plan, plan, replace);
+            this(name, sql, plan, List.of(), replace);
+        }
+
+        /** Today's first. */
+        public List<QueryPlan> plans() {
+            return Stream.concat(Stream.of(plan), formerPlans.stream()).toList();
         }
     }
 

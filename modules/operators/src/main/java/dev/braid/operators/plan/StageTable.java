@@ -46,9 +46,8 @@ public record StageTable(String id, String ownId, String deleted, int stage, int
         Lineage rows = Lineage.ofEach(plan, stage, Lineage.Detail.EXACT)
                 .get(latest.input())
                 .settled();
-        String delay = plan.latenessWindows() == 0 ? "" : " late " + plan.latenessWindows();
-        return Digest.of(rows + " " + latest.keys() + " " + latest.order() + delay)
-                .toString();
+
+        return Digest.of(rows + " " + latest.keys() + " " + latest.order()).toString();
     }
 
     /** Up to 0.4, checkpoints lacked the keys that their reader's filter dropped, so such a table serves that filter alone. */

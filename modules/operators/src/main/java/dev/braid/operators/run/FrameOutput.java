@@ -38,6 +38,10 @@ final class FrameOutput {
         if (limit != null) limit.count(rows);
     }
 
+    boolean isEmpty() {
+        return writer.isEmpty();
+    }
+
     byte[] take() {
         byte[] frame = writer.take();
         return limit == null ? frame : FrameWriter.withMoreRows(frame, limit.moreRows());

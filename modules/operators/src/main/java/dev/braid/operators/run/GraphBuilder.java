@@ -5,6 +5,7 @@ import dev.braid.operators.aggregate.Aggregation;
 import dev.braid.operators.aggregate.Finisher;
 import dev.braid.operators.aggregate.States;
 import dev.braid.operators.codec.Coding;
+import dev.braid.operators.codec.FrameWriter;
 import dev.braid.operators.expr.Evaluator;
 import dev.braid.operators.history.RecentRowsNode;
 import dev.braid.operators.history.SlideNode;
@@ -48,12 +49,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the nodes that a program's output needs, and wires them up. */
 final class GraphBuilder {
     /** Producers first, and a join's right side before its left, so that left rows seldom wait. */
-    final List<OperatorNode> nodes = new ArrayList<>();
+    final List<OperatorNode> nodes;
 
     /** By edge. */
     final Map<Integer, List<InputNode>> inputs = new HashMap<>();
@@ -61,7 +63,7 @@ final class GraphBuilder {
     /** By the index of their operators. */
     final Map<Integer, LatestNode> tables = new HashMap<>();
 
-    /** For each edge, what gives its late rows to the tables that read it directly. */
+    /** For each edge, what takes its late rows. */
     final Map<Integer, Consumer<byte[]>> lateInputs = new HashMap<>();
 
     /** The columns by which the rows of an operator's node are divided among slices, if they are. */
@@ -78,11 +80,26 @@ final class GraphBuilder {
     /** False while it makes the operators inside a derived table. */
     private final boolean derivesTables;
 
+    /** Which operators are on {@link LatePaths}. */
+    private final IntPredicate carriesLateRows;
+
+    /** While it makes those a second time for the late rows, the builder of the tables that they look into. */
+    private final @Nullable GraphBuilder ofTables;
+
+    private @Nullable GraphBuilder ofLateRows;
+
     /** A lookup, and for each of its keys the column that holds it. */
     private record Keyed(Lookup lookup, int[] keyColumns) {}
 
     GraphBuilder(
-            List<Operator> operators, List<Shape> shapes, List<Partitioning> partitionings, WindowContext context) {
+            List<Operator> operators,
+            List<Shape> shapes,
+            List<Partitioning> partitionings,
+            IntPredicate carriesLateRows,
+            WindowContext context) {
+        this.carriesLateRows = carriesLateRows;
+        nodes = new ArrayList<>();
+        ofTables = null;
         this.partitionings = partitionings;
         this.operators = operators;
         this.shapes = shapes;
@@ -94,13 +111,20 @@ final class GraphBuilder {
 
     /** For the operators of a derived table, whose first node stands for its source. */
     private GraphBuilder(GraphBuilder outer, int source) {
+        this(outer, new ArrayList<>(), null);
+        built[source] = add(new OperatorNode() {});
+    }
+
+    private GraphBuilder(GraphBuilder outer, List<OperatorNode> nodes, @Nullable GraphBuilder ofTables) {
+        this.nodes = nodes;
+        this.ofTables = ofTables;
+        carriesLateRows = outer.carriesLateRows;
         partitionings = outer.partitionings;
         operators = outer.operators;
         shapes = outer.shapes;
         context = outer.context;
         neededColumns = outer.neededColumns;
         built = new OperatorNode[operators.size()];
-        built[source] = add(new OperatorNode() {});
         derivesTables = false;
     }
 
@@ -138,11 +162,27 @@ final class GraphBuilder {
         return new FrameOutput(limit, limit, Coding.DENSE);
     }
 
+    /** Writes what an operator makes of late rows, if it passes them on. */
+    @Nullable
+    FrameOutput lateOutput(int index, Coding coding) {
+        return passesLateRows(index) ? ofLateRows().output(index, List.of(), true, coding) : null;
+    }
+
+    private boolean passesLateRows(int index) {
+        return carriesLateRows.test(index) && !(operators.get(index) instanceof Operator.Latest);
+    }
+
+    private GraphBuilder ofLateRows() {
+        if (ofLateRows == null) ofLateRows = new GraphBuilder(this, nodes, this);
+        return ofLateRows;
+    }
+
     Set<Integer> optionalEdges() {
         return OptionalEdges.of(operators);
     }
 
     private OperatorNode node(int index) {
+        if (ofTables != null && !passesLateRows(index)) return ofTables.node(index);
         OperatorNode node = built[index];
         if (node == null) built[index] = node = build(index);
         if (partitionings.get(index) instanceof Partitioning.ByKeys(SliceKey key)) sliceKeys.put(node, key);
@@ -184,8 +224,9 @@ final class GraphBuilder {
             case Operator.Latest latest -> {
                 var table = new LatestNode(shape, latest, context);
                 tables.put(index, table);
-                connectLateRows(table, operators.get(latest.input()), false);
-                yield add(table, node(latest.input()));
+                OperatorNode changes = node(latest.input());
+                if (carriesLateRows.test(index)) connectLateRows(table, latest.input(), false);
+                yield add(table, changes);
             }
             case Operator.TopN top -> add(new TopNode(shapes.get(top.input()), top), node(top.input()));
             case Operator.Union union -> {
@@ -222,7 +263,9 @@ final class GraphBuilder {
 
     private InputNode input(int edge, int section, Shape shape) {
         InputNode node = add(new InputNode(shape, section));
-        inputs.computeIfAbsent(edge, _ -> new ArrayList<>()).add(node);
+        if (ofTables == null)
+            inputs.computeIfAbsent(edge, _ -> new ArrayList<>()).add(node);
+        else ofTables.lateInputs.merge(edge, node::accept, Consumer::andThen);
         return node;
     }
 
@@ -346,6 +389,7 @@ final class GraphBuilder {
     }
 
     private Keyed lookup(int index, int[] keys) {
+        if (ofTables != null && !passesLateRows(index)) return ofTables.lookup(index, keys);
         Keyed state = keys.length == 0 ? null : inPlace(index, keys);
         if (state == null && table(index) instanceof TableNode table) state = indexed(table, keys);
         if (state == null) return new Keyed(index(index, keys), keys);
@@ -440,16 +484,21 @@ final class GraphBuilder {
     }
 
     /** A slide of one window stands between if the edge has no lag. */
-    private void connectLateRows(LatestNode table, Operator changes, boolean fromNextWindow) {
-        switch (changes) {
+    private void connectLateRows(LatestNode table, int changes, boolean fromNextWindow) {
+        switch (operators.get(changes)) {
             case Operator.Input(int edge) ->
                 lateInputs.merge(edge, rows -> table.acceptLate(rows, fromNextWindow), Consumer::andThen);
-            case Operator.Slide slide
-            when !fromNextWindow -> connectLateRows(table, operators.get(slide.input()), true);
+            case Operator.Slide slide when !fromNextWindow -> connectLateRows(table, slide.input(), true);
             case Operator.Union union -> {
-                for (int input : union.inputs()) connectLateRows(table, operators.get(input), fromNextWindow);
+                for (int input : union.inputs()) connectLateRows(table, input, fromNextWindow);
             }
-            default -> {}
+            default -> {
+                var writer = new FrameWriter(Coding.QUICK);
+                ofLateRows().node(changes).feed(chunk -> {
+                    writer.push(chunk);
+                    table.acceptLate(writer.take(), true);
+                });
+            }
         }
     }
 }

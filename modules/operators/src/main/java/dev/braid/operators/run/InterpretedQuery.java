@@ -21,6 +21,7 @@ import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.Slicer;
 import dev.braid.operators.node.WindowContext;
 import dev.braid.operators.plan.KeyRange;
+import dev.braid.operators.plan.LatePaths;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.Outputs;
@@ -69,6 +70,7 @@ public final class InterpretedQuery implements CompiledQuery {
     private final QueryPlan plan;
     private final Coding coding;
     private final @Nullable Prepared[] prepared;
+    private @Nullable LatePaths latePaths;
 
     /** With the quick coding, only the final stage's frames are canonical. */
     public InterpretedQuery(QueryPlan plan, Coding coding) {
@@ -130,7 +132,10 @@ public final class InterpretedQuery implements CompiledQuery {
 
     @Override
     public Compactor compactor(LatestTable table) {
-        return new LatestCompactor(prepare(table.siteStage()).output(), table);
+        return new LatestCompactor(
+                prepare(table.siteStage()).output(),
+                table,
+                plan.stages().get(table.siteStage()).keyedTable() != null);
     }
 
     @Override
@@ -179,7 +184,12 @@ public final class InterpretedQuery implements CompiledQuery {
 
     private Pipeline pipeline(int stage, WindowContext context) {
         Prepared it = prepare(stage);
-        var builder = new GraphBuilder(it.program().operators(), it.shapes(), it.partitionings(), context);
+        var builder = new GraphBuilder(
+                it.program().operators(),
+                it.shapes(),
+                it.partitionings(),
+                operator -> latePaths().carries(stage, operator),
+                context);
         List<Operator> operators = it.program().operators();
         if (operators.getLast() instanceof Operator.Bundle(List<Operator.Output> sections))
             return new Pipeline(context, builder, outputs(builder, sections, stage), true, coding);
@@ -189,7 +199,14 @@ public final class InterpretedQuery implements CompiledQuery {
             output = output(
                     builder, Outputs.of(plan, stage, other -> prepare(other).program()));
         else output = finalOutput(builder, index, it.program());
-        return new Pipeline(context, builder, List.of(output), false, coding);
+        FrameOutput late =
+                plan.stages().get(stage).scope() == Stage.Scope.SITE ? null : builder.lateOutput(index, coding);
+        return new Pipeline(context, builder, List.of(output), false, coding).passingLateRows(late);
+    }
+
+    private synchronized LatePaths latePaths() {
+        if (latePaths == null) latePaths = new LatePaths(plan);
+        return latePaths;
     }
 
     private FrameOutput finalOutput(GraphBuilder builder, int index, Program program) {
@@ -300,7 +317,7 @@ public final class InterpretedQuery implements CompiledQuery {
         }
 
         @Override
-        public List<byte[]> runLate(List<LateRows> arrivals) {
+        public List<byte[]> runLate(List<LateRows> arrivals, long arrivalWindow) {
             Schema schema = prepare(stage).program().operators().stream()
                     .filter(Operator.Scan.class::isInstance)
                     .map(scan -> ((Operator.Scan) scan).schema())
@@ -309,7 +326,9 @@ public final class InterpretedQuery implements CompiledQuery {
             // A backlog is not to stop a query. The ingest rate bounds it.
             return Limits.lifted(() -> {
                 var frames = new ArrayList<byte[]>();
-                LateRows.forEachWindow(arrivals, schema, (own, batches) -> frames.add(run(own, batches)));
+                LateRows.forEachWindow(arrivals, schema, (own, batches) -> {
+                    if (arrivalWindow - own <= LatestTable.MOST_LATE_WINDOWS) frames.add(run(own, batches));
+                });
                 return frames;
             });
         }

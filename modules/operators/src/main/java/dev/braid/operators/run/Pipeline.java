@@ -40,6 +40,8 @@ final class Pipeline implements StageRunner {
     private final Set<Integer> optionalInputs;
     private final boolean bundled;
     private final boolean replicated;
+    private @Nullable FrameOutput lateOutput;
+    private List<byte[]> late = List.of();
     private byte @Nullable [] frame;
     private @Nullable LongConsumer meter;
     private int unmeasuredRows;
@@ -60,6 +62,21 @@ final class Pipeline implements StageRunner {
             for (OperatorNode source : node.sources) source.leadsToProbe |= node.leadsToProbe;
         optionalInputs = builder.optionalEdges();
         context.measureWith(this::measure);
+    }
+
+    Pipeline passingLateRows(@Nullable FrameOutput output) {
+        lateOutput = output;
+        return this;
+    }
+
+    @Override
+    public List<byte[]> lateRows() {
+        return late;
+    }
+
+    @Override
+    public void forgetHiddenKeys(int operator) {
+        if (tables.get(operator) instanceof LatestNode node) node.forgetHiddenKeys();
     }
 
     @Override
@@ -105,7 +122,10 @@ final class Pipeline implements StageRunner {
 
     @Override
     public void acceptLate(int input, byte[] rows) {
-        lateInputs.getOrDefault(input, _ -> {}).accept(rows);
+        Limits.lifted(() -> {
+            lateInputs.getOrDefault(input, _ -> {}).accept(rows);
+            return this;
+        });
         measure();
     }
 
@@ -132,6 +152,7 @@ final class Pipeline implements StageRunner {
         frame = bundled
                 ? Bundles.join(outputs.stream().map(FrameOutput::take).toList())
                 : outputs.getFirst().take();
+        if (lateOutput != null) late = lateOutput.isEmpty() ? List.of() : List.of(lateOutput.take());
         if (replicated) Limits.checkFrame(frame.length);
         measure();
         return frame;

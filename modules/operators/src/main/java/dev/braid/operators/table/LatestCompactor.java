@@ -1,26 +1,37 @@
 package dev.braid.operators.table;
 
+import dev.braid.frame.Type;
 import dev.braid.operators.Compactor;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.node.CanonicalFrames;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.Slicer;
+import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.LatestTable;
+import dev.braid.operators.plan.Op;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.SliceKey;
+import dev.braid.operators.plan.TableDefinition;
 import java.util.List;
 
-/** A table with no filter. */
+/** A table with no reader's filter. */
 public final class LatestCompactor implements Compactor {
     private final Shape shape;
     private final SliceKey key;
     private final LatestNode rows;
 
-    public LatestCompactor(Shape shape, LatestTable table) {
+    public LatestCompactor(Shape shape, LatestTable table, boolean hasPrimaryKey) {
         this.shape = shape;
         key = SliceKey.values(table.keys());
-        rows = new LatestNode(shape, new Operator.Latest(0, table.keys(), table.order(), null), () -> 0);
+        var live = new Expr.Ref(TableDefinition.LIVE - TableDefinition.NUMBER, Type.BOOLEAN);
+        Expr deleted = hasPrimaryKey ? Expr.call(Op.NOT, Type.BOOLEAN, live) : null;
+        rows = new LatestNode(shape, new Operator.Latest(0, table.keys(), table.order(), deleted), () -> 0);
+    }
+
+    @Override
+    public void forgetDeletions(long window) {
+        rows.forget(rows.settledBy(window));
     }
 
     @Override

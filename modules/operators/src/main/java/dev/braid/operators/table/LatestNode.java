@@ -10,8 +10,10 @@ import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.StateReader;
 import dev.braid.operators.node.StateWriter;
 import dev.braid.operators.plan.Expr;
+import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.SortKey;
+import dev.braid.operators.plan.TableDefinition;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.IdBatch;
 import dev.braid.operators.vector.KeyTable;
@@ -19,6 +21,7 @@ import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Order;
 import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Sink;
+import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -26,11 +29,15 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Keeps each key's newest row, and gives those that don't delete their keys. The others stay too, since a late row may be older than
+ * Keeps each key's newest row, and gives those that don't delete their keys. The others stay for as long as a late row may be older than
  * they are. So the state doesn't depend on the order of the changes, or on the filter.
  */
 public final class LatestNode extends TableNode implements Lookup {
     private static final int SLOT_BITS = 12;
+    private static final int SLACK_KEYS = 8192;
+
+    /** A new runner gets the changes of the window before its first once more. */
+    private static final int REPEATED_WINDOWS = 2;
 
     private final Shape shape;
     private final int[] keyColumns;
@@ -39,7 +46,7 @@ public final class LatestNode extends TableNode implements Lookup {
     private final Scope scope;
 
     /** A key's number is that of its row. */
-    private final KeyTable keys;
+    private KeyTable keys;
 
     private final BitSet known = new BitSet();
     private final BitSet changedSinceCheckpoint = new BitSet();
@@ -54,6 +61,7 @@ public final class LatestNode extends TableNode implements Lookup {
     private final short[] slots = new short[1 << SLOT_BITS];
 
     private long inputWeight;
+    private long sweepAtKeys = Long.MAX_VALUE;
     private boolean hasCheckpoint;
     private long firstWindow = Long.MIN_VALUE;
 
@@ -81,6 +89,11 @@ public final class LatestNode extends TableNode implements Lookup {
         firstWindow = first;
     }
 
+    /** Only for a table whose state no query with another filter will start from. */
+    public void forgetHiddenKeys() {
+        sweepAtKeys = SLACK_KEYS;
+    }
+
     /** Takes rows of earlier windows. */
     public void seed(byte[] frame) {
         shape.newReader().read(frame, this::store);
@@ -96,6 +109,7 @@ public final class LatestNode extends TableNode implements Lookup {
     @Override
     public void advance() {
         super.advance();
+        if (keys.size() >= sweepAtKeys) sweep();
         lateForNextWindow.forEach(this::seed);
         lateForNextWindow.clear();
         inputWeight = 0;
@@ -164,6 +178,43 @@ public final class LatestNode extends TableNode implements Lookup {
 
     void sendAll(Sink sink) {
         rows.send(known, sink);
+    }
+
+    /** The hidden keys for which no older row can come from this window on. A table goes by time, or by the numbers of its changes. */
+    BitSet settledBy(long window) {
+        int age = order.getFirst().column();
+        long oldestToCome = shape.types().get(age).equals(Type.TIMESTAMP)
+                ? Windows.startMillis(window - REPEATED_WINDOWS - LatestTable.MOST_LATE_WINDOWS)
+                : TableDefinition.firstNumber(window - REPEATED_WINDOWS - TableDefinition.MOST_DELAY_WINDOWS);
+        var hidden = (BitSet) known.clone();
+        hidden.andNot(live);
+        var settled = new BitSet();
+        new IdBatch((numbers, count) -> {
+                    long[] ages = rows.fetch(numbers, count).column(age).values();
+                    for (int i = 0; i < count; i++) if (ages[i] < oldestToCome) settled.set(numbers[i]);
+                })
+                .handAll(hidden);
+        return settled;
+    }
+
+    void forget(BitSet hidden) {
+        known.andNot(hidden);
+    }
+
+    /** Keys can't leave a {@link KeyTable}, so the others move to a new one, if that frees enough. */
+    private void sweep() {
+        BitSet settled = settledBy(scope.window());
+        if (settled.cardinality() > keys.size() / 4) {
+            forget(settled);
+            Consumer<Sink> kept = rows.frozen(known);
+            keys = new KeyTable(
+                    Shape.pick(shape.types(), Arrays.stream(keyColumns).boxed().toList()));
+            known.clear();
+            changedSinceCheckpoint.clear();
+            hasCheckpoint = false;
+            renumber(() -> kept.accept(this::store));
+        }
+        sweepAtKeys = keys.size() * 3L / 2 + SLACK_KEYS;
     }
 
     private void store(Chunk chunk) {

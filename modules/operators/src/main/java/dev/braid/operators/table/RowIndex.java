@@ -77,11 +77,15 @@ final class RowIndex implements Lookup {
     /** Lets go of the keys that have no rows, once they are most. That numbers the others anew. */
     void tidy() {
         if (keys.size() <= 2L * keysWithRows + SLACK_KEYS || !changed.isEmpty()) return;
-        keys = new KeyTable(keyTypes);
-        firsts = new int[0];
-        keysWithRows = 0;
+        clear();
         table.addAllTo(this);
         changed.clear();
+    }
+
+    void clear() {
+        keys = new KeyTable(keyTypes);
+        firsts = nexts = previous = new int[0];
+        keysWithRows = 0;
     }
 
     long bytes() {

@@ -18,7 +18,7 @@ import java.util.List;
  */
 public abstract sealed class TableNode extends OperatorNode permits LatestNode, DerivedTable {
     /** Those of them that are not {@link #live} are in no index, and no operator sees them. */
-    final PackedRows rows;
+    PackedRows rows;
 
     final BitSet live = new BitSet();
 
@@ -103,6 +103,16 @@ public abstract sealed class TableNode extends OperatorNode permits LatestNode, 
         for (int i = 0; i < count; i++) live.clear(ids[i]);
         liveWeight -= values.weight(0, count);
         for (RowIndex index : indexes) index.remove(ids, values);
+    }
+
+    /** Between two windows, empties it for {@code refill} to store and show the same live rows again. That counts as no change. */
+    final void renumber(Runnable refill) {
+        rows = new PackedRows(types);
+        live.clear();
+        liveWeight = 0;
+        indexes.forEach(RowIndex::clear);
+        refill.run();
+        for (RowIndex index : indexes) index.changed().clear();
     }
 
     final void addAllTo(RowIndex index) {

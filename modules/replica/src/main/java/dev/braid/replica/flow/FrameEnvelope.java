@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 /**
  * A frame as it travels: a stage's output, and what that leaves out. It is the same bytes at every replica.
  *
- * @param late from a site stage that feeds a table, its output for the late rows that arrived in the window. Only tables read these.
+ * @param late from a stage that feeds a table, its output for the late rows that arrived in the window. Only tables read these.
  */
 public record FrameEnvelope(Coverage coverage, byte[] payload, List<byte[]> late) {
     private static final int PLAIN = 1;

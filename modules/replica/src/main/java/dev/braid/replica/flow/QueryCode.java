@@ -4,6 +4,7 @@ import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Table;
 import dev.braid.operators.CompiledQuery;
+import dev.braid.operators.plan.LatePaths;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.PlaceFilters;
 import dev.braid.operators.plan.Program;
@@ -30,6 +31,7 @@ public final class QueryCode {
     private final Map<LatestTable, QueryCode> wholeTables = new HashMap<>();
     private volatile Query query;
     private @Nullable CompiledQuery compiled;
+    private @Nullable LatePaths latePaths;
     private @Nullable List<LatestTable> tables;
 
     public QueryCode(Query query, Function<QueryPlan, CompiledQuery> compiler) {
@@ -69,6 +71,12 @@ public final class QueryCode {
     public List<LatestTable> tables() {
         if (tables == null) tables = LatestTable.of(query.plan());
         return tables;
+    }
+
+    /** Call on the loop. */
+    public LatePaths latePaths() {
+        if (latePaths == null) latePaths = new LatePaths(query.plan());
+        return latePaths;
     }
 
     /** Those of its tables that the trios keep. Call on the loop. */

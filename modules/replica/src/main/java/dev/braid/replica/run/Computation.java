@@ -60,6 +60,7 @@ final class Computation {
     private final int stage;
     private final LongConsumer meter;
     private final Map<Integer, Long> tableStarts = new HashMap<>();
+    private final List<Integer> tablesWithShares;
     private final Limits.Gauge gauge = new Limits.Gauge();
     private Snapshot origin;
     private boolean dividesState;
@@ -73,6 +74,10 @@ final class Computation {
         for (TableUse use : assignment.tableUses())
             tableStarts.put(use.operator(), use.table().firstSeenIn());
         start.baselines().forEach((operator, baseline) -> tableStarts.put(operator, baseline.fromWindow()));
+        tablesWithShares = assignment.tableUses().stream()
+                .filter(use -> use.table().hasShares())
+                .map(TableUse::operator)
+                .toList();
         stage = partition.stage();
         origin = start.state();
     }
@@ -115,7 +120,7 @@ final class Computation {
                     running.optionalInputs(),
                     running.needsOptionalInputs());
         long window = running.window();
-        Frame frame = Frame.whole(window, new FrameEnvelope(covered, running.finish()).encode())
+        Frame frame = Frame.whole(window, new FrameEnvelope(covered, running.finish(), running.lateRows()).encode())
                 .divided(step.ranges(), code, stage);
         return new Result(
                 frozen,
@@ -140,6 +145,7 @@ final class Computation {
                     ? code.get().stageRunner(stage, origin.window())
                     : code.get().restore(stage, origin.parts(), meter);
             tableStarts.forEach(runner::startTable);
+            tablesWithShares.forEach(runner::forgetHiddenKeys);
             dividesState = code.get().dividesState(stage);
             origin = Snapshot.empty(origin.window());
             runner.meter(meter);

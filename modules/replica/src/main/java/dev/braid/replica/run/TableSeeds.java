@@ -4,6 +4,7 @@ import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Stage;
 import dev.braid.replica.flow.FrameEnvelope;
 import dev.braid.replica.flow.Producer;
+import dev.braid.replica.table.AsOf;
 import dev.braid.replica.table.TableFetch;
 import dev.braid.replica.table.TableName;
 import java.util.ArrayList;
@@ -38,11 +39,16 @@ final class TableSeeds {
                 var name = TableName.of(assignment.code.tableOf(table), table.branch(), trio);
                 String stream =
                         Objects.requireNonNull(assignment.query().plan().stages().get(table.siteStage()).stream());
-                if (window <= Math.max(name.firstWindow(), assignment.dataflow().firstRows(trio, stream))) continue;
+                // Even at its first window, a table has the older rows that its reader has waited for.
+                var asOf = new AsOf(
+                        Math.max(window, name.firstWindow()),
+                        assignment.query().plan().latenessWindows(table.siteStage()));
+                if (asOf.arrivedBefore()
+                        <= Math.max(name.firstWindow(), assignment.dataflow().firstRows(trio, stream))) continue;
                 var fetch = new TableFetch(
                         assignment.context.streams(),
                         name,
-                        window,
+                        asOf,
                         producer(table, trio).senders(),
                         listener);
                 shares.add(new Share(table, trio, fetch));

@@ -76,9 +76,8 @@ final class SiteStage {
         retains = retainedWindows(query, partition.stage()) > 0;
         stream = query.logStreamOf(partition.stage());
         // A change to a table with a primary key that turns out late is made again.
-        feedsTable = code.tables().stream()
-                .anyMatch(table -> table.siteStage() == partition.stage()
-                        && !code.tableOf(table).isKeyed());
+        feedsTable = code.latePaths().leave(partition.stage())
+                && query.plan().stages().get(partition.stage()).keyedTable() == null;
         limit = Horizons.limit(query, partition.stage());
         worker = new Worker(context.meter(), code, failed);
         outlets = new Outlets(
@@ -221,8 +220,11 @@ final class SiteStage {
         private Frame frameOf(
                 SiteRunner runner, SealedLog.SealedWindow sealed, List<Batch> unscanned, List<KeyRange> ranges) {
             List<byte[]> rows = runner.run(sealed.window(), unscanned, ranges);
-            List<byte[]> late =
-                    feedsTable && !sealed.arrivals().isEmpty() ? runner.runLate(sealed.arrivals()) : List.of();
+            List<byte[]> late = feedsTable && !sealed.arrivals().isEmpty()
+                    ? runner.runLate(
+                            sealed.arrivals(),
+                            sealed.window() + code.query().plan().latenessWindows())
+                    : List.of();
             List<List<byte[]>> lateParts = late.stream()
                     .map(frame -> code.get().slice(partition.stage(), frame, ranges))
                     .toList();

@@ -1,5 +1,6 @@
 package dev.braid.replica.table;
 
+import dev.braid.frame.LateRows;
 import dev.braid.ingest.SealedLog;
 import dev.braid.operators.Compactor;
 import dev.braid.operators.SiteRunner;
@@ -36,7 +37,7 @@ final class Compaction {
     private final ArrayDeque<Request> requests = new ArrayDeque<>();
     private @Nullable Gathering gathering;
     private @Nullable List<byte[]> changes;
-    private long window;
+    private AsOf asOf;
     private long enoughBytes = Long.MAX_VALUE;
     private long next;
     private boolean busy;
@@ -49,7 +50,7 @@ final class Compaction {
             Worker worker,
             MemoryBudget.Loan room,
             long from,
-            long window,
+            AsOf asOf,
             boolean urgent,
             Runnable broken) {
         this.source = source;
@@ -58,7 +59,7 @@ final class Compaction {
         this.worker = worker;
         this.room = room;
         this.from = from;
-        this.window = window;
+        this.asOf = asOf;
         this.urgent = urgent;
         this.broken = broken;
         next = from;
@@ -71,7 +72,7 @@ final class Compaction {
 
     /** As of which it gives the table. */
     long window() {
-        return window;
+        return asOf.window();
     }
 
     void request(int part, Consumer<byte[]> reply) {
@@ -81,10 +82,14 @@ final class Compaction {
 
     /** Call whenever the log has sealed more. */
     void proceed() {
-        if (busy || worker.isStopped() || requests.isEmpty() || (next < window && next >= log.sealedBefore())) return;
+        if (busy
+                || worker.isStopped()
+                || requests.isEmpty()
+                || (next < asOf.arrivedBefore() && next >= log.sealedBefore())) return;
         busy = true;
         if (changes != null) merge(requests.remove(), changes);
-        else if (next < window) log.readWithArrivals(next, source.stream(), this::gather, this::fail);
+        else if (next < window()) log.readWithArrivals(next, source.stream(), this::gather, this::fail);
+        else if (next < asOf.arrivedBefore()) log.readArrivals(next, source.stream(), this::gatherAwaited, this::fail);
         else
             work(this::changedParts, parts -> {
                 changes = parts;
@@ -122,6 +127,14 @@ final class Compaction {
         return parts.stream().mapToLong(part -> part.length).sum();
     }
 
+    private void gatherAwaited(List<LateRows> arrivals) {
+        gather(new SealedLog.SealedWindow(
+                next,
+                List.of(),
+                arrivals.stream().map(late -> late.before(window())).toList(),
+                0));
+    }
+
     private void gather(SealedLog.SealedWindow sealed) {
         if (worker.isStopped()) return;
         work(
@@ -130,7 +143,7 @@ final class Compaction {
                     if (source.takesLateRows())
                         gathering()
                                 .runner()
-                                .runLate(sealed.arrivals())
+                                .runLate(sealed.arrivals(), sealed.window())
                                 .forEach(gathering().changes()::add);
                     long bytes = gathering().changes().heapBytes();
                     room.resize(bytes);
@@ -138,32 +151,35 @@ final class Compaction {
                 },
                 bytes -> {
                     next = sealed.window() + 1;
-                    if (bytes >= enoughBytes) window = next;
+                    if (bytes >= enoughBytes) asOf = AsOf.startOf(next);
                     resume();
                 });
     }
 
     private void merge(Request request, List<byte[]> changed) {
         byte[] newer = changed.get(request.part());
-        if (from == source.firstWindow()) answer(request, new FrameEnvelope(Coverage.COMPLETE, newer).encode());
+        Consumer<List<byte[]>> mergeWith =
+                older -> work(() -> merged(older, newer, bytesOf(changed)), part -> answer(request, part));
+        if (from == source.firstWindow()) mergeWith.accept(List.of());
         else
             checkpoints.read(
                     from,
                     request.part(),
                     older -> {
-                        if (from == window) answer(request, older);
-                        else work(() -> merged(older, newer, bytesOf(changed)), part -> answer(request, part));
+                        if (from == asOf.arrivedBefore()) answer(request, older);
+                        else mergeWith.accept(List.of(older));
                     },
                     this::fail);
     }
 
-    private byte[] merged(byte[] older, byte[] newer, long changesBytes) {
+    private byte[] merged(List<byte[]> older, byte[] newer, long changesBytes) {
         // The part, its payload and its rows each take that much at least.
-        long encodedBytes = changesBytes + 2L * older.length;
-        room.resize(encodedBytes + older.length + newer.length);
+        long encodedBytes = changesBytes + 2L * bytesOf(older);
+        room.resize(encodedBytes + bytesOf(older) + newer.length);
         Compactor compactor = source.newCompactor();
-        compactor.add(FrameEnvelope.decode(older).payload());
+        for (byte[] part : older) compactor.add(FrameEnvelope.decode(part).payload());
         compactor.add(newer);
+        compactor.forgetDeletions(window());
         room.resize(encodedBytes + compactor.heapBytes());
         byte[] part = new FrameEnvelope(Coverage.COMPLETE, compactor.frames(1).getFirst()).encode();
         room.resize(changesBytes);

@@ -29,10 +29,10 @@ public final class TableFetch implements FrameStreams.Sink {
     private int taken;
     private int allowed = FIRST_PARTS;
 
-    public TableFetch(FrameStreams streams, TableName name, long window, List<NodeId> members, Listener listener) {
-        this.window = window;
+    public TableFetch(FrameStreams streams, TableName name, AsOf asOf, List<NodeId> members, Listener listener) {
+        window = asOf.window();
         this.listener = listener;
-        subscription = streams.subscribe(name.key(window), window, members, this);
+        subscription = streams.subscribe(name.key(asOf), window, members, this);
         subscription.allowBefore(window + allowed);
     }
 

@@ -96,9 +96,7 @@ public final class TableHost {
                     if (trio.keepsTables() != (stage.keyedTable() != null)) continue;
                     Table read = code.apply(query).tableOf(table);
                     var name = TableName.of(read, table.branch(), trio.name());
-                    long first = Math.max(
-                            name.firstWindow(),
-                            flow.firstSeal(trio.name()) - query.plan().latenessWindows(table.siteStage()));
+                    long first = Math.max(name.firstWindow(), flow.firstSeal(trio.name()));
                     var source = new TableSource(table, whole, query.logStreamOf(table.siteStage()), site, first);
                     tableFor(name, source, log).follow(mates, catalog.keepWindows());
                     wanted.computeIfAbsent(name, _ -> new ArrayList<>()).add(new Reader(query, read));
@@ -107,6 +105,12 @@ public final class TableHost {
         keepOnly(wanted.keySet());
         misled.clear();
         wanted.forEach(this::noteMisled);
+        wanted.forEach((name, readers) -> Objects.requireNonNull(tables.get(name))
+                .readBehind(readers.stream()
+                        .map(reader -> reader.query().plan().latenessWindows())
+                        .filter(lateness -> lateness > 0)
+                        .distinct()
+                        .toList()));
     }
 
     /** Its own plan stands for a query, since it may have no reader. */
@@ -118,7 +122,7 @@ public final class TableHost {
             Map<TableName, List<Reader>> wanted) {
         var name = TableName.of(keyed.table(), 0, Topology.TABLES);
         wanted.put(name, new ArrayList<>());
-        if (tables.get(name) instanceof TrioTable kept && kept.trioLog.equals(log)) return kept;
+        if (tables.get(name) instanceof TrioTable kept && kept.log.equals(log)) return kept;
 
         QueryPlan plan = keyed.definition().plan();
         long first = name.firstWindow();
@@ -162,15 +166,15 @@ public final class TableHost {
 
     public FrameStreams.@Nullable Source open(StreamKey key, FrameStreams.Outlet outlet) {
         for (Map.Entry<TableName, TrioTable> table : tables.entrySet()) {
-            long window = table.getKey().windowOf(key);
-            if (window >= 0) return table.getValue().open(window, outlet);
+            if (table.getKey().asOf(key) instanceof AsOf asOf)
+                return table.getValue().open(asOf, outlet);
         }
         return null;
     }
 
     private TrioTable tableFor(TableName name, TableSource source, SealedLog log) {
         TrioTable table = tables.get(name);
-        if (table != null && table.trioLog.equals(log)) return table;
+        if (table != null && table.log.equals(log)) return table;
         if (table != null) table.close();
         table = new TrioTable(platform, streams, meter, memory, name, source, log, _ -> lost.run());
         tables.put(name, table);
@@ -179,12 +183,12 @@ public final class TableHost {
 
     private void attach(SealedLog log) {
         log.watch(() -> {
-            for (TrioTable table : List.copyOf(tables.values())) if (table.trioLog.equals(log)) table.proceed();
+            for (TrioTable table : List.copyOf(tables.values())) if (table.log.equals(log)) table.proceed();
         });
         log.retain(wish -> {
             long from = wish;
             for (TrioTable table : tables.values())
-                if (table.trioLog.equals(log)) from = Math.min(from, table.logNeededFrom(wish));
+                if (table.log.equals(log)) from = Math.min(from, table.logNeededFrom(wish));
             return from;
         });
     }

@@ -3,6 +3,7 @@ package dev.braid.replica.table;
 import dev.braid.catalog.Table;
 import dev.braid.overlay.StreamKey;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** One trio's share of a table. It names no query, so every version that reads the table finds the same rows. */
 public record TableName(String id, long firstWindow, String trio) {
@@ -23,15 +24,19 @@ public record TableName(String id, long firstWindow, String trio) {
         return key.name().startsWith(KEY_PREFIX);
     }
 
-    /** The stream of its rows as they stood when a window began. The parts are numbered from that window on. */
-    StreamKey key(long window) {
-        return new StreamKey(KEY_PREFIX + this + "/" + window);
+    /** The stream of its rows. The parts are numbered from the window on. */
+    StreamKey key(AsOf asOf) {
+        return new StreamKey(KEY_PREFIX + this + "/" + asOf.window() + "+" + asOf.latenessWindows());
     }
 
-    /** The window of one of its streams, or -1 if the key is not its own. */
-    long windowOf(StreamKey key) {
+    /** What one of its streams gives, or null if the key is not its own. */
+    @Nullable
+    AsOf asOf(StreamKey key) {
         String prefix = KEY_PREFIX + this + "/";
-        return key.name().startsWith(prefix) ? Long.parseLong(key.name().substring(prefix.length())) : -1;
+        String name = key.name();
+        if (!name.startsWith(prefix)) return null;
+        int plus = name.lastIndexOf('+');
+        return new AsOf(Long.parseLong(name.substring(prefix.length(), plus)), Long.parseLong(name.substring(plus)));
     }
 
     @Override

@@ -42,11 +42,7 @@ final class TrioTable {
 
     private static final long NONE = -1;
 
-    /** The trio's log itself. */
-    final SealedLog trioLog;
-
-    /** As the table's readers see it, with their allowed lateness. */
-    private final SealedLog log;
+    final SealedLog log;
 
     private final Loop loop;
     private final FrameStreams streams;
@@ -58,6 +54,7 @@ final class TrioTable {
     private final TableCheckpoints checkpoints;
     private final List<Reader> readers = new ArrayList<>();
     private List<NodeId> mates = List.of();
+    private List<Long> latenesses = List.of();
     private long keepWindows;
     private @Nullable Compaction compaction;
     private @Nullable Copy copy;
@@ -81,9 +78,7 @@ final class TrioTable {
         this.memory = memory;
         this.name = name;
         this.source = source;
-        trioLog = log;
-        this.log = log.delayedBy(
-                source.code().query().plan().latenessWindows(source.table().siteStage()));
+        this.log = log;
         this.lost = lost;
         checkpoints = new TableCheckpoints(platform, name);
     }
@@ -92,6 +87,11 @@ final class TrioTable {
         if (copy != null && !mates.equals(changedMates)) copy.fetch.members(changedMates);
         mates = changedMates;
         keepWindows = changedKeepWindows;
+    }
+
+    /** Its readers run so many windows behind, and need checkpoints there. */
+    void readBehind(List<Long> windows) {
+        latenesses = windows;
     }
 
     /** Why this member can't keep the table any more, if it can't. */
@@ -112,8 +112,8 @@ final class TrioTable {
         return Math.min(base == NONE ? wish : base, copy == null ? wish : copy.window);
     }
 
-    FrameStreams.Source open(long window, FrameStreams.Outlet outlet) {
-        var reader = new Reader(window, outlet);
+    FrameStreams.Source open(AsOf asOf, FrameStreams.Outlet outlet) {
+        var reader = new Reader(asOf, outlet);
         readers.add(reader);
         return reader;
     }
@@ -160,8 +160,10 @@ final class TrioTable {
     /** All members put their checkpoints at the same windows, so that one usually has what another asks for. */
     private long nextSpread(long after) {
         // The log's size may keep it far shorter than the retention time.
-        long logWindows = log.sealedBefore() - log.oldestKept();
-        long gap = Long.highestOneBit(Math.max(1, logWindows / SPREAD_CHECKPOINTS / interval())) * interval();
+        long span = log.sealedBefore() - log.oldestKept();
+        for (long lateness : latenesses)
+            if (after >= log.sealedBefore() - 2 * lateness) span = Math.min(span, 2 * lateness);
+        long gap = Long.highestOneBit(Math.max(1, span / SPREAD_CHECKPOINTS / interval())) * interval();
         return (after / gap + 1) * gap;
     }
 
@@ -170,8 +172,8 @@ final class TrioTable {
             endWriting();
             retryFromWindow = log.sealedBefore() + WAIT_FOR_ROOM_WINDOWS;
         });
-        var begun =
-                new Compaction(source, checkpoints, log, worker, memory.lend(), base, window, false, this::endWriting);
+        var begun = new Compaction(
+                source, checkpoints, log, worker, memory.lend(), base, AsOf.startOf(window), false, this::endWriting);
         compaction = begun;
         begun.endEarlyAt(memory.limitBytes() / CHANGES_SHARE);
         for (int part = 0; part < TableName.PARTS; part++)
@@ -248,7 +250,7 @@ final class TrioTable {
             this.window = window;
             LOG.info("Copying the table {} as of window {} from {}", name, window, mates);
             writer = checkpoints.write(window);
-            fetch = new TableFetch(streams, name, window, mates, this);
+            fetch = new TableFetch(streams, name, AsOf.startOf(window), mates, this);
             fetch.urgent(false);
         }
 
@@ -272,6 +274,7 @@ final class TrioTable {
 
     /** Somebody's subscription to the table as of one window. */
     private final class Reader implements FrameStreams.Source {
+        final AsOf asOf;
         final long window;
         final FrameStreams.Outlet outlet;
         final TreeSet<Long> wants = new TreeSet<>();
@@ -281,8 +284,9 @@ final class TrioTable {
 
         boolean waiting;
 
-        Reader(long window, FrameStreams.Outlet outlet) {
-            this.window = window;
+        Reader(AsOf asOf, FrameStreams.Outlet outlet) {
+            this.asOf = asOf;
+            window = asOf.window();
             this.outlet = outlet;
         }
 
@@ -306,7 +310,8 @@ final class TrioTable {
 
         private void serve(long number) {
             if (waiting || !wants.contains(number)) return;
-            long base = failure == null ? baseFor(window) : NONE;
+            // Late rows can be of windows before the trio's first.
+            long base = failure == null ? baseFor(Math.max(window, source.firstWindow())) : NONE;
             if (compaction == null && base != NONE)
                 compaction = new Compaction(
                         source,
@@ -315,7 +320,7 @@ final class TrioTable {
                         newWorker(this::awaitRoom),
                         memory.lend(),
                         base,
-                        window,
+                        asOf,
                         outlet.needed(number),
                         this::startAgain);
             if (compaction == null) {

@@ -24,7 +24,7 @@ public final class WholeFetch implements TableFetch.Listener {
             List<NodeId> members,
             Consumer<@Nullable List<byte[]>> reply) {
         this.reply = reply;
-        fetch = new TableFetch(streams, name, window, members, this);
+        fetch = new TableFetch(streams, name, AsOf.startOf(window), members, this);
         fetch.urgent(true);
     }
 

@@ -135,7 +135,11 @@ public final class ResultCheck {
         var reference = new ReferenceRun(query.plan(), catalog.topology().regions(), promisedInputFrom(query));
         for (TableUse use : query.tables())
             reference.startTable(
-                    use.stage(), use.operator(), use.table().firstWindow(), window -> inputs(query, window));
+                    use.stage(),
+                    use.operator(),
+                    use.table().firstWindow(),
+                    awaited(query, use.table().firstWindow()),
+                    window -> inputs(query, window));
         for (ResultWindow got : delivered.values()) {
             while (reference.window() < got.window()) reference.next(inputs(query, reference.window()));
             byte[] expected = JsonRows.array(reference.next(inputs(query, got.window())));
@@ -182,12 +186,27 @@ public final class ResultCheck {
         var inputs = new LinkedHashMap<Feeder, ReferenceRun.Input>();
         for (SentBatch sent : byWindow.getOrDefault(window, List.of()))
             if (sent.countsIn(window, lateness)) inputOf(sent, inputs).batches().add(sent.batch);
-        for (SentBatch sent : byArrival.getOrDefault(window + lateness, List.of())) {
+        addArrivals(window + lateness, window, inputs);
+        return counted(query, inputs);
+    }
+
+    private List<ReferenceRun.Input> awaited(Query query, long window) {
+        var inputs = new LinkedHashMap<Feeder, ReferenceRun.Input>();
+        for (long waited = 0; waited < query.plan().latenessWindows(); waited++)
+            addArrivals(window + waited, window, inputs);
+        return counted(query, inputs);
+    }
+
+    private void addArrivals(long arrivedIn, long ownBefore, Map<Feeder, ReferenceRun.Input> inputs) {
+        for (SentBatch sent : byArrival.getOrDefault(arrivedIn, List.of())) {
             var late = new LateRows(
                     sent.batch, Objects.requireNonNull(sent.receipt).lateWindows());
-            if (late.windows().getFirst() < window)
-                inputOf(sent, inputs).arrivals().add(late.before(window));
+            if (late.windows().getFirst() < ownBefore)
+                inputOf(sent, inputs).arrivals().add(late.before(ownBefore));
         }
+    }
+
+    private static List<ReferenceRun.Input> counted(Query query, Map<Feeder, ReferenceRun.Input> inputs) {
         return inputs.values().stream()
                 .filter(input -> !query.leftOutSites().contains(input.site()))
                 .toList();

@@ -18,20 +18,38 @@ public final class Optimizer {
 
     private final IdentityHashMap<Rel, Optimizer> ofTables = new IdentityHashMap<>();
     private final IdentityHashMap<Rel, TextFacts> facts = new IdentityHashMap<>();
+    private final BelowTables belowTables;
     private final boolean isolatesTables;
     private boolean readsNeedlessSites;
 
-    private Optimizer(boolean isolatesTables) {
-        this.isolatesTables = isolatesTables;
+    /** Which filters on a table's key go down to its input. */
+    private enum BelowTables {
+        NONE,
+        ON_PLACES,
+        ALL
+    }
+
+    private Optimizer(BelowTables belowTables) {
+        this.belowTables = belowTables;
+        isolatesTables = belowTables != BelowTables.ALL;
     }
 
     public static Rel optimize(Rel rel) {
-        return new Optimizer(true).run(rel);
+        return new Optimizer(BelowTables.ON_PLACES).run(rel);
+    }
+
+    /** With every table computed over all of its sites, whichever the query wants. Null if there is no table. */
+    public static @Nullable Rel optimizeWithWholeTables(Rel rel) {
+        return hasTable(rel) ? new Optimizer(BelowTables.NONE).run(rel) : null;
+    }
+
+    private static boolean hasTable(Rel rel) {
+        return rel instanceof Rel.Latest || rel.inputs().stream().anyMatch(Optimizer::hasTable);
     }
 
     /** As 0.3 did, whose stored tables depend on the query around them. Null if there is no table, and 0.3 read the same sites. */
     public static @Nullable Rel optimizeAsFormerly(Rel rel) {
-        var optimizer = new Optimizer(false);
+        var optimizer = new Optimizer(BelowTables.ALL);
         Rel optimized = optimizer.run(rel);
         return optimizer.ofTables.isEmpty() && !optimizer.readsNeedlessSites ? null : optimized;
     }
@@ -154,8 +172,13 @@ public final class Optimizer {
         List<Expr> onKeys = Lists.filter(
                 timeless,
                 filter -> Exprs.readsOnly(filter, latest.keys()::contains)
-                        && (!isolatesTables || !Exprs.readsOnly(filter, column -> !isPlace(latest.input(), column))));
-        Optimizer own = ofTables.computeIfAbsent(latest.input(), _ -> isolatesTables ? new Optimizer(true) : this);
+                        && switch (belowTables) {
+                            case NONE -> false;
+                            case ON_PLACES -> !Exprs.readsOnly(filter, column -> !isPlace(latest.input(), column));
+                            case ALL -> true;
+                        });
+        Optimizer own =
+                ofTables.computeIfAbsent(latest.input(), _ -> isolatesTables ? new Optimizer(belowTables) : this);
         List<Integer> keys = isolatesTables ? latest.keys().stream().sorted().toList() : latest.keys();
         Expr wanted = Exprs.and(Lists.filter(timeless, filter -> !onKeys.contains(filter)));
         Expr deleted = wanted == null ? null : Exprs.not(Exprs.test(Op.IS_TRUE, wanted));
