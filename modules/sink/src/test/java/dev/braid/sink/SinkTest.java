@@ -512,6 +512,8 @@ class SinkTest {
     }
 
     private static void kill(Process process) {
+        // The id of one that has ended may be another's by now.
+        if (!process.isAlive()) return;
         List<ProcessHandle> all = Stream.concat(Stream.of(process.toHandle()), process.descendants())
                 .toList();
         all.forEach(ProcessHandle::destroyForcibly);
