@@ -1,8 +1,9 @@
 -- Needs lanternet.sql. Customers write their own rules, and each sees only its own alerts.
 -- A rule is a row, so all rules are one job, and changing one is an INSERT.
 
--- Which customer may watch which addresses. It has no tenant_column, or a customer could give itself more.
-CREATE TABLE holdings (customer VARCHAR, prefix CIDR, PRIMARY KEY (customer, prefix));
+-- Which customer may watch which addresses. A customer can read its own, but can't give itself more.
+CREATE TABLE holdings (customer VARCHAR, prefix CIDR, PRIMARY KEY (customer, prefix))
+WITH (tenant_column = 'customer', tenant_access = 'read');
 
 -- kind       A place sees trouble when                                                 A place is
 -- loss       over threshold percent of the packets to the prefix are lost              a region
@@ -23,9 +24,6 @@ CREATE TABLE rules (
   PRIMARY KEY (customer, name)
 ) WITH (tenant_column = 'customer');
 
-CREATE QUERY customer_prefixes WITH (tenant_column = 'customer') AS
-SELECT customer, prefix FROM holdings;
-
 -- Each region's path to each prefix that has a rule, however many it has.
 CREATE VIEW watched_paths AS
 WITH paths AS (
@@ -41,9 +39,10 @@ FROM paths p JOIN watched w ON w.prefix CONTAINS p.prefix
 GROUP BY p.region, w.prefix;
 
 -- The places that see trouble in this second. What is usual comes from a reading every 15 seconds for 10 minutes.
+-- A condition on time alone would be moved to the sites, which would then count the readings apart.
 CREATE VIEW path_trouble AS
 WITH readings AS (
-  SELECT * FROM watched_paths WHERE EPOCH_MS(ts) % 15000 = 0
+  SELECT * FROM watched_paths WHERE CASE WHEN sent > 0 THEN EPOCH_MS(ts) % 15000 END = 0
 ), usual AS (
   SELECT region, prefix, SUM(rtt_sum_us) / SUM(answered) AS rtt_us
   FROM LAGGED(TABLE readings, DESCRIPTOR(ts), INTERVAL '10' MINUTE, INTERVAL '10' SECOND)

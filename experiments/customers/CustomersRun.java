@@ -69,7 +69,7 @@ public final class CustomersRun {
         var check = new Check(run.plan, records);
         RunReport report = check.run(check.usualSpan(), directory);
         report.write(directory.resolve("report.json"));
-        System.out.println("lab: " + report.verdict() + ", lag " + report.labLagMs() + " ms " + report.broken().stream().limit(2).toList());
+        System.out.println("lab: " + report.verdict() + ", " + Math.round(report.usage().wanMbit()) + " Mbit/s, lag " + report.labLagMs() + " ms " + report.broken().stream().limit(2).toList());
         for (Stretch stretch : STRETCHES) if (stretch.until() <= scenario.duration()) print(stretch, report, customers);
         boolean right = customers == null || customers.verify(new Input(run.plan, run.clock, records.loads()));
         System.exit(right ? report.verdict().exitStatus() : 1);
@@ -77,7 +77,7 @@ public final class CustomersRun {
 
     private void play(String script) throws Exception {
         Plan.Node node = run.plan.nodes().getFirst();
-        firstWindow = post(node, null, "sql", script).at("/queries/1/first_window").asLong();
+        firstWindow = post(node, null, "sql", script).at("/queries/0/first_window").asLong();
         post(node, null, "tables/holdings/rows", book.holdingsJson());
         String rules = book.rules.stream().map(Rule::json).toList().toString();
         rulesFromWindow = post(node, null, "tables/rules/rows", rules).path("from_window").asLong();

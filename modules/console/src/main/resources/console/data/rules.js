@@ -14,7 +14,7 @@ import { overlap, parsePrefix } from './prefixes.js';
  */
 
 export const ALERTS = 'customer_alerts';
-export const PREFIXES = 'customer_prefixes';
+export const HOLDINGS = 'tables/holdings/rows';
 export const RULES = 'tables/rules/rows';
 export const LAST_SECONDS = 10;
 

@@ -1,6 +1,6 @@
 import { timestamp } from '../data/clock.js';
 import { freshness } from '../data/freshness.js';
-import { ALERTS, deleteRule, flawOf, KINDS, LAST_SECONDS, PREFIXES, RULES, saveRule } from '../data/rules.js';
+import { ALERTS, deleteRule, flawOf, HOLDINGS, KINDS, LAST_SECONDS, RULES, saveRule } from '../data/rules.js';
 import { html, nothing, repeat } from '../libraries.js';
 import { count, duration, entered, plural, sentence } from './format.js';
 import { editRule, ruleForm } from './rule-form.js';
@@ -10,15 +10,16 @@ import { timeline } from './timeline.js';
 /** @import { Alert, Rule } from '../data/rules.js' */
 
 const MOST_SHOWN = 100;
+const POLL_SECONDS = 60;
 const MUTE_MS = 3_600_000;
 
 /** Checking a rule against thousands of prefixes is too slow for every drawing.
  * @type {WeakMap<Rule, string | undefined>} */
-const flaws = new WeakMap();
+let flaws = new WeakMap();
 
 /** A tenant's alerts, prefixes and rules. @param {App} app */
 export function customerView(app) {
-  const holdings = newest(app, PREFIXES)?.rows.map((row) => String(row.prefix));
+  const holdings = app.poll(HOLDINGS, POLL_SECONDS, () => readHoldings(app)).value;
   const page = rulesPage(app);
   /** @type {Rule[] | undefined} */
   const rules = page.value?.rows;
@@ -38,14 +39,21 @@ export function customerView(app) {
     </section>`;
 }
 
-/** Each read costs a node the whole table. The page's own changes show at once. @param {App} app */
-function rulesPage(app) {
-  return app.page(RULES, 60);
+/** @param {App} app @returns {Promise<string[]>} */
+async function readHoldings(app) {
+  const { rows } = await app.cluster.read(HOLDINGS);
+  flaws = new WeakMap();
+  return rows.map((/** @type {{prefix: string}} */ row) => row.prefix);
 }
 
-/** @param {App} app @param {string} query */
-function newest(app, query) {
-  const feed = app.feed(query);
+/** The page's own changes show at once. @param {App} app */
+function rulesPage(app) {
+  return app.page(RULES, POLL_SECONDS);
+}
+
+/** @param {App} app */
+function newestAlerts(app) {
+  const feed = app.feed(ALERTS);
   const window = feed.windows.newest ?? 0;
   feed.want(window, window);
   return feed.windows.get(window);
@@ -62,7 +70,7 @@ function searched(app, items) {
 
 /** @param {App} app @param {Rule[]} rules */
 function alertsCard(app, rules) {
-  const result = newest(app, ALERTS);
+  const result = newestAlerts(app);
   const open = /** @type {Alert[]} */ (result?.rows ?? []).filter((alert) => !alert.closed);
   const { shown, note } = searched(app, open);
   const isKnown = ['live', 'late'].includes(freshness(app.feed(ALERTS), app.cluster.now(), true).state);

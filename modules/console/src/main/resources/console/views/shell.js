@@ -1,4 +1,4 @@
-import { ALERTS, PREFIXES } from '../data/rules.js';
+import { ALERTS } from '../data/rules.js';
 import { html, nothing } from '../libraries.js';
 import { anomaliesView } from './anomalies.js';
 import { customerView } from './customer.js';
@@ -21,7 +21,7 @@ const VIEWS = [
 function viewsOf(app) {
   if (!app.cluster.isTenant) return VIEWS;
   const shared = VIEWS.filter((view) => view.forTenants);
-  const hasRules = [ALERTS, PREFIXES].every((needed) => app.queries?.some(({ name }) => name === needed));
+  const hasRules = app.queries?.some(({ name }) => name === ALERTS);
   return hasRules ? [CUSTOMERS_HOME, ...shared] : shared;
 }
 

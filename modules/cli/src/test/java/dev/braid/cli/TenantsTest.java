@@ -33,6 +33,7 @@ class TenantsTest {
             CREATE TABLE rules (customer VARCHAR, name VARCHAR, most BIGINT, PRIMARY KEY (customer, name))
               WITH (tenant_column = 'customer');
             CREATE TABLE owners (prefix CIDR PRIMARY KEY, customer VARCHAR) WITH (tenant_column = 'customer');
+            CREATE TABLE plans (customer VARCHAR PRIMARY KEY) WITH (tenant_column = 'customer', tenant_access = 'read');
             CREATE TABLE prices (item VARCHAR PRIMARY KEY);
             CREATE TABLE fixed (word VARCHAR) AS VALUES ('secret');
             CREATE QUERY shown WITH (tenant_column = 'customer') AS
@@ -78,7 +79,8 @@ class TenantsTest {
     @Test
     void whatHasNoTenantColumnSeemsNotToExist() throws Exception {
         assertThat(expect(200, c7, "GET queries", "").path("queries")).hasSize(1);
-        assertThat(expect(200, c7, "GET tables", "").findValuesAsText("table")).containsExactly("rules", "owners");
+        assertThat(expect(200, c7, "GET tables", "").findValuesAsText("table"))
+                .containsExactly("rules", "owners", "plans");
         for (String address : List.of(
                 "GET queries/hidden", "GET queries/hidden/windows", "GET tables/prices", "GET tables/prices/rows"))
             assertThat(expect(404, c7, address, "").toString().replaceAll("hidden|prices", "none"))
@@ -130,6 +132,8 @@ class TenantsTest {
                 "CREATE VIEW v AS SELECT * FROM prices",
                 "CREATE OR REPLACE QUERY shown AS SELECT * FROM prices",
                 "DROP TABLE owners",
+                "INSERT INTO plans VALUES ('c7')",
+                "DELETE FROM plans",
                 "ALTER STREAM measurements ADD COLUMN x BIGINT",
                 "DELETE FROM rules; DROP TABLE owners",
                 "DELETE FROM rules WHERE name IN (SELECT word FROM fixed)",

@@ -175,12 +175,12 @@ final class Declarations {
             }
             case Statement.Table(var schema, var values) ->
                 names.relations().put(name, QueryBinder.table(schema, values));
-            case Statement.KeyedTable(Schema columns, List<Integer> key, var tenantColumn) -> {
+            case Statement.KeyedTable(Schema columns, List<Integer> key, var tenantColumn, var access) -> {
                 Relation rows = KeyedTables.withOrder(name, columns, key);
                 QueryOptions options =
                         QueryOptions.DEFAULT.withTenantColumn(tenantColumn(tenantColumn, rows, statement));
                 var table =
-                        new TableDefinition(name, columns, key, selection(rows).with(options));
+                        new TableDefinition(name, columns, key, selection(rows).with(options), access);
                 tables.put(name, table);
                 names.relations().put(name, KeyedTables.relation(name, columns, key));
                 return new Planner.DeclaredTable(name, statement.sql(), table);

@@ -14,11 +14,11 @@ public final class TenantView implements TableView {
     /** A quota on rows alone would let a few long texts make the table too large for everyone. */
     private static final int CHARACTERS_PER_ROW = 200;
 
-    /** A row, or the one that it would replace, is not the tenant's. */
-    public static final class ForeignRowException extends RuntimeException {
+    /** A change that the tenant may not make. */
+    public static final class ForbiddenException extends RuntimeException {
         private static final long serialVersionUID = 1;
 
-        ForeignRowException(String message) {
+        ForbiddenException(String message) {
             super(message);
         }
     }
@@ -44,11 +44,13 @@ public final class TenantView implements TableView {
 
     @Override
     public List<Integer> applyAll(List<TableChange> changes) {
+        if (table.tenantAccess() == TableDefinition.TenantAccess.READ)
+            throw new ForbiddenException("tenants may only read it");
         return edit.wholeOrNothing(() -> {
             Rows before = ownRows();
             int exposedBefore = exposedRows();
             List<Integer> counts = Lists.map(changes, this::apply);
-            if (exposedRows() < exposedBefore) throw new ForeignRowException("a row's key is taken");
+            if (exposedRows() < exposedBefore) throw new ForbiddenException("a row's key is taken");
             Rows after = ownRows();
             checkQuota(before.size(), after.size(), mostRows, "rows");
             checkQuota(
@@ -61,7 +63,7 @@ public final class TenantView implements TableView {
         return switch (change) {
             case TableChange.Insert(Rows rows) when own(rows).size() == rows.size() -> edit.apply(change);
             case TableChange.Insert _, TableChange.Fill _ ->
-                throw new ForeignRowException(
+                throw new ForbiddenException(
                         "this token may insert only rows whose " + table.tenantColumn() + " is '" + tenant + "'");
             case TableChange.Delete(QueryPlan selection) ->
                 edit.delete(edit.select(selection, List.of(edit.frameOf(ownRows()))));

@@ -34,7 +34,8 @@ final class TableCodec {
         var plan = new WireWriter();
         QueryCodec.writePlan(plan, definition.plan());
         QueryCodec.writeSchema(out.text(definition.name()), definition.columns());
-        writeTable(out.list(definition.key(), (_, column) -> out.varint(column)).bytes(plan.toBytes()), keyed.table());
+        out.list(definition.key(), (_, column) -> out.varint(column)).bytes(plan.toBytes());
+        writeTable(out.u8(definition.tenantAccess().ordinal()), keyed.table());
     }
 
     static KeyedTable readKeyed(WireReader in) {
@@ -43,7 +44,8 @@ final class TableCodec {
                         in.text(),
                         QueryCodec.readSchema(in),
                         Fields.readList(in, Fields::readInt),
-                        QueryCodec.readPlan(new WireReader(in.bytes()))),
+                        QueryCodec.readPlan(new WireReader(in.bytes())),
+                        in.oneOf(TableDefinition.TenantAccess.values())),
                 readTable(in));
     }
 

@@ -134,7 +134,7 @@ final class TableSession {
                     : new TableAccess.Done(window + 1, view.applyAll(request.changes()), null);
         } catch (TableEdit.OvertakenException e) {
             return new TableAccess.Refused(refusal(503, e));
-        } catch (TenantView.ForeignRowException e) {
+        } catch (TenantView.ForbiddenException e) {
             return new TableAccess.Refused(refusal(403, e));
         } catch (QueryLimitException | MalformedException e) {
             return new TableAccess.Refused(refusal(422, e));

@@ -14,7 +14,14 @@ import org.jspecify.annotations.Nullable;
  * @param key the indexes of its key's columns
  * @param plan gives its rows, each followed by its {@link #ORDER}
  */
-public record TableDefinition(String name, Schema columns, List<Integer> key, QueryPlan plan) {
+public record TableDefinition(
+        String name, Schema columns, List<Integer> key, QueryPlan plan, TenantAccess tenantAccess) {
+    /** What a tenant may do with its own rows, if the table has a tenant column. Stored by ordinal. */
+    public enum TenantAccess {
+        CHANGE,
+        READ
+    }
+
     /**
      * What decides between the changes of one key. The highest number counts, and then the least writer and step. A deletion has those of
      * the row that it deletes, and comes first because it is not live.
@@ -64,7 +71,8 @@ public record TableDefinition(String name, Schema columns, List<Integer> key, Qu
         return name.equals(other.name)
                 && columns.equals(other.columns)
                 && key.equals(other.key)
-                && Objects.equals(tenantColumn(), other.tenantColumn());
+                && Objects.equals(tenantColumn(), other.tenantColumn())
+                && tenantAccess == other.tenantAccess;
     }
 
     /** See {@link QueryOptions#tenantColumn}. */

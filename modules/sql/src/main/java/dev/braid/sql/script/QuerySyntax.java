@@ -45,8 +45,8 @@ final class QuerySyntax {
         if (!given.add(name)) throw key.at().refuse(name + " is given twice");
         in.expect("=");
         switch (name) {
-            case "regional_feeds" -> regionalFeeds = oneOf(RegionalFeeds.values(), "'standby', 'always' or 'off'");
-            case "rank_first" -> ranking = oneOf(RankingMode.values(), "'auto', 'always' or 'off'");
+            case "regional_feeds" -> regionalFeeds = oneOf(in, RegionalFeeds.values(), "'standby', 'always' or 'off'");
+            case "rank_first" -> ranking = oneOf(in, RankingMode.values(), "'auto', 'always' or 'off'");
             case "tenant_column" -> tenantColumn = columnName(in);
             case "leave_out_after" -> {
                 leaveOutAfterMillis = StreamSyntax.millis(in);
@@ -72,7 +72,7 @@ final class QuerySyntax {
         return in.take(SqlToken.Kind.STRING, "a column's name in single quotes").text();
     }
 
-    private <E extends Enum<E>> E oneOf(E[] modes, String choices) {
+    static <E extends Enum<E>> E oneOf(SqlTokens in, E[] modes, String choices) {
         SqlToken value = in.take(SqlToken.Kind.STRING, choices);
         for (E mode : modes) if (mode.name().equalsIgnoreCase(value.text())) return mode;
         throw value.at().refuse("expected " + choices);

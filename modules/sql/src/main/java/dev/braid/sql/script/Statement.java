@@ -4,6 +4,7 @@ import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.QueryOptions;
+import dev.braid.operators.plan.TableDefinition;
 import dev.braid.wire.Windows;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,8 @@ public record Statement(String name, Position at, String sql, boolean replace, B
 
     /** Rows that statements change. */
     public record KeyedTable(
-            Schema schema, List<Integer> key, @Nullable String tenantColumn) implements Body {}
+            Schema schema, List<Integer> key, @Nullable String tenantColumn, TableDefinition.TenantAccess tenantAccess)
+            implements Body {}
 
     /** Changes the rows of the table with the statement's name. */
     public sealed interface Change extends Body {}

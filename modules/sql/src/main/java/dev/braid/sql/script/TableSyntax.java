@@ -3,15 +3,18 @@ package dev.braid.sql.script;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.operators.plan.SqlException;
+import dev.braid.operators.plan.TableDefinition.TenantAccess;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the statements that declare and change tables. */
 final class TableSyntax {
@@ -59,7 +62,7 @@ final class TableSyntax {
                 throw in.peek().at().refuse("a table needs a PRIMARY KEY, or fixed rows after AS VALUES");
             return new Statement.Table(new Schema(List.copyOf(fields)), values.get());
         }
-        String tenantColumn = in.skip("WITH") ? tenantColumn(in) : null;
+        var options = new Options(in);
         if (in.peek().is("AS")) throw in.peek().at().refuse("a table with a primary key gets its rows by INSERT");
         in.expectEnd();
 
@@ -72,18 +75,41 @@ final class TableSyntax {
         }
         for (Field field : fields)
             if (field.name().startsWith("#")) throw key.getFirst().at().refuse("a column's name can't begin with #");
-        return new Statement.KeyedTable(new Schema(List.copyOf(fields)), List.copyOf(indexes), tenantColumn);
+        return new Statement.KeyedTable(
+                new Schema(List.copyOf(fields)), List.copyOf(indexes), options.tenantColumn, options.tenantAccess);
     }
 
-    private static String tenantColumn(SqlTokens in) {
-        in.expect("(");
-        SqlToken option = in.take();
-        if (!option.is("TENANT_COLUMN"))
-            throw option.at().refuse("unknown option " + option.describe() + "; a table has only tenant_column");
-        in.expect("=");
-        String column = QuerySyntax.columnName(in);
-        in.expect(")");
-        return column;
+    /** Those of a table with a primary key. */
+    private static final class Options {
+        final Set<String> given = new HashSet<>();
+
+        @Nullable
+        String tenantColumn;
+
+        TenantAccess tenantAccess = TenantAccess.CHANGE;
+
+        Options(SqlTokens in) {
+            Position at = in.peek().at();
+            if (!in.skip("WITH")) return;
+            in.list(() -> read(in));
+            if (tenantColumn == null) throw at.refuse("tenant_access needs a tenant_column");
+        }
+
+        private String read(SqlTokens in) {
+            SqlToken key = in.take();
+            String name = key.text().toLowerCase(Locale.ROOT);
+            if (!given.add(name)) throw key.at().refuse(name + " is given twice");
+            in.expect("=");
+            switch (name) {
+                case "tenant_column" -> tenantColumn = QuerySyntax.columnName(in);
+                case "tenant_access" ->
+                    tenantAccess = QuerySyntax.oneOf(in, TenantAccess.values(), "'change' or 'read'");
+                default ->
+                    throw key.at()
+                            .refuse("unknown option " + key.describe() + "; there are tenant_column and tenant_access");
+            }
+            return name;
+        }
     }
 
     private static int indexOf(List<Field> fields, String name, Position at) {

@@ -7,6 +7,7 @@ import dev.braid.operators.plan.Operator.JoinKind;
 import dev.braid.operators.plan.Operator.Ranking;
 import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.plan.Stage.Scope;
+import dev.braid.operators.plan.TableDefinition;
 import dev.braid.sql.algebra.Exprs;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.sql.algebra.Rel;
@@ -198,9 +199,13 @@ final class Distributor {
             if (left.origins().get(key.left()) instanceof PlanStep.Origin origin
                     && origin == right.origins().get(key.right()))
                 return joined(join, left.movedTo(Scope.REGION), right.movedTo(Scope.REGION));
-        // With no statistics: a side that is looked up by address, or is the past of another stream, is the small one.
+        // With no statistics: a side that is looked up by address, is the past of another stream, or is made of keyed
+        // tables, is the small one.
         boolean otherStreams = Collections.disjoint(RelLineage.streams(join.left()), RelLineage.streams(join.right()));
-        boolean small = join.match().keys().isEmpty() || (otherStreams && RelLineage.isLagged(join.right()));
+        boolean keyedTables =
+                RelLineage.streams(join.right()).stream().allMatch(stream -> TableDefinition.tableOf(stream) != null);
+        boolean small =
+                join.match().keys().isEmpty() || ((otherStreams || keyedTables) && RelLineage.isLagged(join.right()));
         if (full || !small || left.scope() == Scope.GLOBAL)
             return joined(join, left.movedTo(Scope.GLOBAL), right.movedTo(Scope.GLOBAL));
         PlanStep everywhere =
