@@ -110,6 +110,7 @@ final class Reference {
                 return merge(out, null);
             }
             case Operator.Merge merge -> out.addAll(merge(now.apply(merge.input()), merge.keys()));
+            case Operator.Sequence _ -> throw new IllegalArgumentException("DuckDB is the reference for sequences");
             case Operator.Slide slide -> {
                 for (int w = at - slide.oldest(); w <= at - slide.newest(); w++)
                     out.addAll(rows(stage, site, slide.input(), w));
@@ -181,6 +182,7 @@ final class Reference {
             case Operator.Project project -> project.columns().size();
             case Operator.Aggregate aggregate -> aggregate.keys().size();
             case Operator.Merge merge -> merge.keys().size();
+            case Operator.Sequence _ -> throw new IllegalArgumentException("DuckDB is the reference for sequences");
             case Operator.Slide slide -> width(stage, slide.input());
             case Operator.Finish finish ->
                 width(stage, finish.input()) + callsOf(stage, finish.input()).size();

@@ -75,6 +75,9 @@ final class Declarations {
                 return new Planner.DeclaredTable(old.name(), statement.sql(), table);
             if (!statement.replace()) return new Planner.DeclaredName(old.name(), statement.sql(), false);
         }
+        boolean isNewFunction = statement.body() instanceof Statement.Function && !byName.containsKey(statement.name());
+        if (isNewFunction && !names.ofEarlierRelease() && JavaFunction.isBuiltIn(statement.name()))
+            throw statement.at().refuse(statement.name() + " is a built-in function");
         return restore(statement);
     }
 
@@ -194,7 +197,6 @@ final class Declarations {
                 return drop(statement, drop);
             }
             case Statement.Function(String className, String method) -> {
-                if (JavaFunction.isBuiltIn(name)) throw statement.at().refuse(name + " is a built-in function");
                 names.functions().put(name, JavaFunction.find(className, method, statement.at()));
             }
         }

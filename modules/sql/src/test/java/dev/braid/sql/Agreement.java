@@ -46,7 +46,7 @@ final class Agreement {
             late.startTable(table.stage(), table.operator(), TestData.FIRST, List.of(), data::inputs);
         long lateIsRight = late.window() + history(plan, plan.stages().size() - 1);
         int compared = 0;
-        for (long window = TestData.FIRST; window < TestData.FIRST + TestData.WINDOWS; window++) {
+        for (long window = TestData.FIRST; window < TestData.FIRST + data.windows; window++) {
             List<List<Object>> rows = TestData.values(whole.next(data.inputs(window)));
             String oracle = duckSql.apply(window);
             List<List<Object>> expected = data.ask(oracle);

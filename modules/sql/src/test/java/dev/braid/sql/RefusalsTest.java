@@ -58,6 +58,19 @@ class RefusalsTest {
             CREATE QUERY q AS SELECT n FROM m WHERE ^target = tag | don't go together
             CREATE QUERY q AS SELECT n FROM m GROUP BY ^ROLLUP(n) | not supported
             CREATE QUERY q AS SELECT ^SUM(n) OVER (PARTITION BY tag) FROM m | HOP or LAGGED
+            CREATE QUERY q AS SELECT LAG(n) OVER ^(PARTITION BY tag ORDER BY ts) FROM m | RANGE INTERVAL
+            CREATE QUERY q AS SELECT LAG(n) OVER ^(ORDER BY ts DESC RANGE INTERVAL '5' SECOND PRECEDING) FROM m | ascending
+            CREATE QUERY q AS SELECT n FROM ^SESSION(TABLE m, DESCRIPTOR(ts), DESCRIPTOR(tag), INTERVAL '5' SECOND) | greatest length
+            CREATE QUERY q AS SELECT m.n FROM m ASOF JOIN ^r ON m.tag = r.tag AND m.ts <= r.ts | as of a row's own time
+            CREATE QUERY q AS SELECT m.n FROM m ASOF JOIN ^r ON m.tag = r.tag | a.ts >= b.ts
+            CREATE QUERY q AS SELECT m.n FROM m ASOF JOIN r ^MATCH_CONDITION m.ts >= r.ts ON m.tag = r.tag | in ON
+            CREATE QUERY q AS SELECT REGEXP_MATCHES(tag, ^'(a') FROM m | missing closing )
+            CREATE QUERY q AS SELECT REGEXP_EXTRACT(tag, '(a)', ^2) FROM m | no group 2
+            CREATE QUERY q AS SELECT ^DATE_TRUNC('eon', ts) FROM m | the units are
+            CREATE QUERY q AS ^SELECT n FROM m WHERE ts >= DATE_TRUNC('month', THIS_SECOND()) | reaches
+            CREATE QUERY q AS ^SELECT n FROM m WHERE ts >= DATE_TRUNC('week', THIS_SECOND()) | reaches
+            CREATE QUERY q AS ^SELECT n FROM m WHERE THIS_SECOND() - ts < INTERVAL '5' MINUTE | reaches 300 s back
+            CREATE QUERY q AS ^SELECT n FROM m WHERE TIMESTAMPDIFF(MINUTE, ts, THIS_SECOND()) < 5 | reaches
             CREATE QUERY q AS SELECT n FROM m ORDER BY ^-1 | from 1 to 1
             CREATE QUERY q AS SELECT n FROM m ORDER BY tag, ^2 NULLS FIRST | from 1 to 1
             CREATE QUERY q AS SELECT ^CAST(ts AS VARCHAR FORMAT 'YYYY') FROM m | no FORMAT

@@ -45,7 +45,14 @@ final class TestData implements AutoCloseable {
     private final Connection duck;
     private final RandomGenerator random;
 
+    final int windows;
+
     TestData(long seed) throws SQLException {
+        this(seed, WINDOWS);
+    }
+
+    TestData(long seed, int windows) throws SQLException {
+        this.windows = windows;
         random = new SplittableRandom(seed);
         List<Planner.Declaration> streams = new SqlPlanner().plan(List.of(), STREAMS);
         // Otherwise DuckDB starts a thread for each core as it opens.
@@ -63,7 +70,7 @@ final class TestData implements AutoCloseable {
     private void fill(StreamDefinition stream) throws SQLException {
         var tuples = new ArrayList<String>();
         long silent = FIRST + 2 + random.nextInt(WINDOWS - 2);
-        for (long window = FIRST; window < FIRST + WINDOWS; window++)
+        for (long window = FIRST; window < FIRST + windows; window++)
             for (String place : SITES) {
                 if (window == silent || random.nextInt(5) == 0) continue;
                 String region = place.split("/")[0];

@@ -146,6 +146,9 @@ final class ExprCompiler {
                     STARTS_WITH,
                     ENDS_WITH,
                     LIKE -> step(new Texts(op), type, args);
+            case REGEXP_MATCHES, REGEXP_EXTRACT, REGEXP_REPLACE -> step(new Regexes(op), type, args);
+            case COARSEN -> step(new Coarsening(), type, args);
+            case MILLIS_INTO_MONTHS -> step(new Months(), Type.BIGINT, args);
             case PREFIX -> step(new Nets(op), Type.CIDR, args);
             case CONTAINS -> step(new Nets(op), Type.BOOLEAN, castAll(args, Type.CIDR));
             case FAMILY, PREFIX_LENGTH -> step(new Nets(op), Type.BIGINT, args);

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Functions on text. Positions count code points. */
 final class Texts extends RowKernel {
     /** A longer result is null, so that nested calls can't exhaust memory. */
-    private static final int MOST_CHARS = 1 << 16;
+    static final int MOST_CHARS = 1 << 16;
 
     private final Op op;
 

@@ -22,7 +22,7 @@ public final class LatePaths {
     /**
      * What a table needs of an operator's rows.
      *
-     * @param time the column that orders them
+     * @param time the column that orders them, or -1 if none does
      * @param tested the columns that decide a row's key or whether it passes, which no other row may affect
      */
     private record Use(int time, BitSet tested) {
@@ -60,7 +60,8 @@ public final class LatePaths {
         int stage = table.stage();
         var keys = new BitSet();
         latest.keys().forEach(keys::set);
-        var use = new Use(latest.order().getFirst().column(), keys);
+        var use = new Use(
+                latest.order().isEmpty() ? -1 : latest.order().getFirst().column(), keys);
         var path = new HashSet<>(Set.of(table));
         // A table takes its changes a window late, by a slide or by its edge's lag.
         boolean reached = switch (operators(stage).get(latest.input())) {

@@ -1,7 +1,9 @@
 package dev.braid.operators.plan;
 
 import dev.braid.frame.Field;
+import dev.braid.frame.Type;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -95,6 +97,8 @@ record Lineage(Detail detail, List<String> steps, List<String> columns, int lag)
                             yield input.then(step);
                         }
                         case Operator.TopN top -> all.get(top.input()).settled().ranked(top);
+                        case Operator.Sequence sequence ->
+                            all.get(sequence.input()).settled().sequenced(sequence);
                         case Operator.Union(List<Integer> inputs) -> {
                             Lineage each = inputs.stream()
                                     .map(all::get)
@@ -135,6 +139,14 @@ record Lineage(Detail detail, List<String> steps, List<String> columns, int lag)
         if (detail == Detail.FORMER) return then(step);
         List<String> rank = top.ranking() == Operator.Ranking.NONE ? List.of() : List.of("rank");
         return then(step + columns).with(concat(columns, marked("step" + steps.size(), rank)));
+    }
+
+    private Lineage sequenced(Operator.Sequence sequence) {
+        int added = sequence.succession()
+                .added(Collections.nCopies(columns.size(), Type.BIGINT))
+                .size();
+        return then(sequence.withInputs(_ -> 0).toString() + columns)
+                .with(concat(columns, marked("step" + steps.size(), numbered("sequence", added))));
     }
 
     private List<String> madeHere(List<AggregateCall> calls) {

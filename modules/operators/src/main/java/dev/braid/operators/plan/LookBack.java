@@ -41,10 +41,10 @@ public final class LookBack {
             if (operator instanceof Operator.Input(int input)) {
                 Stage.Edge edge = stage.inputs().get(input);
                 windows[index] = ofStages[edge.from()] + edge.lagWindows();
-            } else if (operator instanceof Operator.Slide slide) windows[index] = below + slide.oldest();
+            }
             // It takes its changes a window late, which is no look-back.
             else if (operator instanceof Operator.Latest) windows[index] = Math.max(0, below - 1);
-            else windows[index] = below;
+            else windows[index] = below + operator.historyWindows();
         }
         return windows[windows.length - 1];
     }

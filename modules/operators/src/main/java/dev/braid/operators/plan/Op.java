@@ -48,6 +48,8 @@ public enum Op {
     /** A value, and optionally the digits to keep. */
     ROUND,
     TRUNCATE,
+    /** The middle of the number's bucket. There are 64 between two powers of two, so it is off by at most 1/128. */
+    COARSEN,
     BIT_AND,
     BIT_OR,
     BIT_XOR,
@@ -88,6 +90,15 @@ public enum Op {
     ENDS_WITH,
     /** Text, a pattern, and optionally an escape character. */
     LIKE,
+    /** Text, and a pattern in RE2's syntax that may match anywhere. A bad pattern gives null. */
+    REGEXP_MATCHES,
+    /** Text, a pattern, and optionally a group's number; empty if nothing matches. */
+    REGEXP_EXTRACT,
+    /** Text, a pattern, a replacement with {@code \1} for a group, and optionally 'g' for every match and not the first. */
+    REGEXP_REPLACE,
+
+    /** A time and a number of months that divides a year: the milliseconds since such a period began, in UTC. */
+    MILLIS_INTO_MONTHS,
 
     /** An address or prefix, then the most bits to keep of IPv4 and of IPv6. */
     PREFIX,

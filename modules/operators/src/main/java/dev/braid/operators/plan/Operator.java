@@ -87,6 +87,9 @@ public sealed interface Operator {
     record TopN(int input, List<Integer> groups, List<SortKey> order, long offset, long limit, Ranking ranking)
             implements Operator {}
 
+    /** Relates each row to those before it in its group. Ties in the order go by all columns in turn. */
+    record Sequence(int input, List<Integer> groups, List<SortKey> order, Succession succession) implements Operator {}
+
     /** All rows of inputs with the same types. Partial inputs must come from equal lists of calls. */
     record Union(List<Integer> inputs) implements Operator {}
 
@@ -118,6 +121,15 @@ public sealed interface Operator {
     /** As {@link Input}, for one section of a producer's bundles. */
     record Section(int edge, int index) implements Operator {}
 
+    /** How many earlier windows of its input it reads. A table's age doesn't count. */
+    default int historyWindows() {
+        return switch (this) {
+            case Slide slide -> slide.oldest();
+            case Sequence sequence -> sequence.succession().historyWindows();
+            default -> 0;
+        };
+    }
+
     /** The indexes of its inputs. */
     default List<Integer> reads() {
         var inputs = new ArrayList<Integer>();
@@ -146,6 +158,8 @@ public sealed interface Operator {
                 new Latest(change.applyAsInt(input), keys, order, deleted);
             case TopN(int input, var groups, var order, long offset, long limit, var ranking) ->
                 new TopN(change.applyAsInt(input), groups, order, offset, limit, ranking);
+            case Sequence(int input, var groups, var order, var succession) ->
+                new Sequence(change.applyAsInt(input), groups, order, succession);
             case Union(var inputs) ->
                 new Union(inputs.stream().map(change::applyAsInt).toList());
             case Narrow(int input, var calls, var sources, int presence) ->

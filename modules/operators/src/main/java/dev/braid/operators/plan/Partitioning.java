@@ -36,6 +36,8 @@ public sealed interface Partitioning {
                         case Operator.Merge merge -> all.get(merge.input()).movedTo(merge.keys());
                         case Operator.Latest latest -> all.get(latest.input()).groupedBy(latest.keys());
                         case Operator.TopN top -> all.get(top.input()).groupedBy(top.groups());
+                        case Operator.Sequence sequence ->
+                            all.get(sequence.input()).groupedBy(sequence.groups());
                         case Operator.Join join -> all.get(join.left()).joinedWith(all.get(join.right()));
                         case Operator.JoinAggregate join -> all.get(join.left()).joinedWith(all.get(join.right()));
                         case Operator.Union(List<Integer> inputs) ->

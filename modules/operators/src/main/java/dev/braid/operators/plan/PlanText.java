@@ -58,6 +58,14 @@ public final class PlanText {
             case Operator.Merge merge -> "merge #" + merge.input();
             case Operator.Slide(int input, int oldest, int newest) ->
                 "slide #%d from %d to %d s ago".formatted(input, oldest, newest);
+            case Operator.Sequence(int input, var groups, var _, var succession) ->
+                switch (succession) {
+                    case Succession.Lag(int column, int offset, int range) ->
+                        "lag #%d by %s: $%d of %d before, within %d s".formatted(input, groups, column, offset, range);
+                    case Succession.Carry _ -> "join as of, over both sides #%d by %s".formatted(input, groups);
+                    case Succession.Sessions(int gap, int longest) ->
+                        "sessions #%d by %s: gap %d s, at most %d s".formatted(input, groups, gap, longest);
+                };
             case Operator.Finish(int input) -> "finish #" + input;
             case Operator.Join(var kind, int left, int right, Match match, int keepsAllUpTo) ->
                 "%s join #%d #%d on %s".formatted(kind.name().toLowerCase(Locale.ROOT), left, right, match(match))

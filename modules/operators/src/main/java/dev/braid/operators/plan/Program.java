@@ -128,6 +128,7 @@ public record Program(
                         .maxNestingDepth(MAX_NESTING)
                         .build());
         mapper.registerSubtypes(Operator.class.getPermittedSubclasses());
+        mapper.registerSubtypes(Succession.class.getPermittedSubclasses());
         mapper.registerSubtypes(Expr.class.getPermittedSubclasses());
         // How a column came to its stream changes nothing that a program computes.
         mapper.configOverride(Field.class).setIgnorals(JsonIgnoreProperties.Value.forIgnoredProperties("added"));

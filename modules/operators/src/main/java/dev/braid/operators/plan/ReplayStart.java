@@ -45,9 +45,8 @@ public final class ReplayStart {
         Arrays.fill(needed, window);
         for (int index = needed.length - 1; index >= 0; index--) {
             long below = switch (operators.get(index)) {
-                case Operator.Slide slide -> needed[index] - slide.oldest();
                 case Operator.Latest _ -> tables.changesFrom(stage, index, needed[index]);
-                default -> needed[index];
+                case Operator other -> needed[index] - other.historyWindows();
             };
             for (int input : operators.get(index).reads()) needed[input] = Math.min(needed[input], below);
         }

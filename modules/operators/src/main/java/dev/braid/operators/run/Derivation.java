@@ -47,7 +47,9 @@ record Derivation(int source, List<Integer> inputColumns, List<Integer> outputCo
 
     /** Whether it gives plain rows for which others were combined. */
     static boolean endsGrouping(Operator operator) {
-        return operator instanceof Operator.Finish || operator instanceof Operator.TopN;
+        return operator instanceof Operator.Finish
+                || operator instanceof Operator.TopN
+                || operator instanceof Operator.Sequence;
     }
 
     private static boolean followsTable(int index, List<Operator> operators) {
@@ -64,6 +66,7 @@ record Derivation(int source, List<Integer> inputColumns, List<Integer> outputCo
                 aggregate.keys().stream().noneMatch(ExprAnalysis::readsWindow)
                         && aggregate.calls().stream().noneMatch(Derivation::readsWindow);
             case Operator.Merge _, Operator.Finish _, Operator.TopN _ -> true;
+            case Operator.Sequence _ -> operator.historyWindows() == 0;
             default -> false;
         };
     }
@@ -80,6 +83,7 @@ record Derivation(int source, List<Integer> inputColumns, List<Integer> outputCo
             case Operator.Merge merge -> merge.keys().get(column);
             case Operator.Finish _ -> column < input.types().size() ? column : -1;
             case Operator.TopN top -> top.groups().contains(column) ? column : -1;
+            case Operator.Sequence sequence -> sequence.groups().contains(column) ? column : -1;
             default -> column;
         };
     }

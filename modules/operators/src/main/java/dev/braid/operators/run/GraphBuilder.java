@@ -7,7 +7,10 @@ import dev.braid.operators.aggregate.States;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameWriter;
 import dev.braid.operators.expr.Evaluator;
+import dev.braid.operators.history.CarryNode;
+import dev.braid.operators.history.LagNode;
 import dev.braid.operators.history.RecentRowsNode;
+import dev.braid.operators.history.SessionNode;
 import dev.braid.operators.history.SlideNode;
 import dev.braid.operators.join.DeduplicatingLookup;
 import dev.braid.operators.join.GroupFetchNode;
@@ -36,6 +39,7 @@ import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.Partitioning;
 import dev.braid.operators.plan.SliceKey;
 import dev.braid.operators.plan.SortKey;
+import dev.braid.operators.plan.Succession;
 import dev.braid.operators.table.DerivedTable;
 import dev.braid.operators.table.LatestNode;
 import dev.braid.operators.table.TableNode;
@@ -229,6 +233,15 @@ final class GraphBuilder {
                 yield add(table, changes);
             }
             case Operator.TopN top -> add(new TopNode(shapes.get(top.input()), top), node(top.input()));
+            case Operator.Sequence sequence ->
+                add(
+                        switch (sequence.succession()) {
+                            case Succession.Lag lag -> new LagNode(types(sequence.input()), sequence, lag, context);
+                            case Succession.Carry carry -> new CarryNode(types(sequence.input()), sequence, carry);
+                            case Succession.Sessions sessions ->
+                                new SessionNode(types(sequence.input()), sequence, sessions, context);
+                        },
+                        node(sequence.input()));
             case Operator.Union union -> {
                 var sources = new OperatorNode[union.inputs().size()];
                 for (int i = 0; i < sources.length; i++)

@@ -82,7 +82,7 @@ public final class InterpretedQuery implements CompiledQuery {
     @Override
     public SiteRunner siteRunner(int stage, String region, String site) {
         for (Operator it : prepare(stage).program().operators())
-            if (it instanceof Operator.Slide || it instanceof Operator.Latest)
+            if (it.historyWindows() > 0 || it instanceof Operator.Latest)
                 throw new IllegalArgumentException("a site stage can't keep rows between windows");
         return new AtSite(stage, new WindowContext(region, site));
     }
@@ -107,8 +107,8 @@ public final class InterpretedQuery implements CompiledQuery {
         Prepared it = prepare(stage);
         List<Operator> operators = it.program().operators();
         return IntStream.range(0, operators.size())
-                .filter(index -> operators.get(index) instanceof Operator.Slide
-                        || operators.get(index) instanceof Operator.Latest)
+                .filter(index ->
+                        operators.get(index).historyWindows() > 0 || operators.get(index) instanceof Operator.Latest)
                 .noneMatch(index -> it.partitionings().get(index) instanceof Partitioning.Unknown);
     }
 

@@ -68,6 +68,7 @@ final class NeededColumns {
             case Operator.Slide slide -> needed[slide.input()].or(wanted);
             case Operator.Finish finish -> all(finish.input());
             case Operator.Latest latest -> all(latest.input());
+            case Operator.Sequence sequence -> all(sequence.input());
             case Operator.TopN top -> all(top.input());
         }
     }

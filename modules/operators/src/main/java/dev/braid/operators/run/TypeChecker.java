@@ -88,6 +88,10 @@ final class TypeChecker {
                 joined(
                         plain(earlier.get(top.input())),
                         top.ranking() == Operator.Ranking.NONE ? List.of() : List.of(Type.BIGINT));
+            case Operator.Sequence sequence -> {
+                List<Type> input = plain(earlier.get(sequence.input()));
+                yield joined(input, sequence.succession().added(input));
+            }
             case Operator.Union union -> {
                 Shape first = earlier.get(union.inputs().getFirst());
                 for (int input : union.inputs())

@@ -56,7 +56,7 @@ public final class Candidate {
         return Outputs.of(plan, stage, programs::get);
     }
 
-    /** A table's state is its query's own, and a user's code must not be able to harm another query. */
+    /** A table's or a sequence's state is its query's own, and a user's code must not be able to harm another query. */
     private boolean mayShare() {
         for (Stage.Edge edge : plan.stages().getLast().inputs())
             if (plan.stages().get(edge.from()).scope() == Stage.Scope.SITE) return false;
@@ -67,7 +67,8 @@ public final class Candidate {
                 && programs.stream().allMatch(program -> program.sliceBy() == null)
                 && programs.stream()
                         .flatMap(program -> program.operators().stream())
-                        .noneMatch(Operator.Latest.class::isInstance);
+                        .noneMatch(operator ->
+                                operator instanceof Operator.Latest || operator instanceof Operator.Sequence);
     }
 
     private String describeKeys(Operator.Aggregate aggregate, int stage) {

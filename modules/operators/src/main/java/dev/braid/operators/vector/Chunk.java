@@ -12,7 +12,7 @@ public record Chunk(Vector[] columns, int size) {
     /** Enough to hide the cost of calls, and few enough that a pipeline's lanes stay in the processor's cache. */
     public static final int ROWS = 1024;
 
-    private static final int STRING_BYTES = 40;
+    public static final int STRING_BYTES = 40;
 
     public static final Chunk EMPTY = new Chunk(new Vector[0], 0);
 

@@ -39,6 +39,8 @@ public final class Costs {
         int seconds = rel.inputs().stream().mapToInt(Costs::check).max().orElse(0);
         if (rel instanceof Rel.Join join) checkJoin(join);
         if (rel instanceof Rel.Aggregate aggregate) seconds += aggregate.oldest();
+        if (rel instanceof Rel.Sequence sequence)
+            seconds += sequence.succession().historyWindows();
         if (rel instanceof Rel.Span span) {
             seconds += span.oldest();
             if (span.oldest() > MAX_SECONDS_OF_ROWS && !hasFewRows(span.input()))
@@ -73,6 +75,7 @@ public final class Costs {
     static boolean hasFewRows(Rel rel) {
         return switch (rel) {
             case Rel.Scan _, Rel.Span _ -> false;
+            case Rel.Sequence sequence -> !sequence.holdsRowsBack() && hasFewRows(sequence.input());
             case Rel.Values values -> values.rows().size() <= FEW_ROWS;
             case Rel.Calc calc -> hasFewRows(calc.input());
             case Rel.Aggregate aggregate ->

@@ -7,9 +7,13 @@ import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Op;
 import dev.braid.operators.plan.Operator.JoinKind;
 import dev.braid.operators.plan.Operator.Ranking;
+import dev.braid.operators.plan.SortKey;
+import dev.braid.operators.plan.Succession;
 import dev.braid.sql.algebra.Rel.Calc;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Moves filters towards the streams and drops what nothing reads, in one pass from the result down. */
@@ -78,6 +82,7 @@ public final class Optimizer {
             case Rel.Join join -> new JoinRewrite(this, asInner(join, filters)).rewrite(filters, columns);
             case Rel.Latest latest -> latest(latest, filters, columns);
             case Rel.TopN top -> topN(top, filters, columns);
+            case Rel.Sequence sequence -> sequence(sequence, filters, columns);
         };
     }
 
@@ -201,7 +206,7 @@ public final class Optimizer {
                         ? isPlace(join.left(), column)
                         : join.givesRightColumns()
                                 && isPlace(join.right(), column - join.left().width());
-            case Rel.Values _, Rel.Span _, Rel.Latest _, Rel.TopN _, Rel.Union _ ->
+            case Rel.Values _, Rel.Span _, Rel.Latest _, Rel.TopN _, Rel.Sequence _, Rel.Union _ ->
                 rel.inputs().stream().anyMatch(input -> column < input.width() && isPlace(input, column));
         };
     }
@@ -218,6 +223,41 @@ public final class Optimizer {
                         whole(top.input(), onGroups), top.groups(), top.order(), top.offset(), limit, top.ranking()),
                 Lists.filter(filters, filter -> !onGroups.contains(filter)),
                 columns);
+    }
+
+    private Calc sequence(Rel.Sequence sequence, List<Expr> filters, List<Expr> columns) {
+        List<Expr> onGroups = Lists.filter(
+                filters, filter -> Exprs.isTimeless(filter) && Exprs.readsOnly(filter, sequence.groups()::contains));
+        var below = new ArrayList<>(onGroups);
+        var above = new ArrayList<Expr>();
+        int width = sequence.input().width();
+        for (Expr filter : Lists.filter(filters, filter -> !onGroups.contains(filter)))
+            if (sequence.succession() instanceof Succession.Carry carry
+                    && Exprs.readsOnly(filter, column -> column < width))
+                below.add(Exprs.test(Op.OR, Exprs.not(new Expr.Ref(carry.takes(), Type.BOOLEAN)), filter));
+            else above.add(filter);
+        var read = new TreeSet<>(Lists.concat(sequence.groups(), Exprs.used(Lists.concat(above, columns))));
+        sequence.order().forEach(key -> read.add(key.column()));
+        read.addAll(Lists.upTo(
+                switch (sequence.succession()) {
+                    // Every column breaks ties.
+                    case Succession.Lag _ -> width;
+                    case Succession.Carry carry -> carry.to();
+                    case Succession.Sessions _ -> 0;
+                }));
+        List<Integer> kept = List.copyOf(read.headSet(width));
+        var narrowed = new Rel.Sequence(
+                narrowed(sequence.input(), below, kept).orInput(),
+                Lists.map(sequence.groups(), kept::indexOf),
+                Lists.map(
+                        sequence.order(),
+                        key -> new SortKey(kept.indexOf(key.column()), key.descending(), key.nullsFirst())),
+                sequence.succession());
+        List<Integer> given = Lists.concat(kept, Lists.upTo(sequence.width()).subList(width, sequence.width()));
+        return new Calc(
+                narrowed,
+                Lists.map(above, filter -> Exprs.narrow(filter, given)),
+                Lists.map(columns, column -> Exprs.narrow(column, given)));
     }
 
     /** Keeps every column, for those that break ties by all of them. */

@@ -9,6 +9,7 @@ import dev.braid.operators.plan.Match;
 import dev.braid.operators.plan.Operator.JoinKind;
 import dev.braid.operators.plan.Operator.Ranking;
 import dev.braid.operators.plan.SortKey;
+import dev.braid.operators.plan.Succession;
 import dev.braid.sql.script.Position;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -174,6 +175,25 @@ public sealed interface Rel {
         @Override
         public List<Rel> inputs() {
             return List.of(input);
+        }
+    }
+
+    /** As {@link Operator.Sequence}. */
+    record Sequence(Rel input, List<Integer> groups, List<SortKey> order, Succession succession) implements Rel {
+        @Override
+        public List<Type> types() {
+            List<Type> own = input.types();
+            return Lists.concat(own, succession.added(own));
+        }
+
+        @Override
+        public List<Rel> inputs() {
+            return List.of(input);
+        }
+
+        /** Whether it gives rows in later windows than their own. */
+        public boolean holdsRowsBack() {
+            return succession instanceof Succession.Sessions;
         }
     }
 

@@ -30,6 +30,22 @@ public final class RelLineage {
         return !(rel instanceof Rel.Scan) && rel.inputs().stream().allMatch(RelLineage::isLagged);
     }
 
+    /** Whether it has some stream's rows of this second, and no window says how many earlier ones. */
+    public static boolean readsThisSecondAlone(Rel rel) {
+        return switch (rel) {
+            case Rel.Scan _ -> true;
+            case Rel.Span _, Rel.Latest _ -> false;
+            case Rel.Sequence sequence when sequence.holdsRowsBack() -> false;
+            default -> rel.inputs().stream().anyMatch(RelLineage::readsThisSecondAlone);
+        };
+    }
+
+    /** Whether it is a time that lies a fixed number of windows from its row's, as a row's own time and a window's bounds do. */
+    public static boolean movesWithWindows(Rel rel, Expr expr) {
+        return expr.type().equals(Type.TIMESTAMP)
+                && (isRowTime(rel, expr) || offsetMillis(rel, expr).isPresent());
+    }
+
     /** Whether a timestamp always lies in the window of the row that it is computed from. */
     public static boolean isRowTime(Rel rel, Expr time) {
         if (!(time instanceof Expr.Ref(int column, var _))) {
@@ -55,6 +71,8 @@ public final class RelLineage {
                                 && isRowTime(
                                         join.right(),
                                         Exprs.shift(time, -join.left().width()));
+            case Rel.Sequence sequence ->
+                !sequence.holdsRowsBack() && column < sequence.input().width() && isRowTime(sequence.input(), time);
             case Rel.TopN _, Rel.Union _ -> rel.inputs().stream().allMatch(input -> isRowTime(input, time));
         };
     }
@@ -89,6 +107,9 @@ public final class RelLineage {
         if (rel instanceof Rel.Join join && column < join.left().width()) return definition(join.left(), ref);
         if (rel instanceof Rel.Join join && join.givesRightColumns())
             return definition(join.right(), new Expr.Ref(column - join.left().width(), ref.type()));
+        if (rel instanceof Rel.Sequence lag
+                && !lag.holdsRowsBack()
+                && column < lag.input().width()) return definition(lag.input(), ref);
         if (rel instanceof Rel.Union union) {
             Set<Expr> each = Set.copyOf(Lists.map(union.inputs(), input -> definition(input, ref)));
             if (each.size() == 1) return each.iterator().next();
@@ -115,7 +136,7 @@ public final class RelLineage {
                                 && isCoarse(
                                         join.right(),
                                         Exprs.shift(expr, -join.left().width()));
-            case Rel.Span _, Rel.Latest _, Rel.TopN _, Rel.Union _ ->
+            case Rel.Span _, Rel.Latest _, Rel.TopN _, Rel.Sequence _, Rel.Union _ ->
                 rel.inputs().stream().allMatch(input -> column < input.width() && isCoarse(input, expr));
         };
     }

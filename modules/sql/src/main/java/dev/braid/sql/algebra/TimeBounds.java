@@ -3,6 +3,7 @@ package dev.braid.sql.algebra;
 import dev.braid.operators.plan.AggregateCall;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Op;
+import dev.braid.operators.plan.Succession;
 import dev.braid.sql.algebra.RelativeTime.Moment;
 import dev.braid.sql.script.Position;
 import dev.braid.wire.Windows;
@@ -71,6 +72,7 @@ public final class TimeBounds {
                         : Lists.concat(inputs.getFirst(), Lists.map(join.calls(), call -> picked(call, input)));
             }
             case Rel.TopN _ -> input;
+            case Rel.Sequence sequence -> inSequence(sequence, input);
             case Rel.Union _ ->
                 Lists.map(
                         Lists.upTo(rel.width()),
@@ -79,6 +81,30 @@ public final class TimeBounds {
         var all = new ArrayList<>(known);
         while (all.size() < rel.width()) all.add(PossibleTimes.UNKNOWN);
         return all;
+    }
+
+    private static List<PossibleTimes> inSequence(Rel.Sequence sequence, List<PossibleTimes> input) {
+        int history = sequence.succession().historyWindows();
+        return switch (sequence.succession()) {
+            case Succession.Lag lag ->
+                Lists.concat(
+                        input,
+                        List.of(input.get(lag.column())
+                                .map(_ -> Moment.ofRows(new Object())
+                                        .earlier(history == 0 ? Integer.MAX_VALUE : history, 0))));
+            // A table stands behind these rows.
+            case Succession.Carry carry ->
+                Lists.concat(
+                        input,
+                        each(input.subList(carry.from(), carry.to()), moment -> moment.earlier(Integer.MAX_VALUE, 0)));
+            case Succession.Sessions _ ->
+                Lists.concat(
+                        each(input, moment -> moment.earlier(history, 0)),
+                        Lists.map(
+                                Lists.upTo(2),
+                                _ -> PossibleTimes.of(RelativeTime.of(
+                                        Moment.ofRows(new Object()).earlier(history, 0)))));
+        };
     }
 
     private static boolean isJoin(Rel rel) {

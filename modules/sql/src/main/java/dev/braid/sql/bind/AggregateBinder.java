@@ -4,6 +4,7 @@ import dev.braid.frame.Type;
 import dev.braid.operators.plan.AggregateCall;
 import dev.braid.operators.plan.AggregateCall.Kind;
 import dev.braid.operators.plan.Expr;
+import dev.braid.operators.plan.Op;
 import dev.braid.sql.algebra.Exprs;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.sql.algebra.Rel;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Groups a {@code SELECT}'s rows, and finds its keys and aggregates in the expressions that follow. */
 final class AggregateBinder {
+    static final List<String> APPROXIMATE = List.of("APPROX_QUANTILE", "APPROX_PERCENTILE");
     static final Map<String, Kind> KINDS = kinds();
 
     private final ExprBinder ungrouped;
@@ -61,6 +63,7 @@ final class AggregateBinder {
                 Kind.PERCENTILE_DISC,
                 "QUANTILE_CONT",
                 Kind.PERCENTILE_CONT));
+        for (String name : APPROXIMATE) kinds.put(name, Kind.PERCENTILE_DISC);
         return Collections.unmodifiableMap(kinds);
     }
 
@@ -117,7 +120,7 @@ final class AggregateBinder {
         List<SqlNode> operands =
                 Lists.filter(SqlNodes.parts(call), operand -> !(operand instanceof SqlIdentifier id && id.isStar()));
         String fraction = name.equals("MEDIAN") ? "0.5" : null;
-        if (name.startsWith("QUANTILE_")) {
+        if (name.startsWith("QUANTILE_") || APPROXIMATE.contains(name)) {
             fraction = fraction(operands.getLast());
             operands = operands.subList(0, 1);
         }
@@ -128,6 +131,11 @@ final class AggregateBinder {
         boolean distinct = call.getFunctionQuantifier() != null
                 && call.getFunctionQuantifier().getValue() == SqlSelectKeyword.DISTINCT
                 && !List.of(Kind.MIN, Kind.MAX, Kind.ARG_MIN, Kind.ARG_MAX).contains(kind);
+        if (APPROXIMATE.contains(name)) {
+            if (distinct) throw SqlNodes.refuse(call, name + " takes no DISTINCT");
+            Expr exact = Typing.number(args.getFirst(), call);
+            args = List.of(Expr.call(Op.COARSEN, exact.type(), exact));
+        }
         return new AggregateCall(kind, args, distinct, null, fraction, type(kind, args, call));
     }
 

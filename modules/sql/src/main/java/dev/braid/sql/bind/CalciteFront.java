@@ -3,6 +3,7 @@ package dev.braid.sql.bind;
 import dev.braid.frame.Type;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.sql.algebra.TooLargeException;
+import dev.braid.sql.script.AsOfSyntax;
 import dev.braid.sql.script.Position;
 import dev.braid.sql.script.Statement;
 import java.util.List;
@@ -97,9 +98,11 @@ final class CalciteFront {
         String text =
                 "\n".repeat(select.at().line() - 1) + " ".repeat(select.at().column() - 1) + select.text();
         try {
-            SqlNode parsed = SqlParser.create(text, PARSER).parseQuery();
+            AsOfSyntax asOf = AsOfSyntax.of(text);
+            SqlNode parsed = SqlParser.create(asOf.text(), PARSER).parseQuery();
             if (!parsed.isA(SqlKind.QUERY)) throw select.at().refuse("expected a SELECT");
             termsLeft(parsed, MAX_DEPTH, MAX_TERMS);
+            AsOfBinder.mark(parsed, asOf.joins());
             return parsed;
         } catch (SqlParseException e) {
             SqlParserPos pos = e.getPos();

@@ -44,7 +44,7 @@ final class CalciteOperators implements SqlOperatorTable {
 
     CalciteOperators(Namespace names) {
         Functions.BY_NAME.forEach((name, function) -> addScalar(name, function.result()));
-        names.functions().forEach((name, function) -> addScalar(name, function.result()));
+        addScalar(Times.DATE_TRUNC, Type.TIMESTAMP);
         addScalar(JoinBinder.LONGEST_MATCH, Type.BOOLEAN);
         // Calcite's own takes no doubles.
         own.put(
@@ -58,11 +58,18 @@ final class CalciteOperators implements SqlOperatorTable {
                         SqlFunctionCategory.NUMERIC));
         for (String name : List.of("BOOL_AND", "BOOL_OR", "MEDIAN"))
             own.put(name, SqlBasicAggFunction.create(name, SqlKind.OTHER_FUNCTION, ReturnTypes.ARG0, OperandTypes.ANY));
-        for (String name : List.of("QUANTILE_DISC", "QUANTILE_CONT"))
+        for (String name : Lists.concat(List.of("QUANTILE_DISC", "QUANTILE_CONT"), AggregateBinder.APPROXIMATE))
             own.put(
                     name,
                     SqlBasicAggFunction.create(name, SqlKind.OTHER_FUNCTION, ReturnTypes.ARG0, OperandTypes.ANY_ANY));
         WindowBinder.PARAMETERS.forEach((name, parameters) -> own.put(name, new TableFunction(name, parameters)));
+        // Calcite's own takes no RANGE.
+        own.put(
+                OverBinder.LAG,
+                SqlBasicAggFunction.create(
+                        OverBinder.LAG, SqlKind.OTHER_FUNCTION, ReturnTypes.ARG0, OperandTypes.ONE_OR_MORE));
+        own.put(AsOfBinder.MARK.getName(), AsOfBinder.MARK);
+        names.functions().forEach((name, function) -> addScalar(name, function.result()));
     }
 
     /** Without a type, the result is like the first argument. */
@@ -87,7 +94,8 @@ final class CalciteOperators implements SqlOperatorTable {
     void prepare(SqlNode node) {
         if (node instanceof SqlBasicCall call) {
             String name = SqlNodes.name(call);
-            if (name.equals("CONTAINS")) call.setOperator(Objects.requireNonNull(own.get(name)));
+            if (List.of("CONTAINS", Times.DATE_TRUNC, OverBinder.LAG).contains(name))
+                call.setOperator(Objects.requireNonNull(own.get(name)));
             if (name.equals("%")) call.setOperator(Objects.requireNonNull(own.get("MOD")));
             if (SqlNodes.is(call, SqlKind.WITHIN_GROUP)) toQuantile(call);
             if (name.startsWith("PERCENTILE_"))

@@ -11,6 +11,7 @@ import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlOperatorTable;
@@ -18,6 +19,7 @@ import org.apache.calcite.sql.SqlOrderBy;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.util.SqlShuttle;
 import org.apache.calcite.sql.validate.SelectScope;
 import org.apache.calcite.sql.validate.SqlValidatorCatalogReader;
@@ -75,7 +77,18 @@ final class ColumnsFirstValidator extends SqlValidatorImpl {
     @Override
     public RelDataType deriveType(SqlValidatorScope scope, SqlNode node) {
         Budget.spend(STEPS_TO_TYPE);
-        return super.deriveType(scope, node);
+        if (!isDifferenceOfTimes(scope, node)) return super.deriveType(scope, node);
+        // It is a number, and an interval too.
+        RelDataType any = typeFactory.createTypeWithNullability(typeFactory.createSqlType(SqlTypeName.ANY), true);
+        setValidatedNodeType(node, any);
+        return any;
+    }
+
+    private boolean isDifferenceOfTimes(SqlValidatorScope scope, SqlNode node) {
+        return SqlNodes.is(node, SqlKind.MINUS)
+                && getValidatedNodeTypeIfKnown(node) == null
+                && SqlNodes.parts(node).reversed().stream()
+                        .allMatch(part -> deriveType(scope, part).getSqlTypeName() == SqlTypeName.TIMESTAMP);
     }
 
     /** Each column of a star searches those before it for a name of its own. */

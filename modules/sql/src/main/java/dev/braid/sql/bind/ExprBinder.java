@@ -72,6 +72,11 @@ final class ExprBinder {
         return Typing.to(Type.TIMESTAMP, bind(node), node);
     }
 
+    private static SqlIntervalQualifier unit(SqlCall call) {
+        if (call.operand(0) instanceof SqlIntervalQualifier unit) return unit;
+        throw SqlNodes.refuse(call, "write TIMESTAMPDIFF(unit, from, to)");
+    }
+
     private List<Expr> operands(SqlNode call) {
         return Lists.map(SqlNodes.parts(call), this::bind);
     }
@@ -96,7 +101,8 @@ final class ExprBinder {
             case PLUS_PREFIX -> Typing.number(bind(call.operand(0)), call);
             case MINUS_PREFIX -> Arithmetic.negate(bind(call.operand(0)), call);
             case PLUS, MINUS, TIMES, DIVIDE, MOD -> Arithmetic.binary(call, operands(call));
-            case EXTRACT -> Arithmetic.extract(time(call.operand(1)), call.operand(0));
+            case EXTRACT -> Times.extract(time(call.operand(1)), call.operand(0));
+            case TIMESTAMP_DIFF -> Times.between(unit(call), time(call.operand(1)), time(call.operand(2)));
             case TRIM -> trim(call);
             case POSITION ->
                 Functions.call(new Functions.Signature(Op.POSITION, "ss", Type.BIGINT), operands(call), call);
@@ -108,12 +114,15 @@ final class ExprBinder {
     private Expr function(SqlCall call) {
         String name = SqlNodes.name(call).equals("||") ? "CONCAT" : SqlNodes.name(call);
         if (name.equals("FLOOR") && call.getOperandList().getLast() instanceof SqlIntervalQualifier unit)
-            return Arithmetic.floor(time(call.operand(0)), unit);
+            return Times.floor(time(call.operand(0)), unit);
         if (call.getFunctionQuantifier() != null)
             throw SqlNodes.refuse(call, "only an aggregate takes DISTINCT or ALL");
+        // A stored function keeps its name when a release adds one like it.
+        if (names.functions().get(name) instanceof JavaFunction java) return Functions.call(java, operands(call), call);
         if (Functions.BY_NAME.get(name) instanceof Functions.Signature builtIn)
             return Functions.call(builtIn, operands(call), call);
-        if (names.functions().get(name) instanceof JavaFunction java) return Functions.call(java, operands(call), call);
+        if (name.equals(Times.DATE_TRUNC) && call.operandCount() == 2)
+            return Times.truncate(bind(call.operand(0)), time(call.operand(1)), call);
         if (name.equals(JoinBinder.LONGEST_MATCH))
             throw SqlNodes.refuse(call, name + " must stand in a join's ON, alone or joined to the rest by AND");
         Functions.checkDeterministic(name, call);

@@ -70,6 +70,9 @@ final class Functions {
         named.accept("SPLIT_PART", new Signature(Op.SPLIT_PART, "ssi", Type.VARCHAR));
         named.accept("STARTS_WITH", new Signature(Op.STARTS_WITH, "ss", Type.BOOLEAN));
         named.accept("ENDS_WITH", new Signature(Op.ENDS_WITH, "ss", Type.BOOLEAN));
+        named.accept("REGEXP_MATCHES REGEXP_LIKE", new Signature(Op.REGEXP_MATCHES, "ss", Type.BOOLEAN));
+        named.accept("REGEXP_EXTRACT", new Signature(Op.REGEXP_EXTRACT, "ss|i", Type.VARCHAR));
+        named.accept("REGEXP_REPLACE", new Signature(Op.REGEXP_REPLACE, "sss|s", Type.VARCHAR));
         named.accept("PREFIX", new Signature(Op.PREFIX, "aii", Type.CIDR));
         named.accept("CONTAINS", new Signature(Op.CONTAINS, "aa", Type.BOOLEAN));
         named.accept("FAMILY", new Signature(Op.FAMILY, "a", Type.BIGINT));
@@ -86,8 +89,10 @@ final class Functions {
                 || SPECIAL.contains(upper)
                 || NOT_DETERMINISTIC.contains(upper)
                 || AggregateBinder.KINDS.containsKey(upper)
-                || RankBinder.RANKINGS.containsKey(upper)
+                || OverBinder.RANKINGS.containsKey(upper)
                 || WindowBinder.PARAMETERS.containsKey(upper)
+                || upper.equals(Times.DATE_TRUNC)
+                || upper.equals(OverBinder.LAG)
                 || upper.equals(JoinBinder.LONGEST_MATCH);
     }
 
@@ -101,6 +106,7 @@ final class Functions {
 
     static Expr call(Signature function, List<Expr> given, SqlCall where) {
         List<Expr> args = arguments(function.parameters(), given, where);
+        Patterns.check(function.op(), args, where);
         Type result =
                 function.result() != null ? function.result() : args.getFirst().type();
         if (result.kind() != Type.Kind.DECIMAL || function.op() == Op.ABS)

@@ -50,6 +50,13 @@ final class JoinBinder {
         if (join.isNatural()) throw at.refuse("NATURAL JOIN is not supported; name the columns with USING or ON");
         Scope both = Scope.pair(left, right, at);
         var exprs = ExprBinder.plain(names, both);
+        if (AsOfBinder.conditionOf(join) instanceof SqlNode condition) {
+            both.become(new AsOfBinder(
+                            left.rel(), right.rel(), Lists.map(SqlNodes.conjuncts(condition), exprs::condition), at)
+                    .bind(kind));
+            Costs.checkSize(both.rel());
+            return both;
+        }
         var conditions = new ArrayList<Expr>();
         Match.Containment longest = null;
         if (join.getConditionType() == JoinConditionType.USING)

@@ -36,7 +36,7 @@ final class SelectBinder {
     private final List<Ordering> order;
     private final List<SqlNode> uses;
     private final boolean grouped;
-    private final RankBinder ranks = new RankBinder();
+    private final OverBinder overs = new OverBinder();
     private @Nullable AggregateBinder groups;
     private final Scope input;
     private Scope scope;
@@ -86,7 +86,7 @@ final class SelectBinder {
             throw SqlNodes.refuse(
                     order.getFirst().value(), "with DISTINCT, ORDER BY takes only selected columns; name them");
         List<Expr> qualify = Lists.map(SqlNodes.conjuncts(select.getQualify()), exprs::condition);
-        Rel rel = ranks.apply(new Calc(scope.rel(), qualify, List.copyOf(columns)));
+        Rel rel = overs.apply(new Calc(scope.rel(), qualify, List.copyOf(columns)));
         if (select.isDistinct()) rel = new Rel.Aggregate(rel, rel.columnRefs(), List.of());
         return new Relation(limit(rel, sortKeys), columnNames, sortKeys);
     }
@@ -110,7 +110,7 @@ final class SelectBinder {
     }
 
     private @Nullable Expr special(SqlNode node) {
-        if (SqlNodes.is(node, SqlKind.OVER)) return ranks.placeholder((SqlCall) node, exprs());
+        if (SqlNodes.is(node, SqlKind.OVER)) return overs.placeholder((SqlCall) node, exprs(), scope.rel());
         if (SqlNodes.isQuery(node)) return new Subqueries(names, scope).value(node);
         if (SqlNodes.is(node, SqlKind.EXISTS)) return new Subqueries(names, scope).exists(SqlNodes.first(node));
         return groups == null ? null : groups.column(node);

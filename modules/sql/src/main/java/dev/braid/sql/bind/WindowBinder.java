@@ -3,6 +3,8 @@ package dev.braid.sql.bind;
 import dev.braid.frame.Type;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Op;
+import dev.braid.operators.plan.SortKey;
+import dev.braid.operators.plan.Succession;
 import dev.braid.sql.algebra.Costs;
 import dev.braid.sql.algebra.Exprs;
 import dev.braid.sql.algebra.Lists;
@@ -26,6 +28,7 @@ final class WindowBinder {
     record Parameters(List<String> names, int required, String usage) {}
 
     static final String LATEST = "LATEST";
+    private static final String SESSION = "SESSION";
     static final List<String> BOUNDS = List.of("window_start", "window_end");
     static final Map<String, Parameters> PARAMETERS = Map.of(
             "TUMBLE",
@@ -38,6 +41,11 @@ final class WindowBinder {
                     "(TABLE t, DESCRIPTOR(ts), slide, size [, offset])"),
             "LAGGED",
             new Parameters(List.of("DATA", "TIMECOL", "SIZE", "DELAY"), 3, "(TABLE t, DESCRIPTOR(ts), size [, delay])"),
+            SESSION,
+            new Parameters(
+                    List.of("DATA", "TIMECOL", "KEY", "GAP", "LONGEST"),
+                    3,
+                    "(TABLE t, DESCRIPTOR(ts), [DESCRIPTOR(key, ...),] gap, greatest length)"),
             LATEST,
             new Parameters(List.of("DATA", "TIMECOL", "KEY"), 3, "(TABLE t, DESCRIPTOR(ts), DESCRIPTOR(key, ...))"));
 
@@ -52,11 +60,14 @@ final class WindowBinder {
         if (parameters == null) throw SqlNodes.unsupported(call);
         usage = "write " + SqlNodes.name(call) + parameters.usage();
         List<SqlNode> given = SqlNodes.parts(call);
+        boolean keyless = SqlNodes.name(call).equals(SESSION) && !SqlNodes.is(given.get(2), SqlKind.DESCRIPTOR);
+        List<String> places = Lists.filter(parameters.names(), name -> !(keyless && name.equals("KEY")));
         for (int i = 0; i < given.size(); i++)
             if (SqlNodes.is(given.get(i), SqlKind.ARGUMENT_ASSIGNMENT)) {
                 List<SqlNode> valueAndName = SqlNodes.parts(given.get(i));
                 arguments.put(valueAndName.get(1).toString().toUpperCase(Locale.ROOT), valueAndName.get(0));
-            } else arguments.put(parameters.names().get(i), given.get(i));
+            } else if (i < places.size()) arguments.put(places.get(i), given.get(i));
+            else throw SqlNodes.refuse(call, usage);
         input = QueryBinder.query(argument("DATA"), names).unordered();
     }
 
@@ -71,10 +82,26 @@ final class WindowBinder {
         for (String name : input.names())
             if (BOUNDS.contains(name.toLowerCase(Locale.ROOT)))
                 throw SqlNodes.refuse(call, "these rows already have a column " + name + "; give it another name");
+        if (SqlNodes.name(call).equals(SESSION)) return sessions(time.getFirst());
         int size = length("SIZE");
         if (SqlNodes.name(call).equals("LAGGED"))
             return window(size, arguments.containsKey("DELAY") ? length("DELAY") : 1, 1);
         return window(size, 0, SqlNodes.name(call).equals("HOP") ? length("SLIDE") : size);
+    }
+
+    private Relation sessions(int time) {
+        var sessions = new Succession.Sessions(length("GAP"), length("LONGEST"));
+        if (sessions.longestWindows() <= sessions.gapWindows())
+            throw SqlNodes.refuse(argument("LONGEST"), "a session's greatest length must be more than its gap");
+        if (sessions.historyWindows() > Costs.MAX_WINDOW_SECONDS)
+            throw SqlNodes.refuse(
+                    argument("LONGEST"),
+                    "sessions look back twice their greatest length and a gap, which may be " + Costs.MAX_WINDOW_SECONDS
+                            + " seconds at most");
+        List<Integer> keys = arguments.containsKey("KEY") ? columns("KEY") : List.of();
+        return new Relation(
+                new Rel.Sequence(input.rel(), keys, List.of(new SortKey(time, false, false)), sessions),
+                Lists.concat(input.names(), BOUNDS));
     }
 
     /** The {@code size} seconds that end {@code delay} before this one does, if such a window ends then. */

@@ -27,10 +27,10 @@ public final class Misreadings {
         checkSlashes(script, token, next);
         if (token.kind() == SqlToken.Kind.WORD && Character.isDigit(token.text().charAt(0))) checkNumber(script, token);
         if (next.is("JOIN")
-                && Stream.of("ANTI", "SEMI", "ASOF", "POSITIONAL").anyMatch(token::is)
+                && Stream.of("ANTI", "SEMI", "POSITIONAL").anyMatch(token::is)
                 && Stream.of("AS", "FROM", "JOIN", ",", ".", "=").noneMatch(before::is))
             throw token.at()
-                    .refuse(token.text() + " JOIN is not supported; use EXISTS, NOT EXISTS or LATEST, "
+                    .refuse(token.text() + " JOIN is not supported; use EXISTS or NOT EXISTS, "
                             + "or write AS before a table's name");
     }
 

@@ -63,6 +63,7 @@ final class Distributor {
             case Rel.Join join -> join(join);
             case Rel.Latest latest -> latest(latest);
             case Rel.TopN top -> topN(top);
+            case Rel.Sequence sequence -> sequence(sequence);
             case Rel.Union union -> union(Lists.map(union.inputs(), this::place));
         };
     }
@@ -112,6 +113,12 @@ final class Distributor {
         if (step.scope() == Scope.SITE) step = step.movedTo(aboveSites()).then(merge);
         if (step.scope() != step.meetingPlace(keys))
             step = step.movedTo(Scope.GLOBAL).then(merge);
+        // A sequence works on every row, so an aggregate by other keys must not keep its stage in one piece.
+        if (step.scope() == Scope.GLOBAL
+                && !broadcast
+                && hasSequence(step)
+                && Slicing.of(step.then(new Operator.Finish(0))).isEmpty())
+            step = inOwnStage(step).then(merge);
         if (aggregate.oldest() > 0) step = span(step, aggregate.oldest(), aggregate.newest());
         return step.then(new Operator.Finish(0), aggregate.width());
     }
@@ -135,6 +142,15 @@ final class Distributor {
                 union.width(),
                 scope == Scope.GLOBAL ? Map.of() : union.origins(),
                 null);
+    }
+
+    private PlanStep sequence(Rel.Sequence sequence) {
+        PlanStep input = place(sequence.input());
+        Scope scope = broadcast ? Scope.GLOBAL : input.meetingPlace(sequence.groups());
+        return (input.isUnionOfSites() ? gathered(input, scope) : input.movedTo(scope))
+                .then(
+                        new Operator.Sequence(0, sequence.groups(), sequence.order(), sequence.succession()),
+                        sequence.width());
     }
 
     private PlanStep topN(Rel.TopN top) {
@@ -229,6 +245,7 @@ final class Distributor {
         if (step.scope() != Scope.GLOBAL || step.isEdge() || step.isConstant() || ofWinners.contains(step))
             return false;
         return step.operator() instanceof Operator.Slide
+                || step.operator() instanceof Operator.Sequence
                 || step.operator() instanceof Operator.Join
                 || step.operator() instanceof Operator.JoinAggregate
                 || (step.operator() instanceof Operator.Aggregate && step.width() > 0)
@@ -236,6 +253,11 @@ final class Distributor {
                 || (step.operator() instanceof Operator.TopN top
                         && !top.groups().isEmpty())
                 || step.inputs().stream().anyMatch(this::isCostly);
+    }
+
+    private static boolean hasSequence(PlanStep step) {
+        return (step.operator() instanceof Operator.Sequence && !step.isConstant())
+                || (!step.isEdge() && step.inputs().stream().anyMatch(Distributor::hasSequence));
     }
 
     private static PlanStep inOwnStage(PlanStep step) {

@@ -67,7 +67,7 @@ final class ProgramWriter {
         if (step.isEdge()) return 0;
         if (step.operator() instanceof Operator.Latest) return isKeptAtSites(step) ? 0 : Stage.UNBOUNDED;
         long below = step.inputs().stream().mapToInt(this::history).max().orElse(0);
-        long own = step.operator() instanceof Operator.Slide slide ? slide.oldest() - lagBelow(step) : 0;
+        int own = step.operator().historyWindows() - lagBelow(step);
         return (int) Math.min(Stage.UNBOUNDED, below + own);
     }
 

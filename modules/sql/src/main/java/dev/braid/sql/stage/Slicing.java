@@ -173,6 +173,7 @@ final class Slicing {
             case Operator.Finish _ -> column < step.input().width() ? column : -1;
             case Operator.Latest latest -> latest.keys().contains(column) ? column : -1;
             case Operator.TopN top -> top.groups().contains(column) ? column : -1;
+            case Operator.Sequence sequence -> sequence.groups().contains(column) ? column : -1;
             case Operator.Filter _, Operator.Slide _, Operator.Union _ -> column;
             default -> -1;
         };
