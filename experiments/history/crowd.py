@@ -3,7 +3,7 @@
 import collections, concurrent.futures, glob, json, os, re, sys, time, urllib.request
 
 directory = sys.argv[1]
-token = json.load(open(directory + "/tokens.json"))["admin"]
+token = json.load(open(directory + "/tokens.json"))["read"]
 address = re.search(r'http"?: *"?([\d.:]+)', open(directory + "/cluster.yaml").read())[1]
 nodes = [os.path.dirname(p) for p in glob.glob("/proc/[0-9]*/cmdline") if os.path.exists(p) and re.search(f"\0node\0.*{directory}", open(p).read())]
 

@@ -96,6 +96,8 @@ def scenario(c):
         need(eventually(lambda: c.braid("ok-to-stop", mate).returncode == 0, 200), node + " did not settle")
     whole = all(eventually(lambda: ask(c, node) == (200, 200), 60) for node in c.nodes)
     say(dict(outcomes))
+    first = c.seen[STEADY, "q"][0]["window"]
+    need(c.call(STEADY, f"/v1/streams/measurements/batches?from={first}&to={first}")[0] == 410, "the logs have not begun to expire")
     raise Verdict(int(bool(wrong) or not whole), f"{len(wrong)} wrong answers {wrong[:2]}; every node answers in the end: {whole}")
 
 

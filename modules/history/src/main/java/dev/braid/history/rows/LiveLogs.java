@@ -42,6 +42,9 @@ public record LiveLogs(
     private static final int MOST_WINDOWS_IN_A_READ = 64;
     private static final long MOST_BYTES_IN_A_READ = 2 << 20;
 
+    /** Even a window with no rows of the stream costs the loop a look at all of the trio's batches. */
+    private static final long MOST_NANOS_IN_A_READ = 2_000_000;
+
     /** Of the trios that are ready here. It waits for the loop. */
     public Map<Shelf, RowPast> pasts() throws IOException, InterruptedException {
         return OnLoop.await(loop, reply -> reply.complete(look()));
@@ -50,7 +53,7 @@ public record LiveLogs(
     /** Some first windows of a span. None if the log doesn't have the very first. It may have to wait for a peer. */
     CompletableFuture<List<SealedLog.SealedWindow>> read(RowPast past, Span span) {
         var reply = new CompletableFuture<List<SealedLog.SealedWindow>>();
-        loop.execute(() -> readOn(past, span, new ArrayList<>(), 0, reply));
+        loop.execute(() -> readOn(past, span, new ArrayList<>(), 0, System.nanoTime(), reply));
         return reply;
     }
 
@@ -59,9 +62,12 @@ public record LiveLogs(
             Span left,
             List<SealedLog.SealedWindow> windows,
             long bytes,
+            long sinceNanos,
             CompletableFuture<List<SealedLog.SealedWindow>> reply) {
         SealedLog sealed = log.apply(past.trio().name());
-        boolean isFull = windows.size() == MOST_WINDOWS_IN_A_READ || bytes >= MOST_BYTES_IN_A_READ;
+        boolean isFull = windows.size() == MOST_WINDOWS_IN_A_READ
+                || bytes >= MOST_BYTES_IN_A_READ
+                || (!windows.isEmpty() && System.nanoTime() - sinceNanos > MOST_NANOS_IN_A_READ);
         if (sealed == null || isFull || !left.before(sealed.sealedBefore()).hasWindows()) {
             reply.complete(windows);
             return;
@@ -76,7 +82,7 @@ public record LiveLogs(
                                     window.arrivals().stream().map(LateRows::batch))
                             .mapToLong(Batch::size)
                             .sum();
-                    readOn(past, left.since(window.window() + 1), windows, bytes + more, reply);
+                    readOn(past, left.since(window.window() + 1), windows, bytes + more, sinceNanos, reply);
                 },
                 () -> reply.complete(windows));
     }

@@ -67,6 +67,12 @@ public final class RowKeeper {
     /** Those that this node keeps, and whether it has caught up once since it began to. */
     private final Map<Shelf, Boolean> caughtUp = new ConcurrentHashMap<>();
 
+    /** By trio, the window before which its log last wanted to drop everything. */
+    private final Map<String, Long> wishes = new ConcurrentHashMap<>();
+
+    /** Without it the logs must go on expiring, or the full disk would stop live windows. Another member may have room. */
+    private volatile boolean hasRoom = true;
+
     private volatile List<Trio> trios = List.of();
     private boolean isSaving;
     private boolean isTidying;
@@ -145,6 +151,8 @@ public final class RowKeeper {
     }
 
     private long neededFrom(String trio, long wish) {
+        wishes.put(trio, wish);
+        if (!hasRoom) return wish;
         long from = wish;
         for (var each : safeBefore.entrySet())
             if (trio.equals(each.getKey().trio())) from = Math.min(from, each.getValue());
@@ -153,35 +161,34 @@ public final class RowKeeper {
 
     private @Nullable String save(RowPast past) throws IOException, InterruptedException {
         if (!(safeBefore.get(past.shelf()) instanceof Long safe)) return null;
-        if (!archives.hasRoom()) {
-            // The log must go on expiring, or the full disk would stop live windows. Another member may have room.
-            noteSafeBefore(past, past.kept().to() - past.keepWindows());
+        hasRoom = archives.hasRoom();
+        if (!hasRoom) {
             writerOf(past.shelf()).finishIfIdleFor(Duration.ZERO);
             return NO_ROOM;
         }
         if (isKeeper(past.trio())) {
             copyForATurn(past, past.inLog());
             noteSafeBefore(past, firstLacking(past, past.inLog()));
-        } else
-            noteSafeBefore(
-                    past,
-                    standIn(
-                            past,
-                            past.inLog()
-                                    .since(safe)
-                                    .before(past.blockStart(past.kept().to() - STANDBY_WINDOWS))));
+        } else noteSafeBefore(past, standIn(past, past.inLog().since(safe)));
         return null;
     }
 
     /** Writes what a keeper lacks of a span, and returns how far two copies are now known to reach. */
-    private long standIn(RowPast past, Span due) throws IOException, InterruptedException {
+    private long standIn(RowPast past, Span unsafe) throws IOException, InterruptedException {
+        Span due = unsafe.before(past.blockStart(unsafe.to() - STANDBY_WINDOWS));
         for (Span unsure : archives.of(past.shelf()).lacking(due))
             for (NodeId keeper : RowPast.keepersOf(past.trio()))
                 for (Span gap : peers.lackingAt(keeper, past.shelf(), unsure)) {
                     if (!copyForATurn(past, gap)) return unsure.from();
                     writerOf(past.shelf()).finishIfIdleFor(Duration.ZERO);
                 }
-        return Math.max(due.from(), due.to());
+        // A log with a size limit may not last a block. It is a busy one, so its keepers finish files sooner.
+        long safe = Math.max(due.from(), due.to());
+        var pressing = new Span(safe, wishes.getOrDefault(past.trio().name(), 0L));
+        for (NodeId keeper : RowPast.keepersOf(past.trio()))
+            if (pressing.hasWindows())
+                for (Span gap : peers.lackingAt(keeper, past.shelf(), pressing)) pressing = pressing.before(gap.from());
+        return Math.max(safe, pressing.to());
     }
 
     /** False if there is more to do. */
