@@ -19,6 +19,11 @@ export function draft() {
   return sessionStorage.getItem(CURRENT) ?? EXAMPLE;
 }
 
+/** In the place of the example. @param {string} sql */
+export function suggestDraft(sql) {
+  if (draft() === EXAMPLE) setDraft(sql);
+}
+
 /** @param {string} sql */
 export function setDraft(sql) {
   sessionStorage.setItem(CURRENT, sql);

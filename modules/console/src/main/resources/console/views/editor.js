@@ -1,5 +1,13 @@
 import { messageOf, Refusal } from '../data/cluster.js';
-import { draft, draftsSetAside, markSaved, openDraft, setDraft, withItsComments } from '../data/drafts.js';
+import {
+  draft,
+  draftsSetAside,
+  markSaved,
+  openDraft,
+  setDraft,
+  suggestDraft,
+  withItsComments,
+} from '../data/drafts.js';
 import { isQuestion } from '../data/questions.js';
 import { html, live, nothing } from '../libraries.js';
 import { answerCard } from './answer.js';
@@ -45,6 +53,8 @@ export function edit(app, query) {
 
 /** @param {App} app */
 export function editorView(app) {
+  if (app.cluster.isTenant && app.queries?.[0])
+    suggestDraft(`SELECT * FROM ${app.queries[0].name}\nORDER BY window_time DESC\nLIMIT 100`);
   const sql = draft();
   const asks = isQuestion(sql);
   const allowed = asks || app.cluster.mayWriteQueries;
@@ -92,7 +102,7 @@ export function editorView(app) {
 function hint(asks, allowed) {
   if (asks) return 'A one-off question about the past. Ctrl+Enter asks it.';
   if (allowed) return 'Checked as you type. Ctrl+Enter runs it. A bare SELECT asks about the past.';
-  return 'Scripts need the role analyst. A bare SELECT asks about the past.';
+  return 'Scripts need the role analyst, with no tenant. A bare SELECT asks about the past.';
 }
 
 /** @param {App} app @param {{sql: string, turn: number} | undefined} question */
@@ -213,15 +223,16 @@ function plan(query) {
 /** @param {App} app */
 function streams(app) {
   /** @type {Stream[]} */
-  const declared = app.page('streams', 30).value?.streams ?? [];
+  const declared = (app.cluster.isTenant ? app.queries : app.page('streams', 30).value?.streams) ?? [];
+  const [title, implicit] = app.cluster.isTenant ? ['Queries', 'window_time'] : ['Streams', 'source, site and region'];
   return html`
     <aside class="card streams">
-      <header><h2>Streams</h2></header>
+      <header><h2>${title}</h2></header>
       ${declared.map(
         (stream) => html`
           <h3>${stream.name}</h3>
           <dl>${stream.columns.map((column) => html`<dt>${column.name}</dt><dd>${column.type}</dd>`)}</dl>`,
       )}
-      <p class="hint foot">${declared.length ? 'Each also has source, site and region.' : 'None yet.'}</p>
+      <p class="hint foot">${declared.length ? `Each also has ${implicit}.` : 'None yet.'}</p>
     </aside>`;
 }

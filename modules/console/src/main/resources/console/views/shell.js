@@ -14,7 +14,7 @@ const VIEWS = [
   { name: '', title: 'Anomalies', draw: anomaliesView },
   { name: 'queries', title: 'Queries', draw: queriesView, forTenants: true },
   { name: 'network', title: 'Network', draw: networkView },
-  { name: 'sql', title: 'SQL', draw: editorView },
+  { name: 'sql', title: 'SQL', draw: editorView, forTenants: true },
 ];
 
 /** The first is the home. @param {App} app */

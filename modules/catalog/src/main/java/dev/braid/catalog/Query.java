@@ -143,7 +143,12 @@ public record Query(
     public Query succeeding(Query earlier, long readableFrom) {
         long retention = earlier.plan.options().retentionWindows();
         long keptFrom = retention == 0 ? Math.min(readableFrom, firstWindow) : firstWindow - retention;
-        return with(earlier.priority).with(earlier.lineage.keptFrom(keptFrom));
+        Lineage past = earlier.lineage.keptFrom(keptFrom);
+        return with(earlier.priority)
+                .with(
+                        Objects.equals(tenantColumn(), earlier.tenantColumn())
+                                ? past
+                                : past.withTenantsFrom(firstWindow));
     }
 
     public TableUse tableAt(int stage, int operator) {

@@ -73,6 +73,19 @@ class HistoryTest {
             assertThat(node.post("select", "SELECT DISTINCT source, late FROM measurements ORDER BY 1")
                             .body())
                     .contains("[{\"source\":\"p\",\"late\":false},{\"source\":\"q\",\"late\":true}]");
+
+            // A site's only probe falls silent, so it seals no more. The past is answered until a late row is waiting.
+            String earlier = "SELECT count(*) FROM measurements WHERE late AND ts < now() - INTERVAL '30 s'";
+            long now = System.currentTimeMillis();
+            node.post(
+                    "streams/measurements/batches",
+                    "{\"source\":\"dies\",\"from\":%d,\"until\":%d,\"rows\":[]}".formatted(now, now + 2000));
+            Thread.sleep(4000);
+            assertThat(node.post("select", earlier).body()).contains("[{\"count\":1}]");
+            node.post(
+                    "streams/measurements/batches",
+                    "{\"source\":\"r\",\"rows\":[{\"ts\":%d,\"target\":\"::1\"}]}".formatted(past));
+            assertThat(node.post("select", earlier).body()).containsAnyOf("late rows wait", "[{\"count\":2}]");
         }
     }
 }

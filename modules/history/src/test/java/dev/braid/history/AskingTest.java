@@ -7,6 +7,7 @@ import static dev.braid.history.TestCluster.version;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.catalog.Query;
 import dev.braid.frame.Net;
 import dev.braid.frame.NetText;
 import dev.braid.history.ask.Asker;
@@ -153,6 +154,25 @@ class AskingTest {
         assertThat(cluster.ask("a", "SELECT count(*) FROM pings WHERE note::INT = 5", seven))
                 .containsExactly("4");
         assertThat(cluster.ask("a", "SELECT count(*) FROM pings")).containsExactly("8");
+    }
+
+    @Test
+    void aTenantSeesNothingFromBeforeItsColumnSaidWhoseRowsWere() throws Exception {
+        String columns = "who VARCHAR, other VARCHAR";
+        var kept = new QueryOptions(QueryOptions.RegionalFeeds.OFF, 0, 0, MONTH);
+        Query first = version(1, columns, START, kept.withTenantColumn("who"));
+        Query second =
+                version(2, columns, START + 60, kept.withTenantColumn("other")).succeeding(first, 0);
+        cluster.rows = _ -> "[{\"who\":\"c8\",\"other\":\"c7\"}]";
+        cluster.versions(first);
+        cluster.next = START + 60;
+        cluster.start("a");
+        await(() -> directory.resolve("a/spool/pings").toFile().list() instanceof String[] files && files.length > 0);
+        cluster.versions(second);
+        cluster.next = START + 63;
+        assertThat(cluster.ask("a", "SELECT count(*) FROM pings")).containsExactly("63");
+        assertThat(cluster.ask("a", "SELECT count(*) FROM pings", new Asker("c7")))
+                .containsExactly("3");
     }
 
     @Test

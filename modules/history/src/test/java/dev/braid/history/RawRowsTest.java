@@ -45,6 +45,7 @@ class RawRowsTest {
         SELECT d, round(geomean(d + 1), 6), round(wavg(d, 2) * count(*)) FROM s GROUP BY d ORDER BY d
         SELECT hash(string_agg(note, ',' ORDER BY price, note)) FROM s WHERE late
         SELECT DISTINCT source, d > 4 FROM s ORDER BY 1, 2
+            SELECT d AS n, count(*) FROM s GROUP BY d, n % 5 HAVING n % 5 > 1 ORDER BY 1, 2
         SELECT price AS n, target FROM s ORDER BY n DESC NULLS LAST LIMIT 5 OFFSET 2
         SELECT price FROM s ORDER BY 1 DESC LIMIT 2
         SELECT count(*) FROM (SELECT * FROM s LIMIT 7)

@@ -62,6 +62,11 @@ public interface Ingest extends IngestCondition {
     @Nullable
     SealedLog sealedLog(String trio);
 
+    /** Replies false only if every late batch of a stream that has a receipt from a trio has also arrived in a sealed window. */
+    default void mayAwaitArrivals(String trio, String stream, Consumer<Boolean> reply) {
+        reply.accept(true);
+    }
+
     /** Whether every trio here has merged with its peers since this start. */
     boolean ready();
 

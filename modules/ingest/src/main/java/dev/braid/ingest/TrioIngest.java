@@ -180,6 +180,13 @@ public final class TrioIngest implements Ingest {
     }
 
     @Override
+    public void mayAwaitArrivals(String trio, String stream, Consumer<Boolean> reply) {
+        if (members.get(trio) instanceof TrioMember member && member.recovery.isReady())
+            member.exports.mayAwaitArrivals(stream, reply);
+        else reply.accept(true);
+    }
+
+    @Override
     public @Nullable SealedLog sealedLog(String trio) {
         TrioMember member = members.get(trio);
         return member == null ? null : member.sealed;

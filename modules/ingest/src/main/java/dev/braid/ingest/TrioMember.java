@@ -122,7 +122,7 @@ final class TrioMember implements Peer.Handler {
     private final Receipts receipts;
     final Intake intake;
     private final Stamper stamper;
-    private final Exports exports;
+    final Exports exports;
     final PageServer pages;
     final Retention retention;
     private final Scrubber scrubber;

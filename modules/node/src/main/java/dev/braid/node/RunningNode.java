@@ -208,6 +208,7 @@ public final class RunningNode implements AutoCloseable {
                 trio -> control.isCurrent()
                         && member.ingest().trios().stream()
                                 .anyMatch(state -> state.trio().equals(trio) && state.ready()),
+                member.ingest()::mayAwaitArrivals,
                 loop::wallMillis,
                 Niceness::lowerThisThread);
         var started = new History(

@@ -91,6 +91,10 @@ class CustomerTest {
                 tab.await("table.rows");
                 assertThat(tab.page.locator("body").innerText())
                         .doesNotContain("secret", "anomalies", "Network", "Drop");
+                tab.visit("SQL");
+                tab.press("Run");
+                tab.await(".answer table.rows");
+                assertThat(tab.page.content()).doesNotContain("secret");
                 assertThat(refused).isEmpty();
                 assertThat(tab.faults).isEmpty();
             }

@@ -58,6 +58,7 @@ public final class QueryCodec {
         out.bool(false).bool(false).list(query.tables(), TableCodec::write);
         out.varint(query.lineage().firstVersion()).varint(query.lineage().fromWindow());
         out.varint(query.lineage().recomputedBefore()).varint(query.lineage().doubtedBefore());
+        out.varint(query.lineage().tenantsFromWindow());
     }
 
     /** The reader must end where the query does. Fields added since 0.2 follow the base, while bytes remain. */
@@ -75,7 +76,7 @@ public final class QueryCodec {
         query = query.withTables(in.remaining() == 0 ? former.of(query) : Fields.readList(in, TableCodec::read));
         return in.remaining() == 0
                 ? query
-                : query.with(new Lineage(in.varint(), in.varint(), in.varint(), in.varint()));
+                : query.with(new Lineage(in.varint(), in.varint(), in.varint(), in.varint(), in.varint()));
     }
 
     /** The fields that 0.2 wrote. */

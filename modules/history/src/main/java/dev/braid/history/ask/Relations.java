@@ -126,14 +126,15 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
             saving.run();
             spooler.save(past, view.keepWindows());
         }
-        Span reach = wish.wanted == Questions.Wanted.ROWS ? past.kept().within(bounds) : Span.NEVER;
+        Span kept = wish.asker.isTenant() ? past.keptForTenants() : past.kept();
+        Span reach = wish.wanted == Questions.Wanted.ROWS ? kept.within(bounds) : Span.NEVER;
         Archive archive = archives.of(past.name());
         // One piece of each shape, since earlier versions' columns can be named whatever the time.
         var shapes = new HashSet<Integer>();
         var pieces = new ArrayList<>(archive.linkInto(
                 scratch.directory(),
                 piece -> past.isValid(piece)
-                        && piece.span().overlaps(past.kept())
+                        && piece.span().overlaps(kept)
                         && (shapes.add(piece.shape()) || piece.span().overlaps(reach))));
         long bytes = 0;
         for (Span lacking : gapsOf(reach, pieces).reversed())

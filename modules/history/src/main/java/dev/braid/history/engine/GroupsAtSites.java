@@ -45,6 +45,7 @@ final class GroupsAtSites {
             if (Clauses.hasClass(select.path(field), "SUBQUERY", "LAMBDA", "POSITIONAL_REFERENCE")) return null;
         for (JsonNode key : keys()) if (Clauses.hasClass(key, "COLUMN_REF") || !clauses.isOfOneRow(key)) addKey(key);
         if (keyNames.isEmpty() && !hasAggregates()) return null;
+        for (String field : List.of("having", "qualify")) if (namesAliasOrColumn(select.path(field))) return null;
         Map<JsonNode, String> ownKeys = Map.copyOf(keyNames);
         select.set("group_expressions", overGroups(select.path("group_expressions"), ownKeys));
         for (String field : AFTER_GROUPING) select.set(field, overGroups(select.path(field), ownKeys));
@@ -59,6 +60,17 @@ final class GroupsAtSites {
                 .mapToObj(Integer::toString)
                 .collect(Collectors.joining(", "));
         return items + clauses.source() + " GROUP BY " + (places.isEmpty() ? "()" : places) + " HAVING count(*) > 0";
+    }
+
+    /** Whether a name outside the aggregates could be either. DuckDB's choice depends on the clause. */
+    private boolean namesAliasOrColumn(JsonNode node) {
+        if (clauses.columnOf(node) != null)
+            return isPartOfAKey(node) && !plain(clauses.itemFor(node)).equals(plain(node));
+        return !clauses.isAggregate(node) && node.valueStream().anyMatch(this::namesAliasOrColumn);
+    }
+
+    private boolean isPartOfAKey(JsonNode column) {
+        return keyNames.keySet().stream().anyMatch(key -> Clauses.has(key, plain(column)::equals));
     }
 
     private boolean hasAggregates() {

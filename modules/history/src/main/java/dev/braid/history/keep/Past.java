@@ -10,6 +10,7 @@ import dev.braid.history.store.Shelf;
 import dev.braid.history.store.Span;
 import dev.braid.results.ResultFeed;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -54,6 +55,15 @@ public record Past(List<Query> versions, long firstVersion, Span kept, long read
 
     public String name() {
         return newest().name();
+    }
+
+    /** The windows in which the newest version's tenant column says whose each row is. */
+    public Span keptForTenants() {
+        Span span = kept.since(newest().lineage().tenantsFromWindow());
+        for (Query version : versions)
+            if (!Objects.equals(version.tenantColumn(), newest().tenantColumn()))
+                span = span.since(Math.min(version.endWindow(), kept.to()));
+        return span;
     }
 
     public long retentionWindows() {

@@ -10,6 +10,7 @@ import dev.braid.history.link.OnLoop;
 import dev.braid.history.store.Shelf;
 import dev.braid.history.store.Span;
 import dev.braid.ingest.SealedLog;
+import dev.braid.wire.Windows;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -37,6 +39,7 @@ public record LiveLogs(
         Supplier<@Nullable Catalog> catalog,
         Function<String, @Nullable SealedLog> log,
         Predicate<String> isReady,
+        ArrivalCheck arrivals,
         LongSupplier wallMillis,
         Runnable yieldToLiveWork) {
     private static final int MOST_WINDOWS_IN_A_READ = 64;
@@ -44,6 +47,26 @@ public record LiveLogs(
 
     /** Even a window with no rows of the stream costs the loop a look at all of the trio's batches. */
     private static final long MOST_NANOS_IN_A_READ = 2_000_000;
+
+    /** See {@link dev.braid.ingest.Ingest#mayAwaitArrivals}. */
+    public interface ArrivalCheck {
+        void mayAwaitArrivals(String trio, String stream, Consumer<Boolean> reply);
+    }
+
+    public boolean mayAwaitArrivals(RowPast past) throws IOException, InterruptedException {
+        return OnLoop.<Boolean>await(
+                loop,
+                reply -> arrivals.mayAwaitArrivals(
+                        past.trio().name(), past.stream().name(), reply::complete));
+    }
+
+    /** Whether a window has ended and is not sealed, so that the loop may have more urgent work than old windows. */
+    boolean isSealing(RowPast past) throws IOException, InterruptedException {
+        return OnLoop.<Boolean>await(
+                loop,
+                reply -> reply.complete(log.apply(past.trio().name()) instanceof SealedLog sealed
+                        && sealed.sealedBefore() < Windows.of(wallMillis.getAsLong())));
+    }
 
     /** Of the trios that are ready here. It waits for the loop. */
     public Map<Shelf, RowPast> pasts() throws IOException, InterruptedException {

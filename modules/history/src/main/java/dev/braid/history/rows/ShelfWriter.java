@@ -33,6 +33,10 @@ public final class ShelfWriter {
 
     private record Read(long from, CompletableFuture<List<SealedLog.SealedWindow>> windows) {}
 
+    private static final long LIVE_WINDOWS = 10;
+    private static final Duration LONG_READ = Duration.ofMillis(20);
+    private static final long MOST_REST_MILLIS = 400;
+
     private final LiveLogs logs;
     private final Archives archives;
     private final Archive archive;
@@ -52,7 +56,10 @@ public final class ShelfWriter {
         this.archive = archive;
     }
 
-    /** Copies a few of the wanted windows that the log has and the files lack. The newest gap is filled first. */
+    /**
+     * Copies a few of the wanted windows that the log has and the files lack. The newest gap is filled first. A busy trio's old
+     * windows take the loop long to read, so it then rests for a multiple of that time.
+     */
     public Outcome step(RowPast past, Span wanted) throws IOException, InterruptedException {
         return locked(() -> {
             List<Span> missing = missing(wanted.within(past.inLog()));
@@ -113,10 +120,14 @@ public final class ShelfWriter {
     }
 
     private List<SealedLog.SealedWindow> read(RowPast past, Span span) throws IOException, InterruptedException {
+        long sinceNanos = System.nanoTime();
         if (unanswered == null || unanswered.from != span.from())
             unanswered = new Read(span.from(), logs.read(past, span));
         List<SealedLog.SealedWindow> windows = OnLoop.await(unanswered.windows);
         unanswered = null;
+        Duration took = Duration.ofNanos(System.nanoTime() - sinceNanos);
+        if (span.from() < past.kept().to() - LIVE_WINDOWS && took.compareTo(LONG_READ) > 0)
+            Thread.sleep(Math.min(took.toMillis() * (logs.isSealing(past) ? 3 : 1), MOST_REST_MILLIS));
         return windows;
     }
 

@@ -29,8 +29,8 @@ public record PartMaker(LiveLogs logs, RowKeeper keeper, Archives archives, Engi
     /** Small answers go on when history has no room. */
     static final long LEAST_BYTES = 16 << 20;
 
-    /** How long a question about earlier times waits for late rows that have just been saved. */
-    private static final Duration ARRIVAL_TIME = Duration.ofSeconds(3);
+    /** A trio that has not sealed the present by then may stay so for minutes. */
+    private static final Duration STALL_TIME = Duration.ofSeconds(2);
 
     /** A batch is taken while its end is kept, and may span five minutes. */
     private static final long LONGEST_BATCH_WINDOWS = 300;
@@ -45,17 +45,22 @@ public record PartMaker(LiveLogs logs, RowKeeper keeper, Archives archives, Engi
             long sealedBefore = pastOf(order).kept().to();
             if (sealedBefore > present) return sealedBefore;
             long waitedNanos = System.nanoTime() - sinceNanos;
-            if (order.bounds().to() <= sealedBefore
-                    && waitedNanos
-                            > Math.min(ARRIVAL_TIME.toNanos(), caps.patience().toNanos())) return sealedBefore;
-            if (waitedNanos > caps.patience().toNanos()) {
+            boolean isOver = waitedNanos > caps.patience().toNanos();
+            boolean hasStalled = isOver || waitedNanos > STALL_TIME.toNanos();
+            boolean needsOnlyArrivals = order.bounds().to() <= sealedBefore;
+            if (hasStalled && needsOnlyArrivals && !logs.mayAwaitArrivals(pastOf(order)))
+                return pastOf(order).kept().to();
+            if (isOver) {
                 Instant first = Instant.ofEpochSecond(sealedBefore);
                 throw new Unanswered(
                         Cause.UNSEALED,
-                        "it has sealed no window from " + first + " on. To do without, add: ts < '" + first + "'");
+                        "it has sealed no window from " + first + " on"
+                                + (needsOnlyArrivals
+                                        ? ", and late rows wait for that; `braid why-stale` says why"
+                                        : ". To do without, add: ts < '" + first + "'"));
             }
             effort.stopIfCancelled();
-            Thread.sleep(POLL_MILLIS);
+            Thread.sleep(hasStalled ? 25 * POLL_MILLIS : POLL_MILLIS);
         }
     }
 

@@ -13,6 +13,7 @@ import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
+import dev.braid.ingest.store.Notice;
 import dev.braid.ingest.store.Page;
 import dev.braid.ingest.store.Store;
 import dev.braid.platform.Loop;
@@ -85,6 +86,25 @@ public final class Exports {
             if (vouched) new Export(stream, first, end, withArrivals, shrunkPages, wholeBefore).confirmUnsealed(reply);
             else reply.accept(new ExportOutcome.NotYet("this node has not yet compared the range with its peers"));
         });
+    }
+
+    /** A notice that led to a receipt is on two members, so it is here after a comparison with one. */
+    public void mayAwaitArrivals(String stream, Consumer<Boolean> reply) {
+        history.vouch(
+                ledger.sealedBefore(),
+                CopyReconciler.ALL_LATER,
+                vouched -> reply.accept(!vouched || hasUnsealedNotice(stream)));
+    }
+
+    private boolean hasUnsealedNotice(String stream) {
+        for (long page = store.nextPage(Page.of(ledger.sealedBefore()));
+                page <= Page.of(CopyReconciler.ALL_LATER);
+                page = store.nextPage(page + 1))
+            for (Entry entry : store.entries(page))
+                if (Notice.is(entry.label())
+                        && entry.label().lastWindow() >= ledger.sealedBefore()
+                        && entry.label().source().stream().equals(Notice.streamOf(stream))) return true;
+        return false;
     }
 
     private final class Export implements ExportOutcome.Pages {
