@@ -6,7 +6,6 @@ import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.store.Log;
 import dev.braid.platform.Loop;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Says when a member reads its clients, sends and syncs. A sync and the messages around it cost as much processor time as
@@ -38,8 +37,6 @@ final class Ticker {
     private long lastEndNanos;
     private long heldUntilNanos;
     private long syncNanos = NONE;
-    private Loop.@Nullable Timer timer;
-    private long timerNanos = NONE;
     private int taken;
     private boolean hasCopiesToSync;
 
@@ -91,7 +88,8 @@ final class Ticker {
         if (phase == Phase.GATHERING && now - endNanos >= 0) end(now);
         if (phase == Phase.SENDING) send(now);
         if (phase != Phase.READING) sync(isSealing, now);
-        setTimer(now);
+        if (phase == Phase.GATHERING) pulse.wakeAt(endNanos);
+        if (syncNanos != NONE && !log.isSyncing()) pulse.wakeAt(syncNanos);
     }
 
     void countSources(int sources) {
@@ -156,22 +154,6 @@ final class Ticker {
 
     private void syncAfterGathering(long now) {
         if (syncNanos == NONE) syncNanos = now + length.gatherNanos(peers.bothPrompt());
-    }
-
-    /** Its own timer, since most deadlines are overtaken by a peer's block, and a pulse's would still wake the node. */
-    private void setTimer(long now) {
-        long next = phase == Phase.GATHERING ? endNanos : NONE;
-        boolean awaitsSync = syncNanos != NONE && !log.isSyncing();
-        if (awaitsSync && (next == NONE || syncNanos - next < 0)) next = syncNanos;
-        if (next == timerNanos) return;
-        if (timer != null) timer.cancel();
-        timerNanos = next;
-        timer = next == NONE ? null : loop.schedule(Math.max(0, next - now), this::ring);
-    }
-
-    private void ring() {
-        timerNanos = NONE;
-        pulse.wake();
     }
 
     /** Its copies may have left already, ahead of something urgent. The peers still wait for its end. */

@@ -8,12 +8,16 @@ import org.jspecify.annotations.Nullable;
  * keep no callbacks for each other: in a pass each looks at the state and does what has become possible.
  */
 public final class Pulse {
+    private static final long NONE = Long.MIN_VALUE;
+
     private final Loop loop;
     private final Runnable deferred = this::fire;
     private Runnable pass = () -> {};
     private boolean awake;
+    private boolean passing;
     private Loop.@Nullable Timer timer;
-    private long timerNanos;
+    private long timerNanos = NONE;
+    private long wantedNanos = NONE;
 
     public Pulse(Loop loop) {
         this.loop = loop;
@@ -29,15 +33,11 @@ public final class Pulse {
         loop.defer(deferred);
     }
 
-    /** Only the earliest request is remembered, so ask again in every pass. */
+    /** A request lasts only until the next pass, so ask again in each. One whose cause has gone then wakes nobody. */
     public void wakeAt(long nanos) {
-        if (timer != null && nanos - timerNanos >= 0) return;
-        if (timer != null) timer.cancel();
-        timerNanos = nanos;
-        timer = loop.schedule(Math.max(0, nanos - loop.nanos()), () -> {
-            timer = null;
-            pass.run();
-        });
+        if (wantedNanos != NONE && nanos - wantedNanos >= 0) return;
+        wantedNanos = nanos;
+        if (!passing) setTimer();
     }
 
     /** Whether a moment has come. If not, a pass will run when it does. */
@@ -49,6 +49,26 @@ public final class Pulse {
 
     private void fire() {
         awake = false;
+        runPass();
+    }
+
+    private void ring() {
+        timerNanos = NONE;
+        runPass();
+    }
+
+    private void runPass() {
+        wantedNanos = NONE;
+        passing = true;
         pass.run();
+        passing = false;
+        setTimer();
+    }
+
+    private void setTimer() {
+        if (wantedNanos == timerNanos) return;
+        if (timer != null) timer.cancel();
+        timerNanos = wantedNanos;
+        timer = timerNanos == NONE ? null : loop.schedule(Math.max(0, timerNanos - loop.nanos()), this::ring);
     }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NettyLoop implements Loop, AutoCloseable {
     /** Tasks that keep deferring others get this long before the sockets are served again. */
-    private static final long DEFERRED_SLICE_NANOS = 200_000;
+    private static final long DEFERRED_SLICE_NANOS = 1_000_000;
 
     /** The same for other threads' tasks, which a flood of requests on client loops would never let run out. */
     private static final long TASK_SLICE_NANOS = 10_000_000;
