@@ -7,7 +7,8 @@ duration: 28
 drain: 2
 cluster: {cities: [ams, nyc, sin], java_options: -Xmx256m -XX:ActiveProcessorCount=2}
 network: {conditions: [{between: [ams, nyc], loss_pct: 2}]}
-probes: {count: 240, spread_ms: 250, rows_per_second: 24000, site_skew: 2, binary_pct: 20, blind_pct: 30, naive_pct: 30, export_rows: 1}
+probes: {count: 240, spread_ms: 250, rows_per_second: 60000, site_skew: 2, binary_pct: 20, blind_pct: 30, naive_pct: 30, export_rows: 1}
+data: {prefixes: 200000, zipf: 0.8}
 queries: {generated: 10}
 consoles: {count: 12, sites: 3}
 steps:
