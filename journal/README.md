@@ -100,7 +100,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [node-runtime](node-runtime.md) | Threads, the JVM, and what an idle node costs |
 | [requests](requests.md) | What a request costs, Netty's transports, timers, and one connection for many sources |
 | [cold-start](cold-start.md), [warm-start](warm-start.md) | Starting under full load, and what the JVM's cache should learn |
-| [shards](shards.md) | A design for a node that uses all its cores |
+| [shards](shards.md) | Client loops and divided site stages; what is still serial, and how to divide that |
 | [scale](scale.md) | What held on separate machines, and what did not |
 
 ## Bugs

@@ -45,7 +45,7 @@ A sender that changes a header with every request, such as `Idempotency-Key`, pa
 
 It used to take every connection beyond the first 256. At 900 requests a second it took 13% of the node, half of that to sleep and wake. The profile also showed the loop waking it only to hand back
 an event that nobody uses. Now it takes new connections only while the loop works, or waits for a core, for 60% of the time. [A storm of hedges](hedging-storm.md) opens new connections all the time, so it still gets the thread.
-Connections don't move, so one that was opened in quiet times stays on the loop.
+Connections don't move, so one that was opened in quiet times stays on the loop. [Client loops](shards.md#client-loops) have since replaced it.
 
 ## Timers
 
@@ -94,8 +94,8 @@ That is 63%, against a target of 40. With both `crowded` clusters and their labs
 | Now, two runs | 282,000; 315,000 | 497,000; 840,000 | 500,000 |
 | On shared connections, two runs | 491,000; 454,000 | 840,000 | 1 million |
 
-Both targets are missed. The first run of each is from a little earlier, and the machine's load varied from 35 to 70. On shared connections the sockets are no longer the cost: [most of it](shards.md#the-problem) is what each of three
-members files for each batch. They also fell behind at the step after one that used only 1.85 of the three cores, and we have not found why.
+Both targets are missed. The first run of each is from a little earlier, and the machine's load varied from 35 to 70. On shared connections the sockets are no longer the cost: [most of it](shards.md#what-is-left-and-the-next-step) is what each of three
+members files for each batch. They also fell behind at the step after one that used only 1.85 of the three cores, for [two reasons](shards.md#client-loops) that we found later.
 
 Six hundred probes on shared connections kept every promise through a kill and a pause (`scenarios/shared-connections.yaml`). So did 200 sources of one Java sender under TLS: 24,100 receipts, all exported, and none slower than 163 ms.
 

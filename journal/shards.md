@@ -1,69 +1,103 @@
-# A node that uses all its cores: a design
+# A node that uses more of its cores
 
-Nothing here is built yet.
+The target was that four cores a node hold three times what one does. **It is missed: they hold 1.6 to 2.2 times as much.** Everything but ingest's own bookkeeping now
+divides, and this entry says why that doesn't yet, and how it should.
 
 ## The problem
 
-A trio held 0.92, 1.33 and 1.11 million rows/s of small JSON on one, two and four cores a node. The one loop is full, and the other cores idle. Four cores should hold
-three times what one does.
-
-This is a trio near saturation on [shared connections](requests.md), in % of all its CPU:
-
-| On the loop | 74 | Elsewhere | 26 |
-| --- | --- | --- | --- |
-| Filing its own batches: roster, overlaps, index, log | 11 | Operators | 9 |
-| Filing its peers' batches, likewise | 15 | The collector | 7 |
-| Sockets, the queue and parsing | 20 | Compilers | 7 |
-| Receipts and endorsements | 8 | Syncs | 3 |
-| Closing, which visits every source | 6 | | |
-| Gathering a sealed window's batches | 7 | | |
-| The rest: control, overlay, timers | 7 | | |
-
-Plain HTTP adds about 13 µs of system calls for each batch, which is another quarter.
+A trio held 0.92, 1.33 and 1.11 million rows/s of small JSON on one, two and four cores a node, and 6.3, 12 and 12 million in binary batches. The one loop was full while other cores idled, and a site's stage ran on one thread.
 
 ## Options
 
-| | Gives | Costs |
+| | Divides | Adds to the protocol | Costs a light node |
+| --- | --- | --- | --- |
+| A shard is a whole `TrioMember`, with a fixed number of them | Everything | Outages judged across rosters; a fence, a merge and a seal for each shard; a migration | A sync and two messages a tick for each shard |
+| The same, with a number that follows the load | Everything | That, and a hand-over of sources between shards | Nothing |
+| Shard the half of `TrioMember` that works on batches, with one seal | Nine tenths of the loop | Seals made of parts; sessions for each shard; the same hand-over; a migration | Nothing |
+| **Client loops and divided site stages, around one `TrioMember` (built)** | All but the filing of batches | Nothing | Nothing |
+
+The first two were proposed in one entry and the third in another. Both need a trio-wide map from sources to shards, since members must agree where rivals meet. A fixed map makes 180 light nodes dearer, and a map that changes
+needs the hand-over that moves buckets between trios, which did not exist yet. All three also need what the fourth builds, so that came first. It stores and sends nothing new. So members may have any numbers of cores, and another after a restart.
+
+We then hoped that the fourth would reach the target once filing was cheaper. It doesn't. Filing went from about 10 µs a batch to 7, and the target needs under 4.
+
+## What each step gave
+
+`experiments/cores/measure` on a quiet 32-core virtual machine, with `anomalies`, skewed keys, and 4% of the probes dying, dropping out or joining. So nearly every window waits for a dead probe. A figure is the last of steps 15 or 20% apart
+at which every window was on time, in millions of rows a second. Answers of that step equal DuckDB's. Each is one run.
+
+| | JSON of 25 | The same on shared connections | Binary, 1,000 |
+| --- | --- | --- | --- |
+| One core, before | 0.86 | Under 0.79 | 4.5 |
+| Four cores, before | 0.99 | Under 1.19 | Not finished |
+| Four, with client loops and divided stages alone | 1.19 | 1.29 | Not finished |
+| One core, now, with [cheaper filing](pieces.md) and sets | 0.85 | 1.38 | 6.8 |
+| Two cores, now | 1.25 | 1.96 | 7.9 |
+| Four cores, now | 1.70 | 2.26 | 14.8 |
+| Four, now, without client loops | Under 1.09 | 1.70 | |
+
+The first three rows had a shorter warm-up, and their binary logs were on the one disk, where the later ones were in memory. The binary runs ended in a stall on [fresh pages](#the-logs-zeros), and so did one without divided stages, which therefore says nothing.
+On a busier machine whose memory had all been used, four cores held 18.4 million, which was that run's last step.
+
+## Client loops
+
+A client loop has its own HTTP state, tokens' cache, queue and parsers. It reaches ingest through an `Inlet`, whose calls of one pass travel as one parcel. A body keeps its place in the queue until ingest has its batch, so the queue's
+order and refusals still govern overload, and its oldest time covers the hand-off.
+
+| Question | Chosen | Rejected |
 | --- | --- | --- |
-| More threads for sockets and parsing, and one loop for the rest | At most 1.4 times on shared connections, and 1.8 on plain HTTP | Little. Today's second thread is half of it, and gave 1.2. |
-| A whole member for each core, each with a name, a port and a directory | All cores | Overlay sessions, flows, reports and idle cost grow with cores, and pairs of them with the square. Operators see shards. |
-| **Shard only what is done for each batch** | 67 of the 74 divide. The serial rest doesn't grow with the load. | Two places where shards meet: closing and the seal. |
+| What leaves the loop? | The whole request | Only system calls, as the second thread did. It handed over each read and each write, and left HTTP and parsing behind. |
+| When does one start? | When the loop's own CPU is half a core, and it reads 2 MiB of batches a second | When the loop also *waits* for a core. That started the second thread on every node of a busy machine. |
+| Who gets a connection? | Connections move, by their recent bytes | Only new ones. A relay's few connections were then never shared out, which is one reason why they fell behind with a core idle. |
+| A WebSocket always has batches unanswered | It moves between two messages, and replies follow it | Holding it until they are answered. Under overload that takes seconds, in which its sources seem silent. |
+| Other requests | The connection goes back to the node's loop | Thread-safe endpoints |
 
-We would build the third. Nearly all that is done for a batch touches only the state of its source, so sources are the unit.
+**The read-through time** is the least of all loops'. A marker passes the node's loop, which accepts, and then the others. A moving connection can leave one loop before the marker and reach the next after it. So a move counts
+as under way until the next loop has read the socket, and a marker that overlaps one waits for it and goes round again. A loop that takes over a second to answer makes the node count as stopped. Hearing and outages are judged where they were, over the whole node.
 
-## The design
+The simulator gives each start of a node up to two client loops, with the shipped inlets, and pauses one alone. It doesn't run their HTTP. On real processes, `experiments/cores/faults.yaml` kept every promise through a pause, a kill and an empty disk, with
+plain requests at 2.4 million rows/s and shared connections at 3.6. The loops came and went meanwhile.
 
-**A shard** is a `NettyLoop` with a `TrioMember`'s state for some sources: roster, overlaps, index, log files, ticker, and a connection to the same shard of each peer. The first loop also keeps
-control, the overlay, replicas and results. So the cluster sees one node, and flows don't multiply. With one shard, a node is exactly what it is today.
+They cost CPU where they run: shared connections at 1.5 million rows/s took 2.58 cores with them and 2.48 without. A light node has none. Side by side on a starved machine, one took 152 ms/s and 174 wakings, against 160 and 219 with the second thread.
 
-**Sources hash to 256 buckets, and a trio's map gives each bucket a shard.** The map belongs to the trio, and not to a machine's cores: a member with fewer cores runs several shards on one loop. It
-changes through a seal, by the same hand-over that moves a bucket to another trio, so that is built once. A trio starts with as many shards as its smallest member has pairs of cores. Empty shards send and sync nothing.
+## Divided site stages
 
-**Any loop reads any client.** The acceptor deals out connections, as it does now to the second thread. That loop parses the batch, and passes it to its shard through a queue that is drained once a tick; receipts
-go back likewise. That is two wakings a tick for each pair of loops, and none for a batch. A connection whose batches all belong to one other shard moves there (Netty can deregister a channel), so a probe soon needs no
-hand-off at all. A shared connection stays where it is, and its parsing is limited to one core; a relay that needs more opens several.
+Each share of a window's batches is scanned by a runner of its own, as far as the first operators that gather rows. One runner then absorbs the others' tables, and sorts and encodes once. Merging encoded frames
+would have needed no change to the engine, but sorts and encodes each share too.
 
-Each loop gets its own `HttpServer` state (known heads, buffers and a share of each budget), `Doorkeeper` and `BatchQueue`. They read the catalog from an immutable snapshot. All other requests move to the first loop.
+Members divide differently, so both the frame and the window at which a limit stops a query must not depend on it. Three counts had to be carried over besides the rows: a join's pairs, digits of sums that cancel out within a share, and the
+rows that a result leaves out. We missed the third, and the random plans did too. The simulator found it in 7 of 24 seeds, as twins that disagreed.
 
-**One sync for each shard and tick** would multiply the syncs, at 250 µs each. So a node under about 10,000 batches a second should keep to one shard, and the count should follow the load and not only the cores.
+A share is at least 50 ms of scanning. There are at most √(scan ÷ merge) of them, by measured costs, so a stage whose keys hardly repeat stops dividing. With 50 queries over 2 million prefixes, scans were 39% of the nodes' CPU, absorbing 5%, and the
+serial sorting and encoding 7.5%. Dividing that by key range is the next step, if frames come to be the limit.
 
-**Closing** has two facts that are the node's, and not a shard's. The read-through time is the least of all loops', so a marker passes every loop, and then the queue to the shard. An outage is judged from the sum of
-the shards' counts of missing sources. Both are needed only while a window waits.
+## Why a trio fell behind with its loop at 60%
 
-**The seal** stays one for each trio and window. Each shard says "closed, with this set", and the first loop proposes when all have. The set is a list of the shards' parts, so a part is never merged or copied on the way.
-The alternative, a seal for each shard, needs no meeting at all, but multiplies the votes' syncs and the frames that each region waits for.
+We first took the loop's average for the limit. But it is the pauses. A receipt that takes 400 ms makes its probe declare a failover time of 2.5 s. If that probe then dies, its window waits for 3 s. So with probes that come and go, capacity ends where
+the receipts' tail begins. A stressed loop spent nearly half of its time in bursts that visited every batch of a window, and repeated them the longer the window waited:
 
-**A site's stage** scans each shard's batches on a worker, into a partial aggregate, and merges those. That also lifts the limit of one thread for a trio's stage, which is what stops binary batches at 12 million rows/s.
+| % of the loop, at 50,000 batches a second | Before | After | How |
+| --- | --- | --- | --- |
+| Answering polls about a few dead probes | 14 | Under 1 | Their own batches are looked up |
+| Comparing members' sets, and finding who is missing | 12 | 1 | Sorted sets are merged |
 
-## Order of work
+We also tried the compiler's default limits on inlining at one member of three, and saw no gain. That run was on a busy machine, and short.
 
-1. Several loops in the shell and the gateway, with parsing on them and one shard. It needs no change of format, and replaces the second thread and `ReadAheadLimit`.
-2. Split `TrioMember` into what is for each source and what is for each trio, still with one shard, and with only messages between the two. The simulator can then run each shard as a process of the same machine.
-3. A directory for each shard. Data of earlier releases is shard 0.
-4. The map of buckets, and its hand-over. Extend the seal's model first.
+## The log's zeros
 
-## Risks
+A new segment began with 64 KiB of zeros, so the loop wrote those of its first commits. At 150 MB/s that is twice a second. Where pages are slow to touch, commits then grow, and the loop ends up writing nearly all zeros: it went from 48% to 89% in one step.
+A log of over about 20 MB/s now has its next segment filled ahead, on another thread. At 4 million rows/s, the loop then spent none of its time on zeros, against 5% before.
 
-- A paused shard is a paused node: its peers must not take the node for sound because another shard answers.
-- Exports, recovery and expiry run over all shards, and must agree on one oldest window.
-- One heap is shared. The collector's 7% is nearly all the index's entries being promoted, and a pause stops every shard. Entries in arrays should come first.
+## What is left, and the next step
+
+The loop's profile is flat, and mostly waits for memory. With 17,000 probes: peers' copies 26%, its own batches 21%, receipts and answers 10%, closing and reading a window 15%. Sockets and encryption between members are 6% there, and 22% with binary batches.
+No further piece is worth moving alone.
+
+The rest needs whole members on loops of their own, and the cheapest form is **more trios on the same three nodes**. Buckets that move between trios then give the hand-over, and there is nothing new to model or migrate.
+
+1. Run each further `TrioMember` on its own loop, with its own `Platform`. The node's loop can relay its messages through a `Mailbox`. `SealedLog` and exports already answer by callback; warnings and `TrioState` need copies.
+2. Have an `Inlet` for each pair of loops, and route by bucket on the client loop.
+3. Keep one `ReadThrough` and `Hearing` for the node, and judge an outage over the rosters that share it.
+4. Have the placer add such a trio when its members' loops pass 40% and they have idle cores, and take it away again.
+
+Each adds a sync a tick, and a frame for every stage unless the members of one node feed one site stage.

@@ -101,7 +101,7 @@ It would also make a replay read from the disk what is now in memory. It is **no
 
 ## The shape for shards and buckets
 
-Neither is built. This is how the path is meant to grow.
+This is how we meant the path to grow. [Shards](shards.md) says what was chosen.
 
 **A shard is a `TrioMember`.** One already owns its log, index, sessions, ticker and seals, and shares with its node only `Messenger`, `Calls`, `ReadThrough` and `Hearing`. So a node with several shards is a node in several trios of the same three machines, each on a loop of its own.
 

@@ -25,8 +25,9 @@ public final class FormerLogs {
         List<String> own = ownTrios.stream().map(Store::directory).toList();
         for (String name : disk.list(Store.ROOT)) {
             String directory = name.substring(0, name.lastIndexOf('/'));
-            if (own.contains(directory) || !directory.startsWith(Store.directory("")) || !Segment.isName(name))
-                continue;
+            if (own.contains(directory) || !directory.startsWith(Store.directory(""))) continue;
+            SpareSegment.delete(disk, directory);
+            if (!Segment.isName(name)) continue;
             Segment segment = Segment.load(disk, name, 0);
             segment.close();
             byDirectory.computeIfAbsent(directory, _ -> new ArrayList<>()).add(segment);
@@ -34,6 +35,7 @@ public final class FormerLogs {
     }
 
     public void left(String trio, Store store) {
+        store.log().spare.discard();
         byDirectory.put(Store.directory(trio), store.segments());
     }
 

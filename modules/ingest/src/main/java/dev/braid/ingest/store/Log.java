@@ -38,6 +38,7 @@ public final class Log {
     private final Platform platform;
     private final String directory;
     private final Runnable onSynced;
+    final SpareSegment spare;
     private final Metrics.Timing syncTime;
     private final WireWriter head = new WireWriter();
     private Commit unwritten = new Commit();
@@ -48,6 +49,7 @@ public final class Log {
     private Segment active;
     private int allocated;
     private int lastCommitBytes;
+    private int lastSegmentBytes;
     private long appended = 1;
     private long wanted = 1;
     private long committed;
@@ -67,6 +69,7 @@ public final class Log {
         this.directory = directory;
         this.active = active;
         this.onSynced = onSynced;
+        spare = new SpareSegment(platform.disk(), directory);
         allocated = (int) active.records().file().size();
         growAgainAtNanos = platform.loop().nanos();
         syncTime = platform.metrics().timing("braid_ingest_sync_seconds", "Time that a sync of the ingest log takes");
@@ -168,6 +171,7 @@ public final class Log {
         int steadyBytes = Math.min(records.size(), lastCommitBytes);
         lastCommitBytes = records.size();
         ahead = Math.max(ahead, Math.min(LEAST_COMMITS_AHEAD * steadyBytes, SEGMENT_BYTES - allocated));
+        spare.follow(records.size(), active.end, lastSegmentBytes);
         int zerosFrom = allocated;
         int zerosUntil = !rolled && room() < RESERVE_BYTES + ahead / 2 && mayGrow() ? allocated + ahead : 0;
         DiskFile file = written.records().file();
@@ -303,6 +307,8 @@ public final class Log {
         int keep = active.end + active.indexBytes + SLACK_BYTES;
         allocated = Math.min(allocated, keep);
         active.records().file().truncate(allocated);
+        lastSegmentBytes = Math.min(keep, SEGMENT_BYTES);
+        spare.becomeIfReady(next);
         if (!begin(next)) {
             next.close();
             platform.disk().delete(next.name);
@@ -313,7 +319,7 @@ public final class Log {
         Fence fence = active.fence;
         next.reach = active.reach;
         active = next;
-        allocated = ZEROS.length;
+        allocated = (int) next.records().file().size();
         rollWanted = false;
         retryGrowth();
         append(progress);
@@ -330,7 +336,7 @@ public final class Log {
     }
 
     /** False if the disk is full. */
-    private static boolean fill(DiskFile file, int from, int until) {
+    static boolean fill(DiskFile file, int from, int until) {
         try {
             for (int at = from; at < until; at += ZEROS.length) file.write(at, ZEROS, 0, ZEROS.length);
             return true;

@@ -60,6 +60,7 @@ public final class Store {
         damage = platform.metrics()
                 .counter("braid_ingest_damaged_records_total", "Damaged records found in the log", "trio", trio);
         directory = directory(trio);
+        SpareSegment.delete(disk, directory);
         for (String name : disk.list(directory)) segments.add(Segment.load(disk, name, nextNumber()));
         if (segments.isEmpty() || segments.getLast().finished)
             segments.add(Segment.create(

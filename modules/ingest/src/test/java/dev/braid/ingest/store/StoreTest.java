@@ -12,6 +12,8 @@ import dev.braid.world.Machine;
 import dev.braid.world.World;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -82,6 +84,33 @@ class StoreTest {
         Entry entry = store.find(WINDOW, label.key());
         assertThat(store.content(entry).isWhole()).isFalse();
         assertThat(store.read(entry)).isEqualTo(bytes);
+    }
+
+    @Test
+    void aFastLogBeginsEachSegmentWithRoomAndLosesNothingByThat() {
+        var bytes = new byte[100_000];
+        var labels = new ArrayList<Label>();
+        for (int commit = 1; commit <= 45; commit++) {
+            for (int i = 0; i < 6; i++) {
+                Arrays.fill(bytes, (byte) labels.size());
+                labels.add(label("s" + i, commit, "batch " + labels.size()));
+                assertThat(store.log().hasRoomForBatch(2 * bytes.length)).isTrue();
+                store.add(labels.getLast(), bytes.clone());
+            }
+            if (commit % 20 == 0) store.log().rollSoon();
+            sync();
+            if (commit == 40) assertThat(store.log().room()).isGreaterThan(10_000_000);
+        }
+        assertThat(machine.disk().copy()).containsKey("ingest/trio-ams/spare");
+        machine.losePower();
+        machine.start();
+        assertThat(machine.disk().copy()).doesNotContainKey("ingest/trio-ams/spare");
+        for (int i = 0; i < labels.size(); i++) {
+            Arrays.fill(bytes, (byte) i);
+            assertThat(store.read(store.find(
+                            labels.get(i).firstWindow(), labels.get(i).key())))
+                    .isEqualTo(bytes);
+        }
     }
 
     @Test
