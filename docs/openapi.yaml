@@ -297,6 +297,13 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/trios:
+    get:
+      summary: Lists the trios and their buckets
+      x-role: read
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/nodes:
     get:
       summary: Lists the nodes

@@ -59,4 +59,8 @@ Take two runs. In one, all three lose power at a time T, and start again a few s
 In the first run the trio must go on, since it promises to survive a power cut. So it goes on in the second.
 
 Only a witness outside the trio can tell them apart, and only of what it was told before the receipt. That would put another site on the path of every receipt while a member is away, and a site that is cut off must go on saving. The catalog is such a witness
-after the fact: it notes how far a trio has sealed once a member has been away for 10 s, which narrows the blind spot and can't close it. And noticing would bring nothing back, since both copies are gone. The guarantees state the limit.
+after the fact: it notes how far a trio has sealed once a member has been away for 10 s, which narrows the blind spot and can't close it. And noticing would bring nothing back, since both copies are gone. An epoch of the trio in the catalog is the same witness. It tells the runs apart only if it is raised before the first receipt that lacks the third member. Then every crash or slow sync holds
+receipts for a round of the catalog across the world, and a site that is cut off stops at its first crash. Even so, it would miss copies that were made after the epoch was raised. The probes do know, and could show their last receipt with each batch, but a probe
+that has stopped shows nothing.
+
+So this is the edge of the fault model, which is one disk at a time, and not a bug. The guarantees state it once.

@@ -64,7 +64,8 @@ they outlasted, and against a single one that fell silent in their last round.
 - **A hold that is assumed of a peer** was first taken off on top of the member's own hold of a hedged copy, and never expired. Slow clocks then stayed awaited for good.
 - **One member gives up first,** awaits the slow clock again at its next copy, and started its count again before the second member had polled it. The two took turns for ever.
 - **An old bug showed** once timings moved. A member with a full disk heard of seals whose batches it lacked, and dropped the sources as left behind. Two such members then sealed 70 windows without them.
-- **Another old one:** a first batch that was stored but got no receipt, and was then sent again after a restart, promised windows to a source that nobody awaited.
+- **Another old one:** a first batch that was stored but got no receipt, and was then sent again after a restart, promised windows to a source that nobody awaited. Seed 500177 of `RandomFaultsTest` had shown the same in a draft, and was listed as untraced.
+  Its trace has two members restart 16 s after that batch, and one of them give the receipt without awaiting the source. That is the case which `AwaitedSourcesTest` now has. The mend redraws the seed, and 3,600 other runs had no late source.
 - **A cut ends when it heals.** A tester (a model) showed on real processes that a kept connection backs off for as long again, and takes later batches with it. A node now counts as cut off for that time too.
 - **Hedging probes herd.** In small tests they all end up at two nodes, so the third hears nobody, and every wait is a long one. That is the rule's price, and `status` says so.
 

@@ -110,7 +110,7 @@ This is how we meant the path to grow. [Shards](shards.md) says what was chosen.
 - `ReadThrough` and `Hearing` must stay one for the machine, since a source's request may wait in any loop. The read-through time is the least of the loops'. Outages must be judged over all shards' rosters, or a shard with three sources has one whenever two die.
 - A request is parsed where its socket is, and handed to its source's shard: a `Batch` is immutable. Hand over all of a pass at once, and move a connection to the shard that its source belongs to.
 
-**A bucket moves by time, not by state.** Let sources hash to a fixed number of buckets, and let the catalog say "bucket b belongs to trio U for batches with `from` at or after T".
+**A bucket moves by time, not by state.** ([What was built](moving-buckets.md) needs no list in a seal.) Let sources hash to a fixed number of buckets, and let the catalog say "bucket b belongs to trio U for batches with `from` at or after T".
 
 - Rivals must meet in one trio. Two batches that overlap and begin on either side of T would not. So the old trio keeps every batch that begins before T, and the seal in which it lets go lists, for each of the bucket's sources, how far those reach.
   The new trio refuses what begins earlier than that. A batch that begins before T, reaches past it and comes after that seal has to be confirmed by both.

@@ -8,6 +8,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.wire.MalformedException;
+import dev.braid.wire.Windows;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Parameters;
 public final class SiteCommand extends Group {
     @Command(
             description =
-                    "Adds a site that you have written into the cluster file, or takes over its new streams, location and consoles.")
+                    "Adds a site that you have written into the cluster file, or takes over its new streams, location, consoles and trios.")
     int add(
             @Mixin Connection cluster,
             @Parameters(paramLabel = "SITE") String name,
@@ -46,6 +47,27 @@ public final class SiteCommand extends Group {
         ArrayNode trios = body.putArray("ingest");
         for (Trio trio : site.trios()) trio.members().stream().map(NodeId::name).forEach(trios.addArray()::add);
         return cluster.change("POST", "sites?force=" + force, body);
+    }
+
+    @Command(description = "Lists the trios, and how many of their sites' buckets of sources they have.")
+    int trios(@Mixin Connection cluster) throws IOException {
+        cluster.show(
+                cluster.get("trios"),
+                page -> Screen.table(
+                        page.path("trios"),
+                        "TRIO,BUCKETS,NEXT,MEMBERS,STATE",
+                        trio -> List.of(
+                                trio.path("name").asText(),
+                                trio.path("buckets").asText(),
+                                next(trio.path("next"), page.path("time_ms").asLong()),
+                                Screen.join(trio.path("members")),
+                                trio.path("retired").asBoolean() ? "retired" : "")));
+        return 0;
+    }
+
+    private static String next(JsonNode move, long nowMillis) {
+        if (move.isMissingNode()) return "";
+        return move.path("buckets") + " in " + (move.path("window").asLong() - Windows.of(nowMillis)) + " s";
     }
 
     @Command(

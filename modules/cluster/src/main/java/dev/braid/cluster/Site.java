@@ -22,7 +22,8 @@ public record Site(
         boolean consoles,
         List<Node> nodes,
         List<Trio> trios,
-        SortedMap<String, Long> gainedStreams) {
+        SortedMap<String, Long> gainedStreams,
+        Buckets buckets) {
     private static final double GUESS_WITHIN_REGION_KM = 1500;
     private static final double GUESS_BETWEEN_REGIONS_KM = 9000;
 
@@ -34,7 +35,7 @@ public record Site(
             boolean consoles,
             List<Node> nodes,
             List<Trio> trios) {
-        this(name, region, location, streams, consoles, nodes, trios, Collections.emptySortedMap());
+        this(name, region, location, streams, consoles, nodes, trios, Collections.emptySortedMap(), dealtTo(trios));
     }
 
     /** Whether the query version with this id reads the stream here. That never changes for a version. */
@@ -44,7 +45,8 @@ public record Site(
     }
 
     public Site withStreams(Collection<String> taken, SortedMap<String, Long> gained) {
-        return new Site(name, region, location, List.copyOf(new TreeSet<>(taken)), consoles, nodes, trios, gained);
+        return new Site(
+                name, region, location, List.copyOf(new TreeSet<>(taken)), consoles, nodes, trios, gained, buckets);
     }
 
     /** The distance, or a guess from the regions if either site has no location. */
@@ -55,10 +57,49 @@ public record Site(
     }
 
     public Site withNodes(List<Node> nodes) {
-        return new Site(name, region, location, streams, consoles, List.copyOf(nodes), trios, gainedStreams);
+        return new Site(name, region, location, streams, consoles, List.copyOf(nodes), trios, gainedStreams, buckets);
     }
 
+    /** A site's first trios share the buckets. Later ones begin with none. */
     public Site withTrios(List<Trio> trios) {
-        return new Site(name, region, location, streams, consoles, nodes, List.copyOf(trios), gainedStreams);
+        Buckets dealt = this.trios.isEmpty() ? dealtTo(trios) : buckets;
+        return new Site(name, region, location, streams, consoles, nodes, List.copyOf(trios), gainedStreams, dealt);
+    }
+
+    public Site withBuckets(Buckets buckets) {
+        return new Site(name, region, location, streams, consoles, nodes, trios, gainedStreams, buckets);
+    }
+
+    /** Whether its trios and buckets are as its first `ingest` list made them, but for replaced members. */
+    public boolean isAsFounded() {
+        return buckets.newestPlan() == 0
+                && buckets.founders().size() == trios.size()
+                && trios.stream()
+                        .allMatch(trio -> !trio.retired() && trio.listed().equals(trio.members()));
+    }
+
+    /** The trios that are not retired. */
+    public List<Trio> activeTrios() {
+        return trios.stream().filter(trio -> !trio.retired()).toList();
+    }
+
+    /** The members of a trio that have yet to give their seats up. */
+    public List<NodeId> leavers(Trio trio) {
+        return trio.members().stream()
+                .filter(member -> !homesOf(trio).contains(member))
+                .toList();
+    }
+
+    /** The nodes that a trio's seats should be on. A retired trio may be on those of any other. */
+    public List<NodeId> homesOf(Trio trio) {
+        if (!trio.retired()) return trio.listed();
+        return activeTrios().stream()
+                .flatMap(active -> active.listed().stream())
+                .distinct()
+                .toList();
+    }
+
+    private static Buckets dealtTo(List<Trio> trios) {
+        return Buckets.dealtTo(trios.stream().map(Trio::name).toList());
     }
 }

@@ -118,13 +118,15 @@ public final class Topology {
 
     /** Gives one member's seat in a trio to another node. */
     public Topology withSeat(Trio trio, NodeId old, NodeId heir) {
+        return with(trio.withSeat(old, heir));
+    }
+
+    /** This topology with a trio in the place of the one with its name. */
+    public Topology with(Trio trio) {
         Site site = site(trio.site());
-        var members = trio.members().stream()
-                .map(member -> member.equals(old) ? heir : member)
-                .toList();
-        var changed = new Trio(trio.name(), trio.site(), members);
+
         return with(site.withTrios(site.trios().stream()
-                .map(other -> other.equals(trio) ? changed : other)
+                .map(other -> other.name().equals(trio.name()) ? trio : other)
                 .toList()));
     }
 

@@ -2,9 +2,44 @@ package dev.braid.cluster;
 
 import java.util.List;
 
-/** Three nodes that save and seal a site's batches, or a share of them. Members may be at other sites. */
-public record Trio(String name, String site, List<NodeId> members) {
+/**
+ * Three nodes that save and seal a site's batches, or a share of them. Members may be at other sites.
+ *
+ * @param listed the nodes that the site's {@code ingest} list last named for it. Its seats go to them one at a time, unless it is retired.
+ * @param retired it has been taken off that list. Its buckets go to the site's other trios and its seats to their nodes, where it goes on
+ *     serving what it has saved.
+ */
+public record Trio(String name, String site, List<NodeId> members, List<NodeId> listed, boolean retired) {
+    public Trio(String name, String site, List<NodeId> members) {
+        this(name, site, members, members, false);
+    }
+
     public boolean keepsTables() {
         return name.equals(Topology.TABLES);
+    }
+
+    public Trio listing(List<NodeId> nodes) {
+        return new Trio(name, site, members, members.containsAll(nodes) ? members : nodes, false);
+    }
+
+    public Trio retiring() {
+        return retired ? this : new Trio(name, site, members, members, true);
+    }
+
+    /** The list stays, so the seat goes back. */
+    public Trio lending(NodeId old, NodeId heir) {
+        return new Trio(name, site, replace(members, old, heir), listed, retired);
+    }
+
+    /** The heir takes a node's place for good, as a member and in the list. */
+    public Trio withSeat(NodeId old, NodeId heir) {
+        Trio seated = lending(old, heir);
+        if (retired) return seated;
+        return seated.listing(
+                listed.contains(old) && listed.contains(heir) ? seated.members : replace(listed, old, heir));
+    }
+
+    private static List<NodeId> replace(List<NodeId> nodes, NodeId old, NodeId heir) {
+        return nodes.stream().map(node -> node.equals(old) ? heir : node).toList();
     }
 }

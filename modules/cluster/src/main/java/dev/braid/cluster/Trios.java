@@ -10,6 +10,13 @@ import java.util.Set;
 public final class Trios {
     public static final int SIZE = 3;
 
+    private record Match(Trio trio, List<NodeId> group) {
+        /** Between equals, a trio that is not retired fits better. */
+        int fit() {
+            return 2 * (int) group.stream().filter(trio.listed()::contains).count() + (trio.retired() ? 0 : 1);
+        }
+    }
+
     private Trios() {}
 
     /**
@@ -30,10 +37,35 @@ public final class Trios {
             if (members.size() < SIZE)
                 throw new IllegalArgumentException("ingest at " + site.name()
                         + " needs three nodes in the cluster; add " + (SIZE - members.size()));
-            String name = trios.isEmpty() ? site.name() : site.name() + "+" + (trios.size() + 1);
-            trios.add(new Trio(name, site.name(), List.copyOf(members)));
+            trios.add(new Trio(nameOf(site, trios.size()), site.name(), List.copyOf(members)));
         }
+        return site.withTrios(List.of()).withTrios(trios);
+    }
+
+    /**
+     * A site that has trios, with one for each of these groups from now on. Each group takes the trio that has the most of its nodes. Then come
+     * the trios that are left over, so that a site never has more of them than it has needed at once. Any others are retired.
+     */
+    public static Site relist(Site site, List<List<NodeId>> groups) {
+        var trios = new ArrayList<>(site.trios());
+        var unlisted = new ArrayList<>(site.trios());
+        var unseated = new ArrayList<>(groups);
+        while (!unseated.isEmpty() && !unlisted.isEmpty()) {
+            Match best = unlisted.stream()
+                    .flatMap(trio -> unseated.stream().map(group -> new Match(trio, group)))
+                    .max(Comparator.comparingInt(Match::fit))
+                    .orElseThrow();
+            trios.set(trios.indexOf(best.trio), best.trio.listing(best.group));
+            unlisted.remove(best.trio);
+            unseated.remove(best.group);
+        }
+        for (Trio trio : unlisted) trios.set(trios.indexOf(trio), trio.retiring());
+        for (List<NodeId> group : unseated) trios.add(new Trio(nameOf(site, trios.size()), site.name(), group));
         return site.withTrios(trios);
+    }
+
+    private static String nameOf(Site site, int place) {
+        return place == 0 ? site.name() : site.name() + "+" + (place + 1);
     }
 
     private static void fill(Set<NodeId> members, List<Node> nodes) {

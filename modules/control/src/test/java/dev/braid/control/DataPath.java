@@ -196,7 +196,9 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
                         trio.members().stream().filter(rig.notStoring::contains).toList(),
                         trio.members().stream().filter(rig.fenced::contains).toList(),
                         present() - rig.sealLagWindows.applyAsLong(trio.name()),
-                        rig.logsFitFromWindow))
+                        rig.logsFitFromWindow,
+                        null,
+                        List.of()))
                 .toList();
     }
 

@@ -242,11 +242,7 @@ final class BatchIntake {
                 String named = parsed.site() == null ? siteInAddress : parsed.site();
                 IngestTarget target = IngestTarget.find(backend, pass, stream, named == null ? inferSite() : named);
                 List<String> ownTrio = target.otherTrioOf(
-                        backend.catalog().topology(),
-                        backend.self(),
-                        parsed.batch().source(),
-                        named != null,
-                        exchange.secure());
+                        backend.catalog().topology(), backend.self(), parsed.batch(), named != null, exchange.secure());
                 exchange.header("braid-batch-format", "3");
                 saveParts(
                         target,

@@ -1,10 +1,12 @@
 package dev.braid.gateway;
 
+import dev.braid.cluster.Buckets;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
+import dev.braid.frame.Batch;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.gateway.http.Refusal;
 import dev.braid.ingest.Ingest;
@@ -16,7 +18,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A stream at a site whose batches this node takes. */
-record IngestTarget(String site, List<Trio> trios, StreamDefinition stream) {
+record IngestTarget(String site, Buckets buckets, StreamDefinition stream) {
     /** Keeps a reply's headers within what proxies take. */
     private static final int MOST_NAMED_NODES = 48;
 
@@ -38,8 +40,10 @@ record IngestTarget(String site, List<Trio> trios, StreamDefinition stream) {
                     503, "the site " + site.name() + " takes " + stream.name() + " once every query reads it there");
         if (!site.streams().contains(stream.name()))
             throw backend.onceReady(new Refusal(404, "the site " + site.name() + " doesn't ingest " + stream.name()));
+        // Receipts have sent sources to the nodes of a trio that is now retired, so those go on forwarding.
         for (Trio trio : site.trios())
-            if (trio.members().contains(backend.self())) return new IngestTarget(site.name(), site.trios(), stream);
+            if (trio.members().contains(backend.self()) || trio.listed().contains(backend.self()))
+                return new IngestTarget(site.name(), site.buckets(), stream);
         List<NodeId> members =
                 site.trios().stream().flatMap(trio -> trio.members().stream()).toList();
         throw backend.onceReady(new Refusal(421, "the batches of " + site.name() + " are taken by " + members));
@@ -95,8 +99,8 @@ record IngestTarget(String site, List<Trio> trios, StreamDefinition stream) {
      * The addresses of a source's trio, or none if this node is in it. A node of another site would take a batch that
      * names no site for its own, so only a sender that named the site hears of it.
      */
-    List<String> otherTrioOf(Topology topology, NodeId self, String source, boolean namedSite, boolean secure) {
-        List<NodeId> members = Ingest.trioOf(trios, source).members();
+    List<String> otherTrioOf(Topology topology, NodeId self, Batch batch, boolean namedSite, boolean secure) {
+        List<NodeId> members = topology.trio(Ingest.trioOf(buckets, batch)).members();
         if (members.contains(self)) return List.of();
         return members.stream()
                 .map(topology::node)

@@ -7,6 +7,8 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
+import dev.braid.frame.Batch;
+import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import java.util.List;
@@ -21,11 +23,14 @@ class IngestTargetTest {
         var topology =
                 new Topology(List.of(site("a", List.of(), "a-1"), site("b", List.of(trio), "b-1", "b-2", "b-3")));
         var target = new IngestTarget(
-                "b", List.of(trio), StreamDefinition.withDefaultGraces("s", Schema.parse("ts TIMESTAMP")));
+                "b",
+                topology.site("b").buckets(),
+                StreamDefinition.withDefaultGraces("s", Schema.parse("ts TIMESTAMP")));
         var self = new NodeId("b-1");
-        assertThat(target.otherTrioOf(topology, self, "p", false, false))
+        Batch batch = Batch.of("p", 0, 1, false, new Rows(target.stream().schema()));
+        assertThat(target.otherTrioOf(topology, self, batch, false, false))
                 .containsExactly("http://b-2:80", "http://b-3:80");
-        assertThat(target.otherTrioOf(topology, self, "p", true, false)).contains("http://a-1:80");
+        assertThat(target.otherTrioOf(topology, self, batch, true, false)).contains("http://a-1:80");
     }
 
     private static Site site(String name, List<Trio> trios, String... nodes) {

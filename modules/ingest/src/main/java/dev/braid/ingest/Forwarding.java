@@ -40,6 +40,11 @@ final class Forwarding {
     private static final long MAX_FORWARDED_BYTES = 40 << 20;
     private static final int FORWARDING_OVERHEAD_BYTES = 2048;
 
+    /** Enough for a node with old news, the old trio, the new trio and a way back. */
+    private static final int MOST_HOPS = 4;
+
+    private static final Offer.Kind[] KINDS = Offer.Kind.values();
+
     /** The least recently read export is forgotten beyond this, and its reader fails. */
     private static final int MAX_OPEN_EXPORTS = 64;
 
@@ -65,11 +70,13 @@ final class Forwarding {
         parcels = new Parcels(loop, calls);
     }
 
-    void save(Trio trio, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
-        if (forwardedBytes > MAX_FORWARDED_BYTES) {
+    void save(Trio trio, Offer offer, Consumer<SaveOutcome> reply) {
+        if (offer.hops() == MOST_HOPS)
+            reply.accept(new SaveOutcome.Unavailable("the site's nodes differ on which trio keeps this batch"));
+        else if (forwardedBytes > MAX_FORWARDED_BYTES) {
             failedAt = readThrough.nowAt();
             reply.accept(new SaveOutcome.Overloaded("too many batches are being forwarded"));
-        } else new Save(trio, stream, batch, failoverMillis, reply).askNext();
+        } else new Save(trio, offer, reply).askNext();
     }
 
     /** Tells a trio how far this node has read. A batch counts as read only once the trio has answered for it. */
@@ -97,14 +104,34 @@ final class Forwarding {
         }
         var forwarded = new Forwarded(in.varint());
         int failoverMillis = in.bounded(Ingest.MOST_FAILOVER_MILLIS);
-        member.save(stream, batch.with(Batch.Kin.read(in)), failoverMillis, forwarded, answer);
+        Batch.Kin kin = Batch.Kin.read(in);
+        member.save(
+                new Offer(in.oneOf(KINDS), stream, batch.with(kin), failoverMillis, forwarded, in.bounded(MOST_HOPS)),
+                answer);
     }
 
-    void export(Trio trio, String stream, long first, long last, boolean withArrivals, Consumer<ExportOutcome> reply) {
-        export(trio, 0, new WireWriter().text(stream).i64(first).i64(last).bool(withArrivals), reply);
+    /** @param trios how many of the site's trios this node knows to be open */
+    void export(
+            Trio trio,
+            int trios,
+            String stream,
+            long first,
+            long last,
+            boolean withArrivals,
+            Consumer<ExportOutcome> reply) {
+        export(
+                trio,
+                0,
+                new WireWriter().varint(trios).text(stream).i64(first).i64(last).bool(withArrivals),
+                reply);
     }
 
-    void serveExport(TrioMember member, WireReader in, Consumer<WireWriter> reply) {
+    void serveExport(TrioMember member, int trios, WireReader in, Consumer<WireWriter> reply) {
+        if (in.varint() < trios) {
+            reply.accept(Outcomes.write(
+                    new ExportOutcome.NotYet("this node has yet to hear of one of the site's trios"), 0));
+            return;
+        }
         member.export(in.text(), in.i64(), in.i64(), in.bool(), outcome -> {
             long id = loop.random().nextLong();
             if (outcome instanceof ExportOutcome.Pages pages) exports.put(id, pages);
@@ -212,10 +239,9 @@ final class Forwarding {
      */
     private final class Save {
         private final Trio trio;
-        private final String stream;
+        private final Offer offer;
         private final Batch batch;
-        private final int failoverMillis;
-        private final long arrivedNanos = loop.nanos() - readThrough.lagNanos();
+        private final long arrivedNanos;
         private final Consumer<SaveOutcome> reply;
         private final boolean repeatable;
         private final List<NodeId> untried = new ArrayList<>(3);
@@ -224,11 +250,13 @@ final class Forwarding {
         private boolean ended;
 
         /** All forwarders try a source's members in the same order, so its hedges meet at one and cost a lookup there. */
-        Save(Trio trio, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
+        Save(Trio trio, Offer offer, Consumer<SaveOutcome> reply) {
             this.trio = trio;
-            this.stream = stream;
-            this.batch = batch;
-            this.failoverMillis = failoverMillis;
+            this.offer = offer;
+            batch = offer.batch();
+            long earlierMillis =
+                    offer.forwarded() == null ? 0 : offer.forwarded().delayMillis();
+            arrivedNanos = loop.nanos() - readThrough.lagNanos() - earlierMillis * 1_000_000;
             this.reply = reply;
             repeatable = !batch.isStamped() || batch.isStampedOnce();
             untried.addAll(trio.members());
@@ -248,7 +276,7 @@ final class Forwarding {
                         member,
                         thisAttempt,
                         new WireWriter(batch.size() + 64)
-                                .text(stream)
+                                .text(offer.stream())
                                 .bool(false)
                                 .bytes(batch.bytes()));
                 return;
@@ -261,7 +289,10 @@ final class Forwarding {
                                 ask(
                                         member,
                                         thisAttempt,
-                                        new WireWriter().text(stream).bool(true).i64(id));
+                                        new WireWriter()
+                                                .text(offer.stream())
+                                                .bool(true)
+                                                .i64(id));
                             case NO_ROOM ->
                                 answered(
                                         thisAttempt,
@@ -281,7 +312,8 @@ final class Forwarding {
             Contact contact = contact(member);
             long askedNanos = loop.nanos();
             request.varint((askedNanos - arrivedNanos + contact.transitNanos) / 1_000_000);
-            batch.kin().write(request.varint(failoverMillis));
+            batch.kin().write(request.varint(offer.failoverMillis()));
+            request.u8(offer.kind().ordinal()).varint(offer.hops() + 1);
             calls.call(
                     new Calls.Target(
                             member,

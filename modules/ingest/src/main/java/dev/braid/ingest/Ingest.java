@@ -1,7 +1,7 @@
 package dev.braid.ingest;
 
+import dev.braid.cluster.Buckets;
 import dev.braid.cluster.NodeId;
-import dev.braid.cluster.Trio;
 import dev.braid.frame.Batch;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.platform.Warning;
@@ -26,9 +26,14 @@ public interface Ingest extends IngestCondition {
         }
     }
 
-    /** The one of a site's trios that keeps a source's batches. */
-    static Trio trioOf(List<Trio> trios, String source) {
-        return trios.get(trios.size() == 1 ? 0 : Math.floorMod(Digest.of(source).low(), trios.size()));
+    /**
+     * The name of the trio that keeps a batch. One-offs stay where their bucket began: what tells a resend from a new request isn't tied
+     * to a time, so a move couldn't divide them.
+     */
+    static String trioOf(Buckets buckets, Batch batch) {
+        if (buckets.isUndivided()) return buckets.founderOf(0);
+        int bucket = buckets.bucketOf(batch.source());
+        return batch.oneOff() == null ? buckets.ownerAt(bucket, batch.from()) : buckets.founderOf(bucket);
     }
 
     /**

@@ -28,12 +28,12 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Saves batches and seals windows in every trio that this node belongs to. It does nothing until it has a catalog. */
 public final class TrioIngest implements Ingest {
     private static final String NOT_OPENED = "the site opens once its nodes run and the queries are ready to count it";
+    private static final String UNKNOWN = "this node doesn't know the site's trio yet";
     private static final long EXPIRY_NANOS = 60_000_000_000L;
 
     private final Platform platform;
@@ -55,7 +55,7 @@ public final class TrioIngest implements Ingest {
         this.platform = platform;
         this.self = self;
         this.messenger = messenger;
-        calls = new Calls(platform.loop(), messenger);
+        calls = new Calls(platform.loop(), messenger, self, this::serve);
         readThrough = new ReadThrough(platform.loop());
         hearing = new Hearing(platform.loop(), readThrough);
         forwarding = new Forwarding(platform.loop(), calls, readThrough);
@@ -86,8 +86,8 @@ public final class TrioIngest implements Ingest {
             if (member != null) member.configure(trio, next);
             else {
                 formerLogs.joined(trio.name());
-                member =
-                        new TrioMember(platform, self, messenger, calls, readThrough, hearing, trio, next, firstWindow);
+                member = new TrioMember(
+                        platform, self, messenger, calls, readThrough, hearing, this::carry, trio, next, firstWindow);
                 members.put(trio.name(), member);
                 member.start();
             }
@@ -106,19 +106,22 @@ public final class TrioIngest implements Ingest {
     @Override
     public void save(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
         hearing.heard();
-        List<Trio> trios = trios(site);
-        if (trios.isEmpty()) {
-            reply.accept(new SaveOutcome.Unavailable("this node doesn't know the site's trio yet"));
+        if (!(findSite(site) instanceof Site found)) {
+            reply.accept(new SaveOutcome.Unavailable(UNKNOWN));
             return;
         }
-        Trio trio = Ingest.trioOf(trios, batch.source());
-        TrioMember member = members.get(trio.name());
+        String trio = Ingest.trioOf(found.buckets(), batch);
+        TrioMember member = members.get(trio);
         // A hedge says nothing of where the next batch will go.
         if (member == null || batch.until() > member.roster.newestUntil(new SourceId(stream, batch.source())))
             hearing.expectAnother(batch.until() - batch.from());
-        if (member != null) member.save(stream, batch, failoverMillis, null, reply);
+        carry(trio, new Offer(Offer.Kind.BATCH, stream, batch, failoverMillis, null, 0), reply);
+    }
+
+    private void carry(String trio, Offer offer, Consumer<SaveOutcome> reply) {
+        if (members.get(trio) instanceof TrioMember member) member.save(offer, reply);
         else if (!isOpened(trio)) reply.accept(new SaveOutcome.Unavailable(NOT_OPENED));
-        else forwarding.save(trio, stream, batch, failoverMillis, reply);
+        else forwarding.save(Objects.requireNonNull(catalog).topology().trio(trio), offer, reply);
     }
 
     @Override
@@ -129,10 +132,8 @@ public final class TrioIngest implements Ingest {
 
     @Override
     public void noteParsed(String site, String stream, Digest fingerprint, Batch batch) {
-        List<Trio> trios = trios(site);
-        TrioMember member = trios.isEmpty()
-                ? null
-                : members.get(Ingest.trioOf(trios, batch.source()).name());
+        TrioMember member =
+                findSite(site) instanceof Site found ? members.get(Ingest.trioOf(found.buckets(), batch)) : null;
         if (member != null) member.noteParsed(fingerprint, member.intake.labelOf(stream, batch));
     }
 
@@ -169,13 +170,13 @@ public final class TrioIngest implements Ingest {
     public void export(
             String site, String stream, long first, long last, boolean withArrivals, Consumer<ExportOutcome> reply) {
         var parts = new ArrayList<Consumer<Consumer<ExportOutcome>>>();
-        for (Trio trio : trios(site)) {
+        List<Trio> trios = openTrios(site);
+        for (Trio trio : trios) {
             TrioMember member = members.get(trio.name());
             if (member != null) parts.add(opened -> member.export(stream, first, last, withArrivals, opened));
-            else if (!isOpened(trio)) parts.add(opened -> opened.accept(new ExportOutcome.NotYet(NOT_OPENED)));
-            else parts.add(opened -> forwarding.export(trio, stream, first, last, withArrivals, opened));
+            else parts.add(opened -> forwarding.export(trio, trios.size(), stream, first, last, withArrivals, opened));
         }
-        if (parts.isEmpty()) reply.accept(new ExportOutcome.NotYet("this node doesn't know the site's trio yet"));
+        if (parts.isEmpty()) reply.accept(new ExportOutcome.NotYet(findSite(site) == null ? UNKNOWN : NOT_OPENED));
         else JoinedExport.open(parts, reply);
     }
 
@@ -283,7 +284,9 @@ public final class TrioIngest implements Ingest {
                     notStoring,
                     fenced,
                     member.ledger.sealedBefore(),
-                    member.retention.fitsFromWindow()));
+                    member.retention.fitsFromWindow(),
+                    member.moves.decision(),
+                    member.loads.microsPerSecond()));
         }
         return states;
     }
@@ -297,16 +300,24 @@ public final class TrioIngest implements Ingest {
     }
 
     /** The members of a trio that isn't would never answer. */
-    private boolean isOpened(Trio trio) {
+    private boolean isOpened(String trio) {
         return catalog != null
-                && catalog.feeds().stream().anyMatch(feed -> feed.trio().equals(trio.name()));
+                && catalog.feeds().stream().anyMatch(feed -> feed.trio().equals(trio));
     }
 
-    private List<Trio> trios(String site) {
-        if (catalog != null && site.equals(Topology.TABLES))
-            return Stream.ofNullable(catalog.topology().tableTrio()).toList();
-        Site found = catalog == null ? null : catalog.topology().findSite(site);
-        return found == null ? List.of() : found.trios();
+    /** One that has yet to open has no batches. */
+    private List<Trio> openTrios(String site) {
+        return findSite(site) instanceof Site found
+                ? found.trios().stream().filter(trio -> isOpened(trio.name())).toList()
+                : List.of();
+    }
+
+    /** Null unless the site is known to have a trio. */
+    private @Nullable Site findSite(String name) {
+        if (catalog == null) return null;
+        Topology topology = catalog.topology();
+        if (name.equals(Topology.TABLES) && topology.tableTrio() != null) return topology.site(name);
+        return topology.findSite(name) instanceof Site site && !site.trios().isEmpty() ? site : null;
     }
 
     private void receive(NodeId from, byte[] message) {
@@ -316,7 +327,7 @@ public final class TrioIngest implements Ingest {
                 TrioMember member = members.get(in.text());
                 if (member != null) member.receive(from, in);
             }
-            case REQUEST -> calls.receiveRequest(from, in, this::serve);
+            case REQUEST -> calls.receiveRequest(from, in);
             case REPLY -> calls.receiveReply(from, in);
         }
     }
@@ -336,7 +347,9 @@ public final class TrioIngest implements Ingest {
             case SAVE -> forwarding.serveSave(member, in, reply);
             case READ_THROUGH -> readThrough.refresh(() -> reply.accept(forwarding.testify(trio, member.soundness())));
             case FENCE -> member.fencing.answer(from, reply);
-            case EXPORT -> forwarding.serveExport(member, in, reply);
+            case MOVE -> reply.accept(member.moves.answer(in));
+            case EXPORT ->
+                forwarding.serveExport(member, openTrios(member.trio().site()).size(), in, reply);
             case EXPORT_PAGE -> forwarding.servePage(in, reply);
         }
     }

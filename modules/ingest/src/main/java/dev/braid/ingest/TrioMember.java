@@ -10,7 +10,6 @@ import dev.braid.ingest.arrival.ArrivalIndex;
 import dev.braid.ingest.arrival.Arrivals;
 import dev.braid.ingest.closing.Availability;
 import dev.braid.ingest.closing.Closer;
-import dev.braid.ingest.closing.Forwarded;
 import dev.braid.ingest.closing.Forwarders;
 import dev.braid.ingest.closing.GracePeriod;
 import dev.braid.ingest.closing.Hearing;
@@ -68,6 +67,7 @@ import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,6 +96,9 @@ final class TrioMember implements Peer.Handler {
     final RequestWitness witness;
     private final Forwarders forwarders;
     final Fencing fencing;
+    final Moves moves;
+    final BucketLoads loads;
+    private final Crossings crossings;
     final SealedWindows sealed;
     final Store store;
     final ParsedBodies parsedBodies;
@@ -141,6 +144,7 @@ final class TrioMember implements Peer.Handler {
             Calls calls,
             ReadThrough readThrough,
             Hearing hearing,
+            Offer.Carrier carrier,
             Trio trio,
             Catalog catalog,
             long firstWindow) {
@@ -178,7 +182,19 @@ final class TrioMember implements Peer.Handler {
         polls = new Polls(peers, pulse, roster, witness, forwarders, admission::supply, transfers::isBringing);
         var outages = new OutageDetector(roster, this::isIndexNearlyFull);
         grace = new GracePeriod(loop, pulse, peers, ledger, roster, peerWatch, witness, polls, outages);
-        closer = new Closer(loop, pulse, peers, ledger, roster, agreement, peerWatch, polls, grace);
+        moves = new Moves(loop, pulse, calls, carrier, name, catalog, peers, ledger, witness, this::isStoring);
+        loads = new BucketLoads(loop, moves.buckets().count());
+        crossings = new Crossings(
+                moves,
+                loads,
+                carrier,
+                (offer, relabel, reply) -> saveTimed(offer.stream(), offer.batch(), relabel, reply),
+                peers,
+                store,
+                disputes,
+                roster,
+                witness);
+        closer = new Closer(loop, pulse, peers, ledger, roster, agreement, peerWatch, polls, grace, moves::mayJudge);
 
         var lateness = new Lateness(ledger, fetcher);
         arrivalIndex = new ArrivalIndex(
@@ -240,6 +256,8 @@ final class TrioMember implements Peer.Handler {
                 .distinct()
                 .toList();
         forwarders.configure(outsiders);
+        moves.configure(catalog);
+        if (moves.buckets().planned() != null) pulse.wake();
         roster.configure(catalog::findStream);
         intake.configure(catalog::findStream);
         sealed.configure(catalog::findStream);
@@ -250,7 +268,8 @@ final class TrioMember implements Peer.Handler {
                         .filter(feed -> feed.trio().equals(trio.name()))
                         .mapToLong(Feed::sealedBefore)
                         .max()
-                        .orElse(0));
+                        .orElse(0),
+                moves.buckets().newestPlan());
         if (!changed) return;
         for (Peer peer : peers)
             if (!trio.members().contains(peer.id()) || !peer.status().ready() || !recovery.isReady()) peer.reset();
@@ -272,22 +291,20 @@ final class TrioMember implements Peer.Handler {
         return trio;
     }
 
-    void save(
-            String stream,
-            Batch batch,
-            int failoverMillis,
-            @Nullable Forwarded forwarded,
-            Consumer<SaveOutcome> reply) {
+    void save(Offer offer, Consumer<SaveOutcome> reply) {
         peerWatch.wake();
-        if (batch.isStamped() && recovery.isReady())
-            stamper.save(stream, batch, (stamped, outcome) -> saveTimed(stream, stamped, outcome), reply);
-        else if (recovery.isReady())
-            saveTimed(stream, batch, witness.follow(stream, batch, failoverMillis, forwarded, reply));
-        else reply.accept(new SaveOutcome.Unavailable(merging()));
+        if (!recovery.isReady()) reply.accept(new SaveOutcome.Unavailable(merging()));
+        else if (offer.batch().isStamped())
+            stamper.save(
+                    offer.stream(),
+                    offer.batch(),
+                    (stamped, outcome) -> saveTimed(offer.stream(), stamped, UnaryOperator.identity(), outcome),
+                    reply);
+        else crossings.save(offer, reply);
     }
 
-    private void saveTimed(String stream, Batch batch, Consumer<SaveOutcome> reply) {
-        intake.save(stream, batch, reply);
+    private void saveTimed(String stream, Batch batch, UnaryOperator<Label> relabel, Consumer<SaveOutcome> reply) {
+        intake.save(stream, batch, relabel, reply);
         ticker.took();
         if (grace.isRunning()) pulse.wake();
     }
@@ -380,7 +397,8 @@ final class TrioMember implements Peer.Handler {
                 isStoring(),
                 ledger.syncedSealsBefore(),
                 ledger.settledBefore(),
-                peers.knowsSiteClock() ? peers.siteMillis() : 0);
+                peers.knowsSiteClock() ? peers.siteMillis() : 0,
+                moves.buckets().newestPlan());
     }
 
     @Override
@@ -467,6 +485,7 @@ final class TrioMember implements Peer.Handler {
         endorsements.step();
         if (recovery.isReady()) {
             disputes.step();
+            moves.step();
             closer.step();
             agreement.step();
             arrivalIndex.step();
@@ -526,6 +545,7 @@ final class TrioMember implements Peer.Handler {
         loop.schedule(delayNanos, this::upkeep);
         for (Peer peer : peers) if (peer.isSettled()) peer.tick(false);
         announcer.tidy();
+        loads.tick();
         if (peers.knowsSiteClock()) retention.apply(catalog, peers.siteMillis());
         admission.measureRoom();
         if (retention.isStuck() && isHaltedByFullDisks()) sealToMakeRoom();

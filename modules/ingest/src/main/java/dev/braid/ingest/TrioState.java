@@ -2,6 +2,7 @@ package dev.braid.ingest;
 
 import dev.braid.cluster.NodeId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one member of a trio stands. It is safe to stop a member when the other two are whole and storing.
@@ -11,6 +12,8 @@ import java.util.List;
  * @param notStoring the members that can't take a copy as far as it knows, itself included
  * @param fenced the peer that a standing fence shuts out, if any
  * @param fitsFromWindow the log is about to outgrow its size unless earlier windows go, or 0
+ * @param decision what became of a move of buckets that the catalog has only planned
+ * @param bucketLoads the µs a second that each bucket costs this member, or empty if they cost next to nothing
  */
 public record TrioState(
         String trio,
@@ -19,4 +22,9 @@ public record TrioState(
         List<NodeId> notStoring,
         List<NodeId> fenced,
         long sealedBefore,
-        long fitsFromWindow) {}
+        long fitsFromWindow,
+        @Nullable Decision decision,
+        List<Integer> bucketLoads) {
+    /** @param move the window of the move */
+    public record Decision(long move, boolean agreed) {}
+}

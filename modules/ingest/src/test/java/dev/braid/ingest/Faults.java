@@ -22,6 +22,7 @@ final class Faults {
     private boolean racing;
     private boolean churning;
     private boolean longAbsences;
+    private Mover mover;
 
     Faults(TestSite site) {
         this.site = site;
@@ -38,11 +39,17 @@ final class Faults {
             if (random.nextBoolean()) probe.declare(random.nextBoolean() ? 50 : random.nextInt(50, 2000));
         site.addProbes(random.nextInt(4), true);
         if (churning) site.addProbes(6, false);
+        if (mover != null) {
+            site.addProbes(6, false).forEach(probe -> probe.phaseMillis = random.nextLong(250));
+            mover.keepMoving(random.split(), site.world.millis() + millis - 15_000, racing);
+        }
         long meanGap = random.nextLong(500, 5000);
         for (long end = site.world.millis() + millis; site.world.millis() < end; ) {
             site.run(random.nextLong(2 * meanGap));
             if (longAbsences && random.nextInt(3) == 0) loseAMemberForLong();
-            inject(random.nextInt(3), random.nextInt(3) == 0 ? random.nextLong(800) : random.nextLong(9000));
+            inject(
+                    random.nextInt(site.ids.size()),
+                    random.nextInt(3) == 0 ? random.nextLong(800) : random.nextLong(9000));
         }
         site.run(10_000);
         site.wires.lossShare = 0;
@@ -70,6 +77,12 @@ final class Faults {
             if (awaitedInVain < 3 && random.nextInt(4) > 0) visitor.die();
             else visitor.leave();
         });
+    }
+
+    /** At a site of six nodes, buckets keep moving to a second trio. */
+    Faults withMoves() {
+        mover = new Mover(site);
+        return this;
     }
 
     Faults withLongAbsences() {
@@ -113,7 +126,7 @@ final class Faults {
     /** On a starved machine every node stalls again and again. Two must recover from that without the third. */
     private void overloadAndLoseAMember() {
         site.world.runUntil(
-                () -> IntStream.range(0, 3)
+                () -> IntStream.range(0, site.ids.size())
                         .allMatch(node -> site.ingest(node).trios().getFirst().whole()),
                 Duration.ofSeconds(30));
         long longest = random.nextLong(200, 4000);
@@ -161,7 +174,9 @@ final class Faults {
             case 8 ->
                 during(
                         millis,
-                        () -> site.wires.cut(site.ids.get(node), site.ids.get((node + 1 + random.nextInt(2)) % 3)),
+                        () -> site.wires.cut(
+                                site.ids.get(node),
+                                site.ids.get((node + 1 + random.nextInt(site.ids.size() - 1)) % site.ids.size())),
                         site::heal);
             case 9 -> {
                 for (Machine each : site.world.machines())
@@ -195,7 +210,7 @@ final class Faults {
     private void crashAsAWindowCloses(int node, long millis) {
         site.runToPhase(0).run(random.nextLong(random.nextBoolean() ? 5 : 100));
         during(millis % 1000, () -> harmDisk(node), site.machine(node)::start);
-        Machine other = site.run(random.nextLong(3) * random.nextLong(300)).machine(random.nextInt(3));
+        Machine other = site.run(random.nextLong(3) * random.nextLong(300)).machine(random.nextInt(site.ids.size()));
         during(random.nextLong(1000), other::losePower, other::start);
     }
 

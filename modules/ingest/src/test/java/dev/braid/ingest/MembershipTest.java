@@ -174,11 +174,11 @@ class MembershipTest {
     }
 
     private static int outsider(TestSite site) {
-        return Ingest.trioOf(site.trios, "probe-0").name().equals("ams") ? 3 : 0;
+        return site.trioOf("probe-0").name().equals("ams") ? 3 : 0;
     }
 
     private static long delayOfFirstSource(TestSite site, long window) {
-        String trio = Ingest.trioOf(site.trios, "probe-0").name();
+        String trio = site.trioOf("probe-0").name();
         return site.sealed.get(trio).get(window).atMillis() - Windows.endMillis(window);
     }
 
@@ -204,7 +204,7 @@ class MembershipTest {
                 var site = new TestSite(home, 6);
                 site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
                 Probe probe = site.start().addProbe(home, true);
-                if (Ingest.trioOf(site.trios, probe.name).members().contains(site.ids.get(home))) continue;
+                if (site.trioOf(probe.name).members().contains(site.ids.get(home))) continue;
                 site.addProbes(18, false);
                 site.run(3000).wires.extraNanos.put(site.ids.get(home), delayMillis * 1_000_000);
                 site.run(30_000).wires.extraNanos.clear();
@@ -218,7 +218,7 @@ class MembershipTest {
     void aSourceWhoseBatchIsStuckAtAForwarderThatStillAnswersIsWaitedFor() {
         var site = new TestSite(1, 6);
         site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
-        int home = Ingest.trioOf(site.trios, "probe-0").name().equals("ams") ? 3 : 0;
+        int home = site.trioOf("probe-0").name().equals("ams") ? 3 : 0;
         site.start().addProbe(home, true).rows = 1000;
         site.addProbes(18, false);
         site.run(15_000).runToPhase(100).wires.largestBytes.put(site.ids.get(home), 600);
@@ -231,7 +231,7 @@ class MembershipTest {
         for (int node = 0; node < 6; node++) {
             var site = new TestSite(node, 6);
             site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
-            Trio trio = Ingest.trioOf(site.trios, "probe-0");
+            Trio trio = site.trioOf("probe-0");
             if (!trio.members().contains(site.ids.get(node))) continue;
             site.start().addProbe((node + 3) % 6, true);
             site.addProbes(18, false);
@@ -254,7 +254,7 @@ class MembershipTest {
         for (int paused = 0; paused < 3; paused++) {
             var site = new TestSite(1, 6);
             site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
-            int first = Ingest.trioOf(site.trios, "a").name().equals("ams") ? 0 : 3;
+            int first = site.trioOf("a").name().equals("ams") ? 0 : 3;
             long ahead = site.start().run(3000).world.millis() + 11_000;
             site.machine(first + paused).pause();
             SaveOutcome outcome = site.save(3 - first, TestSite.batch("a", ahead, ahead + 100, true, 1));

@@ -27,19 +27,19 @@ final class Races {
 
     /** Two or three batches that all overlap, and may span windows or be late. */
     void start() {
-        long shared = site.world.millis() - (random.nextInt(3) == 0 ? random.nextLong(30_000) : 0);
+        start("racer-" + races.size(), site.world.millis() - (random.nextInt(3) == 0 ? random.nextLong(30_000) : 0));
+    }
+
+    /** @param shared a moment that all the batches have */
+    void start(String source, long shared) {
         var batches = new ArrayList<Batch>();
-        int node = random.nextInt(3);
+        int node = random.nextInt(site.ids.size());
         for (int rows = random.nextInt(2, 4); rows > 0; rows--) {
             long reach = random.nextBoolean() ? 100 : 3000;
             Batch batch = TestSite.batch(
-                    "racer-" + races.size(),
-                    shared - random.nextLong(reach),
-                    shared + 1 + random.nextLong(reach),
-                    true,
-                    rows);
+                    source, shared - random.nextLong(reach), shared + 1 + random.nextLong(reach), true, rows);
             batches.add(batch);
-            int target = node++ % 3;
+            int target = node++ % site.ids.size();
             unanswered++;
             site.world.afterNanos(
                     random.nextLong(random.nextBoolean() ? 100_000 : 3_000_000), () -> send(target, batch));
@@ -81,7 +81,8 @@ final class Races {
 
     private void send(int node, Batch batch) {
         if (outcomes.containsKey(batch.digest())) return;
-        site.world.after(Duration.ofMillis(random.nextLong(50, 1500)), () -> send(random.nextInt(3), batch));
+        site.world.after(
+                Duration.ofMillis(random.nextLong(50, 1500)), () -> send(random.nextInt(site.ids.size()), batch));
         site.send(node, TestSite.STREAM, batch, outcome -> {
             if (outcome instanceof SaveOutcome.Unavailable || outcome instanceof SaveOutcome.Overloaded) return;
             SaveOutcome first = outcomes.putIfAbsent(batch.digest(), outcome);

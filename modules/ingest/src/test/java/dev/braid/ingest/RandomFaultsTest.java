@@ -39,6 +39,13 @@ class RandomFaultsTest {
                 .mapToObj(seed -> DynamicTest.dynamicTest("churning seed " + seed, () -> churn(seed)));
     }
 
+    @TestFactory
+    Stream<DynamicTest> everyPromiseHoldsWhileBucketsMove() {
+        long first = Long.getLong("ingest.firstSeed", 1);
+        return LongStream.range(first, first + Long.getLong("ingest.seeds", 40))
+                .mapToObj(seed -> DynamicTest.dynamicTest("moving seed " + seed, () -> move(seed)));
+    }
+
     @Test
     void aSeedReplaysExactly() {
         assertThat(run(7).world.eventCount()).isEqualTo(run(7).world.eventCount());
@@ -48,6 +55,15 @@ class RandomFaultsTest {
         var site = new TestSite(seed);
         Faults faults = new Faults(site).withRaces();
         (seed % 4 == 0 ? faults.withLongAbsences() : faults).runFor(60_000);
+        Promises.check(site);
+        assertThat(site.races.withWinners(0) + site.races.withWinners(1)).isEqualTo(site.races.count());
+        return site;
+    }
+
+    static TestSite move(long seed) {
+        var site = new TestSite(seed, 6);
+        Faults faults = new Faults(site).withMoves();
+        (seed % 3 == 0 ? faults.withRaces() : faults).runFor(60_000);
         Promises.check(site);
         assertThat(site.races.withWinners(0) + site.races.withWinners(1)).isEqualTo(site.races.count());
         return site;

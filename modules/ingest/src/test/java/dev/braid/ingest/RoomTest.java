@@ -183,7 +183,7 @@ class RoomTest {
         two.retentionBytes = OptionalLong.of(4_000_000);
         two.start();
         String source = "a";
-        while (!Ingest.trioOf(two.trios, source).name().equals(TestSite.SITE)) source += "a";
+        while (!two.trioOf(source).name().equals(TestSite.SITE)) source += "a";
         for (long bytes = 0; bytes < 3_000_000; ) bytes += save(two, source);
         assertThat(two.run(100_000).open(0, FIRST, FIRST)).isInstanceOf(ExportOutcome.Pages.class);
         for (long bytes = 0; bytes < 2_000_000; ) bytes += save(two, source);

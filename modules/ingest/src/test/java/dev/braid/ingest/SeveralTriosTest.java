@@ -36,7 +36,7 @@ class SeveralTriosTest {
                             SaveOutcome.Saved.class,
                             saved -> assertThat(saved.lateWindows()).isEmpty());
 
-        String trio = Ingest.trioOf(site.trios, "relay").name();
+        String trio = site.trioOf("relay").name();
         assertThat(site.run(2000).sealed.get(trio).get(held).batches())
                 .containsAll(relay.parts().stream().map(Batch::digest).toList());
 

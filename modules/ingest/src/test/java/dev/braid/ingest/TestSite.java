@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
+import dev.braid.cluster.Buckets;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
@@ -64,6 +65,9 @@ final class TestSite {
 
     List<Trio> trios = new ArrayList<>();
     List<StreamDefinition> streams = List.of(StreamDefinition.withDefaultGraces(STREAM, SCHEMA));
+    /** Null if the trios have always had their buckets. */
+    Buckets buckets;
+
     long firstWindow = FIRST_WINDOW;
     long keepWindows = Catalog.DEFAULT_KEEP_WINDOWS;
     long safeBeforeWindow = Long.MAX_VALUE;
@@ -128,6 +132,20 @@ final class TestSite {
         return new Trio(name, SITE, Arrays.stream(members).mapToObj(ids::get).toList());
     }
 
+    Trio trioOf(String source) {
+        String name = buckets().finalOwner(buckets().bucketOf(source));
+        return trios.stream()
+                .filter(trio -> trio.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private Buckets buckets() {
+        return buckets != null
+                ? buckets
+                : Buckets.dealtTo(trios.stream().map(Trio::name).toList());
+    }
+
     TestSite start() {
         world.machines().forEach(Machine::start);
         return run(300);
@@ -160,7 +178,8 @@ final class TestSite {
         var nodes =
                 ids.stream().map(id -> new Node(id, SITE, id + ":1", id + ":2")).toList();
         var names = streams.stream().map(StreamDefinition::name).toList();
-        var topology = new Topology(List.of(new Site(SITE, "europe", null, names, false, nodes, List.copyOf(trios))));
+        var topology = new Topology(List.of(
+                new Site(SITE, "europe", null, names, false, nodes, List.copyOf(trios)).withBuckets(buckets())));
         var feeds = trios.stream()
                 .filter(_ -> opened)
                 .map(trio -> new Feed(trio.name(), firstWindow, Long.MAX_VALUE, knownSealedBefore))

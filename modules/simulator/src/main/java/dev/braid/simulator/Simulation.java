@@ -147,6 +147,8 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
         var secret = new byte[32];
         random.nextBytes(secret);
         prelude = settings.storms() == 0 || settings.sites() > SMALL_SITES ? Prelude.NONE : Prelude.draw(random);
+        if (prelude == Prelude.TRIO_RETIRED
+                && topology.sites().getFirst().trios().size() == 1) topology = DrawnGeography.withSecondTrio(topology);
         String shapes = prelude == Prelude.EXPIRY ? TABLES : new Dice(random).one(OTHER_SHAPES);
         cluster = new SimulatedCluster(
                 world,
@@ -190,6 +192,7 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
             nemesis.storm(settings.stormLength());
             if (storm == 0) endPrelude.run();
             await("operation-stuck", onCall::isIdle, () -> "a change of machines does not finish");
+            await("operation-stuck", this::areSeatsAsListed, () -> "seats don't move: " + cluster.topology.trios());
             awaitRecovery();
             new ExportCheck(cluster, firstWindow - 1, Windows.of(world.millis()) - ON_TIME_WINDOWS).run(sources);
         }
@@ -272,6 +275,12 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
 
     private List<Console> lagging() {
         return consoles.stream().filter(Console::isLagging).toList();
+    }
+
+    private boolean areSeatsAsListed() {
+        return cluster.topology.sites().stream()
+                .allMatch(site -> site.trios().stream()
+                        .allMatch(trio -> site.leavers(trio).isEmpty()));
     }
 
     private boolean allReady() {

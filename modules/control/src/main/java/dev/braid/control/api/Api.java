@@ -193,6 +193,7 @@ public final class Api {
         add("GET status", Where.PLACER_IF_ANY, status::status);
         add("GET why-stale", Where.PLACER_IF_ANY, status::whyStale);
         add("GET nodes", Where.PLACER_IF_ANY, status::nodes);
+        add("GET trios", Where.PLACER_IF_ANY, call -> call.answer(TrioPage.of(context)));
         var network = new NetworkPages(context);
         add("GET network", Where.PLACER_IF_ANY, network::network);
         add("GET nodes/*/routes", Where.NAMED_NODE, network::ownRoutes);

@@ -186,6 +186,7 @@ final class CatalogPages {
                     .put("http", node.http());
         ArrayNode trios = page.putArray("ingest");
         for (Trio trio : site.trios()) {
+            if (trio.retired() && site.leavers(trio).isEmpty()) continue;
             ArrayNode members = trios.addArray();
             trio.members().forEach(member -> members.add(member.name()));
         }

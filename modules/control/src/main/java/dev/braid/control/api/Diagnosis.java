@@ -29,6 +29,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Turns the placer's view into problems for someone on call, causes before their effects. */
 final class Diagnosis {
@@ -91,6 +92,7 @@ final class Diagnosis {
             running.forEach(this::consoles);
             running.forEach(this::unfinishedResumes);
             state.topology().sites().forEach(this::unopened);
+            state.topology().sites().forEach(this::unfinishedReseating);
             state.draining().forEach(this::unfinishedDrain);
         } else
             add(
@@ -149,7 +151,7 @@ final class Diagnosis {
     }
 
     private void unopened(Site site) {
-        List<Trio> shut = site.trios().stream()
+        List<Trio> shut = site.activeTrios().stream()
                 .filter(trio -> state.catalog().feeds().stream()
                         .noneMatch(feed -> feed.trio().equals(trio.name())))
                 .toList();
@@ -161,7 +163,34 @@ final class Diagnosis {
         String advice = away.isEmpty()
                 ? context.placer().querySites().whyShut(state, site)
                 : "Start " + some(away) + ", or give those seats to others with `braid nodes replace`";
-        if (advice != null) add("site-unopened", site.name() + " can't open", 0, "Its batches are refused", advice);
+        if (advice == null) return;
+        if (site.buckets().founders().contains(shut.getFirst().name()))
+            add("site-unopened", site.name() + " can't open", 0, "Its batches are refused", advice);
+        else
+            add(
+                    "trio-waits",
+                    "The new trio " + shut.getFirst().name() + " can't open",
+                    0,
+                    "It takes no share of the sources",
+                    advice);
+    }
+
+    private void unfinishedReseating(Site site) {
+        for (Trio trio : site.trios()) {
+            if (site.leavers(trio).isEmpty()) continue;
+            List<NodeId> away = Stream.concat(trio.members().stream(), site.homesOf(trio).stream())
+                    .distinct()
+                    .filter(node -> !state.topology().contains(node) || isAway(node))
+                    .toList();
+            add(
+                    "trio-waits",
+                    trio.name() + " still has seats on " + some(site.leavers(trio)),
+                    0,
+                    "Those nodes are needed until others have copied its batches",
+                    away.isEmpty()
+                            ? "Wait; its seats move one at a time"
+                            : "Start " + some(away) + ", or name other nodes in the site's `ingest`");
+        }
     }
 
     private void unfinishedDrain(NodeId node) {

@@ -22,7 +22,6 @@ import dev.braid.control.table.CheckpointHolders;
 import dev.braid.control.table.TableChoice;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -43,7 +42,7 @@ final class SiteChanges {
         this.context = context;
     }
 
-    /** For a site that exists, this can add streams and switch its consoles. */
+    /** For a site that exists, this can add streams, switch its consoles and change its trios. */
     void add(Call call) {
         JsonNode body = call.json();
         Site site = parse(body);
@@ -52,8 +51,7 @@ final class SiteChanges {
             groups.add(trio.valueStream()
                     .map(member -> new NodeId(member.asText()))
                     .toList());
-        if (groups.isEmpty()) groups.add(List.of());
-        boolean isNew = context.state().topology().findSite(site.name()) == null;
+        Site before = context.state().topology().findSite(site.name());
         context.change(
                 call,
                 draft -> {
@@ -63,6 +61,8 @@ final class SiteChanges {
                             throw new Refusal(422, "no stream is named " + stream + "; declare it first");
                     Site old = draft.topology.findSite(site.name());
                     Site changed = old == null ? site : amend(draft, old, site);
+                    if (!changed.trios().isEmpty() && !groups.isEmpty())
+                        changed = TrioChanges.relist(draft, changed, groups);
                     if (changed.equals(old)) return;
                     if (old != null && old.consoles() && !changed.consoles() && !call.isForced()) {
                         new HandoverJudge(context.view()).checkMayForget(context.state(), old.nodes());
@@ -70,14 +70,18 @@ final class SiteChanges {
                     }
                     NodeChanges.setSite(draft, changed);
                     if (old != null) noteGains(draft, old, changed);
-                    if (changed.trios().isEmpty() && !changed.streams().isEmpty()) formTrios(draft, changed, groups);
+                    if (changed.trios().isEmpty() && !changed.streams().isEmpty())
+                        formTrios(draft, changed, groups.isEmpty() ? List.of(List.of()) : groups);
                 },
                 () -> call.confirm(
-                        isNew
+                        before == null
                                 ? "Added " + site.name()
                                         + "; start its nodes. Its rows count from a few seconds after that, plus as long as the queries look back"
                                         + keptShut(site.name())
-                                : "Updated " + site.name() + comingStreams(site.name())));
+                                : "Updated " + site.name() + comingStreams(site.name())
+                                        + TrioChanges.describe(
+                                                before,
+                                                context.state().topology().site(site.name()))));
     }
 
     /** Each query goes on without the sites as soon as it safely can. The order is refused only if none can now. */
@@ -256,7 +260,8 @@ final class SiteChanges {
                 wanted.consoles(),
                 old.nodes(),
                 old.trios(),
-                gained);
+                gained,
+                old.buckets());
     }
 
     /** A query that has waited may go on from windows that the site has let go. They had no rows of its new streams, so nobody asks for them. */
@@ -272,11 +277,7 @@ final class SiteChanges {
     }
 
     private void formTrios(Draft draft, Site site, List<List<NodeId>> groups) {
-        for (List<NodeId> group : groups) {
-            for (NodeId member : group) Call.node(draft.topology, member.name());
-            if (!group.isEmpty() && (group.size() != Trios.SIZE || new HashSet<>(group).size() != Trios.SIZE))
-                throw new Refusal(400, "each list in `ingest` must name three different nodes");
-        }
+        for (List<NodeId> group : groups) if (!group.isEmpty()) TrioChanges.check(draft, group);
         Site formed = Trios.form(site, groups, draft.topology);
         for (Trio trio : formed.trios())
             for (NodeId member : trio.members()) {

@@ -3,6 +3,7 @@ package dev.braid.control.health;
 import dev.braid.catalog.Partition;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.witness.Testimony;
+import dev.braid.ingest.TrioState;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param keptFrom the oldest window that it has of each trio whose log it has merged
  * @param settledTrios those that are settled, if not all are
  * @param release the version of Braid that it runs
+ * @param buckets for those of its trios that have something to say of theirs
  */
 public record NodeReport(
         long version,
@@ -52,13 +54,17 @@ public record NodeReport(
         List<NodeId> notStoring,
         SortedMap<String, Long> keptFrom,
         List<String> settledTrios,
-        String release) {
+        String release,
+        SortedMap<String, BucketNews> buckets) {
 
     /** No version has this id. Its standing is for all that have no replicas, and is there only if the node lacks some of their windows. */
     public static final long ENDED_VERSIONS = 0;
 
     /** What is wrong here, and what the network looks like from here. */
     public record Details(List<Warning> warnings, List<Routes.Link> links, List<Routes.Flow> detours) {}
+
+    /** See {@link TrioState}. */
+    public record BucketNews(TrioState.@Nullable Decision decision, List<Integer> loads) {}
 
     public boolean isSettled(String trio) {
         return settled || settledTrios.contains(trio);

@@ -122,6 +122,7 @@ public final class ReportBuilder {
         var settledTrios = new ArrayList<String>();
         var fenced = new ArrayList<NodeId>();
         var notStoring = new ArrayList<NodeId>();
+        var buckets = new TreeMap<String, NodeReport.BucketNews>();
         long logFitsFrom = 0;
         for (TrioState trio : ingest.trios()) {
             // A member that is still merging knows less than its trio has sealed.
@@ -134,6 +135,8 @@ public final class ReportBuilder {
             // One that is merging stores nothing, which says nothing of its members' other trios.
             if (trio.ready()) notStoring.addAll(trio.notStoring());
             logFitsFrom = Math.max(logFitsFrom, trio.fitsFromWindow());
+            if (trio.decision() != null || !trio.bucketLoads().isEmpty())
+                buckets.put(trio.trio(), new NodeReport.BucketNews(trio.decision(), trio.bucketLoads()));
         }
         boolean settled = hasTables && settledTrios.size() == sealedBefore.size();
         var reports = new ArrayList<Replicas.Report>();
@@ -169,7 +172,8 @@ public final class ReportBuilder {
                 notStoring,
                 keptFrom,
                 settled ? List.of() : settledTrios,
-                Release.VERSION);
+                Release.VERSION,
+                buckets);
     }
 
     private NodeReport.Details details() {

@@ -3,6 +3,7 @@ package dev.braid.control.health;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.Fields;
 import dev.braid.control.witness.Testimony;
+import dev.braid.ingest.TrioState;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Failure;
@@ -59,6 +60,7 @@ final class ReportCodec {
                 (_, trio) -> out.text(trio.getKey()).varint(trio.getValue()));
         out.list(report.settledTrios(), WireWriter::text);
         out.text(report.release());
+        out.list(report.buckets().entrySet(), (_, trio) -> writeBuckets(out.text(trio.getKey()), trio.getValue()));
         return out.toBytes();
     }
 
@@ -88,6 +90,7 @@ final class ReportCodec {
         SortedMap<String, Long> keptFrom = readMap(in, WireReader::text, WireReader::varint);
         List<String> settledTrios = in.list(WireReader::text);
         String release = in.text();
+        SortedMap<String, NodeReport.BucketNews> buckets = readMap(in, WireReader::text, ReportCodec::readBuckets);
         return new NodeReport(
                 version,
                 wallMillis,
@@ -111,7 +114,21 @@ final class ReportCodec {
                 notStoring,
                 keptFrom,
                 settledTrios,
-                release);
+                release,
+                buckets);
+    }
+
+    private static void writeBuckets(WireWriter out, NodeReport.BucketNews news) {
+        Fields.writeOptional(
+                out,
+                news.decision(),
+                (_, decision) -> out.varint(decision.move()).bool(decision.agreed()));
+        out.list(news.loads(), (_, load) -> out.varint(load));
+    }
+
+    private static NodeReport.BucketNews readBuckets(WireReader in) {
+        return new NodeReport.BucketNews(
+                Fields.readOptional(in, _ -> new TrioState.Decision(in.varint(), in.bool())), in.list(Fields::readInt));
     }
 
     private static void writeReplica(WireWriter out, Replicas.Report report) {

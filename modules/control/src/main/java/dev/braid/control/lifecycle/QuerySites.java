@@ -246,6 +246,7 @@ public final class QuerySites {
     static List<String> newcomers(ClusterView view, Draft draft) {
         return draft.topology.trios().stream()
                 .filter(trio -> !draft.isOpened(trio.name())
+                        && !trio.retired()
                         && trio.members().stream().allMatch(member -> view.report(member) != null))
                 .map(Trio::name)
                 .toList();

@@ -6,8 +6,10 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.TableUse;
 import dev.braid.catalog.Zones;
+import dev.braid.cluster.BucketMove;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
@@ -124,6 +126,8 @@ final class Maintenance {
                 safe = Math.min(safe, report.safeBeforeWindow());
         }
 
+        for (Site site : state.topology().sites())
+            if (site.buckets().planned() instanceof BucketMove plan) safe = Math.min(safe, plan.voteWindow());
         long lookBack = 0;
         for (Query query : running) lookBack = Math.max(lookBack, Horizons.lookBack(query.plan()));
         safe -= lookBack;

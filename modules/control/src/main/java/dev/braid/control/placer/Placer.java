@@ -65,6 +65,8 @@ public final class Placer {
                 sizing::review,
                 new MemberRenewal(view, fitness, election)::advance,
                 (state, draft) -> TrioRepairs.advance(state, draft, view, fitness),
+                new Reseating(view)::advance,
+                new BucketMover(view)::advance,
                 retirement::advance,
                 (state, draft) -> new Baselines(view, state).advance(draft),
                 new Maintenance(view, retirement)::advanceSafeWindow,

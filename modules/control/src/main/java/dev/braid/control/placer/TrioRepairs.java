@@ -26,7 +26,8 @@ final class TrioRepairs {
     static void advance(ClusterState state, Draft draft, ClusterView view, NodeFitness fitness) {
         for (Trio trio : state.topology().trios())
             for (NodeId member : trio.members()) {
-                if (view.silentNanos(member) < DEAD_NANOS || !isFencedOff(trio, member, view)) continue;
+                if (trio.retired() || view.silentNanos(member) < DEAD_NANOS || !isFencedOff(trio, member, view))
+                    continue;
                 NodeId heir = trio.keepsTables()
                         ? tableSpare(draft, trio, member, view, fitness)
                         : spare(state, trio, view, fitness);
@@ -38,7 +39,7 @@ final class TrioRepairs {
     }
 
     /** Only then do the other two hold every acknowledged batch between them, whatever has happened to one disk. */
-    private static boolean isFencedOff(Trio trio, NodeId dead, ClusterView view) {
+    static boolean isFencedOff(Trio trio, NodeId dead, ClusterView view) {
         for (NodeId member : trio.members()) {
             NodeReport report = view.report(member);
             if (!member.equals(dead)

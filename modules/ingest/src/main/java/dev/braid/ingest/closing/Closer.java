@@ -11,6 +11,7 @@ import dev.braid.platform.Loop;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ public final class Closer {
     private final PeerWatch peerWatch;
     private final Polls polls;
     private final GracePeriod grace;
+    private final LongPredicate hasItsSources;
     private final long[] toldBefore = new long[2];
 
     private long waitingWindow;
@@ -40,6 +42,7 @@ public final class Closer {
     private boolean askedStalled;
     private boolean askedForAll;
 
+    /** @param hasItsSources false for a window that sources are still coming over for, from another trio */
     public Closer(
             Loop loop,
             Pulse pulse,
@@ -49,7 +52,9 @@ public final class Closer {
             Agreement agreement,
             PeerWatch peerWatch,
             Polls polls,
-            GracePeriod grace) {
+            GracePeriod grace,
+            LongPredicate hasItsSources) {
+        this.hasItsSources = hasItsSources;
         this.loop = loop;
         this.pulse = pulse;
         this.peers = peers;
@@ -102,6 +107,7 @@ public final class Closer {
             wakeIn(due - now);
             return false;
         }
+        if (!hasItsSources.test(window)) return false;
         // The seal says whether those who were given up on are still owed in this window.
         waitsForSeal = roster.givingUpIsUnsealed();
         if (waitsForSeal) return false;

@@ -72,6 +72,27 @@ public final class RequestWitness {
         if (source != null) refused(source);
     }
 
+    /** The trio that sources are coming over from is held up, so they can't be blamed for their silence. */
+    public void excuseThoseComingOver() {
+        for (Source source : roster.awaited()) if (source.isComingOver) refused(source);
+    }
+
+    /** Whether more than half of the awaited sources are at the present. */
+    public boolean hearsMostSources() {
+        long now = peers.siteMillis();
+        return 2
+                        * roster.awaited().stream()
+                                .filter(source -> source.isCurrent(now - source.spans.expectedMillis()))
+                                .count()
+                > roster.awaitedCount();
+    }
+
+    /** The sources that went to another trio at this time are sending there. */
+    public void heardOfThoseThatMoved(long moveMillis) {
+        for (Source source : roster.awaited())
+            if (!source.isRunning() && source.stopsUntil >= moveMillis) source.heardAt = availability.nowAt();
+    }
+
     /** A source has hung up in the middle of a request, so it is alive. */
     public void brokenOff(SourceId id) {
         if (roster.find(id) instanceof Source source) {

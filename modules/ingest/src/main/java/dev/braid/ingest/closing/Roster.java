@@ -8,6 +8,7 @@ import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Marks;
 import dev.braid.ingest.store.Page;
+import dev.braid.ingest.store.Placeholder;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
 import dev.braid.wire.Windows;
@@ -79,12 +80,25 @@ public final class Roster {
     }
 
     public boolean hasRoomFor(SourceId id) {
-        return (sources.size() < MAX_SOURCES && nameBytes < MAX_NAME_BYTES) || sources.containsKey(id);
+        return (sources.size() < MAX_SOURCES && nameBytes < MAX_NAME_BYTES)
+                || sources.containsKey(id)
+                || id.equals(SourceId.VOTES);
     }
 
     /** Whether a source has been awaited in every window from this one on. */
     public boolean isAwaitedSince(SourceId id, long window) {
         return sources.get(id) instanceof Source source && source.awaited && source.awaitedFromWindow <= window;
+    }
+
+    /** Whether a source is awaited, and has yet to send its last batch. */
+    public boolean expectsMoreOf(SourceId id) {
+        return sources.get(id) instanceof Source source && source.awaited && source.isRunning();
+    }
+
+    /** Whether a source was given up on, and a batch that ends then doesn't bring it back to the present. */
+    public boolean staysBehind(SourceId id, long until, long nowMillis) {
+        return isCatchingUp(id)
+                && until < arrivalMillis(nowMillis) - definition(id).graceMillis();
     }
 
     public int awaitedCount() {
@@ -125,9 +139,8 @@ public final class Roster {
     public Label take(Label batch, long nowMillis) {
         Source source = source(batch.source());
         boolean isNew = source.newestUntil == 0 || batch.until() > source.stopsUntil;
-        long arrivedMillis = nowMillis - availability.readThrough.lagNanos() / 1_000_000;
-        boolean isCurrent = batch.until() >= arrivedMillis - source.stream.graceMillis();
-        boolean joins = isCurrent || (isNew && mayAnnounce(source, batch));
+        boolean isCurrent = batch.until() >= arrivalMillis(nowMillis) - source.stream.graceMillis();
+        boolean joins = isCurrent || (isNew && mayAnnounce(source, batch)) || comesOver(batch);
         return hear(source, batch, SELF, joins, nowMillis);
     }
 
@@ -398,6 +411,11 @@ public final class Roster {
             checked = checkedHere = 0;
         }
         source.firstFrom = Math.min(source.firstFrom, batch.from());
+        // A later batch may have overtaken the placeholder, and passed for the source's first.
+        if (comesOver(batch) && batch.from() < source.since) {
+            source.since = batch.from();
+            checked = checkedHere = 0;
+        }
         long progress = source.progress(ledger.judgedBefore());
         boolean isLive = taker != UNKNOWN;
         if (batch.until() > source.newestUntil) noteNewest(source, batch, taker, nowMillis);
@@ -442,6 +460,7 @@ public final class Roster {
         source.newestUntil = batch.until();
         source.spans.add(batch.from(), batch.until(), prompt);
         source.sendsHere = taker == SELF;
+        source.isComingOver = comesOver(batch);
     }
 
     /** Notes that a source's gapless coverage has grown. */
@@ -538,6 +557,15 @@ public final class Roster {
 
     private StreamDefinition definition(SourceId id) {
         return Objects.requireNonNullElse(streams.apply(id.stream()), UNDECLARED);
+    }
+
+    /** Whether another trio has awaited a batch's source until now, and leaves that to this one. */
+    private boolean comesOver(Label batch) {
+        return Placeholder.is(batch) && !batch.last() && batch.until() >= openMillis();
+    }
+
+    private long arrivalMillis(long nowMillis) {
+        return nowMillis - availability.readThrough.lagNanos() / 1_000_000;
     }
 
     private long openMillis() {

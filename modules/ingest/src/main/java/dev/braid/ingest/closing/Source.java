@@ -44,6 +44,9 @@ final class Source {
     /** Whether this member took its newest batch. That only decides when copies are sent, and never how long it is waited for. */
     boolean sendsHere;
 
+    /** Whether its newest batch is a placeholder, so that it may still be waiting for its old trio's receipt. */
+    boolean isComingOver;
+
     boolean awaited;
     boolean wasGivenUpOn;
     long awaitedFromWindow;

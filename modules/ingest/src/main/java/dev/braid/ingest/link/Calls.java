@@ -24,6 +24,8 @@ public final class Calls {
         READ_THROUGH,
         /** The fence of a peer that the asker shuts out. */
         FENCE,
+        /** Whether a member is prepared for a move of buckets, and how far it has sealed. */
+        MOVE,
         /** Some bytes of a large batch. */
         PIECE,
         /** A range of a large batch that is about to be forwarded. */
@@ -43,9 +45,13 @@ public final class Calls {
     private record Waiting(NodeId to, Consumer<WireReader> replied, Runnable failed) {}
 
     private final Messenger messenger;
+    private final NodeId self;
+    private final Server server;
     private final Requests<Waiting> waiting;
 
-    public Calls(Loop loop, Messenger messenger) {
+    public Calls(Loop loop, Messenger messenger, NodeId self, Server server) {
+        this.self = self;
+        this.server = server;
         waiting = new Requests<>(loop);
         this.messenger = messenger;
     }
@@ -55,6 +61,16 @@ public final class Calls {
 
     /** Calls exactly one of {@code replied} and {@code failed}, or both in turn if the reply is malformed. */
     public void call(Target to, Request request, WireWriter content, Consumer<WireReader> replied, Runnable failed) {
+        // A node can be in two trios that ask each other.
+        if (to.node.equals(self)) {
+            server.serve(
+                    self,
+                    to.trio,
+                    request,
+                    new WireReader(content.toBytes()),
+                    answer -> replied.accept(new WireReader(answer.toBytes())));
+            return;
+        }
         LongConsumer send = id -> {
             WireWriter out = Envelope.REQUEST.begin(64).i64(id).text(to.trio);
             out.u8(request.ordinal()).u8(to.priority.ordinal());
@@ -64,7 +80,7 @@ public final class Calls {
         waiting.start(new Waiting(to.node, replied, failed), 1, to.timeoutNanos, send, failed);
     }
 
-    public void receiveRequest(NodeId from, WireReader in, Server server) {
+    public void receiveRequest(NodeId from, WireReader in) {
         long id = in.i64();
         String trio = in.text();
         Request request = in.oneOf(REQUESTS);

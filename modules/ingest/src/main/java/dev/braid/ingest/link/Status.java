@@ -10,16 +10,18 @@ import dev.braid.wire.WireWriter;
  * @param storing it is ready and has room for batches
  * @param syncedSealsBefore the end of the seals that are on its disk, apart from settled ones that it skipped
  * @param siteMillis the site's clock, or 0 if it is unsure of that
+ * @param newestPlan the last move of buckets that it has heard of
  */
-public record Status(boolean ready, boolean storing, long syncedSealsBefore, long settledBefore, long siteMillis) {
-    static final Status UNKNOWN = new Status(false, false, 0, 0, 0);
+public record Status(
+        boolean ready, boolean storing, long syncedSealsBefore, long settledBefore, long siteMillis, long newestPlan) {
+    static final Status UNKNOWN = new Status(false, false, 0, 0, 0, 0);
 
     static Status read(WireReader in) {
-        return new Status(in.bool(), in.bool(), in.varint(), in.varint(), in.varint());
+        return new Status(in.bool(), in.bool(), in.varint(), in.varint(), in.varint(), in.varint());
     }
 
     void write(WireWriter out) {
         out.bool(ready).bool(storing);
-        out.varint(syncedSealsBefore).varint(settledBefore).varint(siteMillis);
+        out.varint(syncedSealsBefore).varint(settledBefore).varint(siteMillis).varint(newestPlan);
     }
 }

@@ -66,6 +66,7 @@ public final class Recovery {
     private final boolean[] merged = new boolean[2];
     private List<NodeId> members = List.of();
     private long knownSealedBefore;
+    private long newestPlan;
     private long lackingTicks;
     private boolean trustsOneDisk;
     private boolean inherited;
@@ -100,8 +101,12 @@ public final class Recovery {
         sides = new Side[] {new Side(loop.nanos()), new Side(loop.nanos())};
     }
 
-    /** @param sealedBefore how far the catalog knows the trio to have sealed */
-    public void configure(List<NodeId> trioMembers, long sealedBefore) {
+    /**
+     * @param sealedBefore how far the catalog knows the trio to have sealed
+     * @param plan the last move of the site's buckets that the catalog has planned
+     */
+    public void configure(List<NodeId> trioMembers, long sealedBefore, long plan) {
+        newestPlan = plan;
         members = trioMembers;
         knownSealedBefore = sealedBefore;
     }
@@ -330,11 +335,15 @@ public final class Recovery {
         history.doWithout(peer);
     }
 
-    /** A peer that knows other members may still be talking to the one that this member replaces. */
+    /**
+     * A peer that knows other members may still be talking to the one that this member replaces. One that knows of a later move of buckets
+     * may have agreed to it on the word of this member's lost disk.
+     */
     private boolean isGreeted(Peer peer) {
         Greeting greeting = sides[peer.slot()].greeting;
         return greeting != null
                 && fencing.agreesWith(peer)
+                && peer.status().newestPlan() <= newestPlan
                 && Set.copyOf(greeting.members()).equals(Set.copyOf(members));
     }
 

@@ -15,6 +15,7 @@ import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Notice;
 import dev.braid.ingest.store.Page;
+import dev.braid.ingest.store.Placeholder;
 import dev.braid.ingest.store.Store;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Digest;
@@ -291,6 +292,7 @@ public final class Exports {
 
         private boolean isInRange(Label label) {
             return label.kind() == Label.Kind.BATCH
+                    && !Placeholder.is(label)
                     && label.firstWindow() <= last
                     && label.lastWindow() >= first
                     && label.source().stream().equals(stream);

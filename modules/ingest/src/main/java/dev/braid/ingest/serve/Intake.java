@@ -18,6 +18,7 @@ import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Page;
+import dev.braid.ingest.store.Placeholder;
 import dev.braid.ingest.store.Store;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Digest;
@@ -30,11 +31,12 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a source's batch against the site's clock and the source's other batches, and stores it. */
 public final class Intake {
-    private static final long MAX_AHEAD_MILLIS = 10_000;
+    public static final long MAX_AHEAD_MILLIS = 10_000;
 
     /** About 70 MB of index. Only while windows are held up does it come to that. */
     private static final int MAX_LIVE_ENTRIES = 400_000;
@@ -100,7 +102,8 @@ public final class Intake {
         streams = definitions;
     }
 
-    public void save(String stream, Batch batch, Consumer<SaveOutcome> reply) {
+    /** @param relabel changes the label of a batch that has a part in a move of buckets */
+    public void save(String stream, Batch batch, UnaryOperator<Label> relabel, Consumer<SaveOutcome> reply) {
         long now = peers.siteMillis();
         String outOfTime = outOfTime(batch, now);
         if (outOfTime != null && !peers.knowsSiteClock()) {
@@ -115,7 +118,7 @@ public final class Intake {
             return;
         }
         Digest streamDigest = streamDigests.computeIfAbsent(stream, Digest::of);
-        Label label = Label.of(stream, streamDigest, batch);
+        Label label = relabel.apply(Label.of(stream, streamDigest, batch));
         Batch.Kin kin = batch.kin();
         // A batch that was exported is on two members, which need not include this one.
         if (kin.isEmpty()) save(new Offer(label, Content.of(batch.bytes()), batch.kin()), false, reply);
@@ -317,6 +320,7 @@ public final class Intake {
                 rival.from() == label.from() && rival.until() == label.until() && rival.last() == label.last();
         if (batch.request() instanceof Digest request && request.equals(stored.request()))
             reply.accept(receipt.of(stored, batch));
+        else if (Placeholder.is(rival) || Placeholder.is(label)) refuse.run();
         else if (sameSpan && moreRows >= 0 && moreRows <= offer.kin.rejectedRows())
             compare(rival, stored, batch, reply, () -> reply.accept(receipt.of(stored, batch)), refuse);
         else refuse.run();

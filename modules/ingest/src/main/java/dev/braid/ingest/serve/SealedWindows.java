@@ -11,6 +11,7 @@ import dev.braid.ingest.seal.MissingSources;
 import dev.braid.ingest.seal.Seal;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
+import dev.braid.ingest.store.Placeholder;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
 import dev.braid.platform.Loop;
@@ -224,7 +225,7 @@ public final class SealedWindows implements SealedLog {
             Label label = entry.label();
             if (!sealed.contains(label.key())) continue;
             found++;
-            if (!label.source().stream().equals(stream)) continue;
+            if (!label.source().stream().equals(stream) || Placeholder.is(label)) continue;
             if (store.isDamaged(label.key())) return null;
             entries.add(entry);
         }

@@ -145,6 +145,11 @@ public record Label(
         return new Label(kind, key, sameSource, from, until, last, era, request, newMarks);
     }
 
+    /** For a batch after which its source owes this trio nothing. */
+    public Label asLast() {
+        return new Label(kind, key, source, from, until, true, era, request, marks);
+    }
+
     /** Stands for one millisecond of the same source, to look for what overlaps that. */
     public Label at(long millis) {
         return new Label(kind, key, source, millis, millis + 1, false, era, request, marks);

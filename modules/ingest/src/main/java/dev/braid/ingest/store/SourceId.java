@@ -7,6 +7,9 @@ import dev.braid.wire.WireWriter;
 public record SourceId(String stream, String name) implements Comparable<SourceId> {
     static final SourceId NONE = new SourceId("", "");
 
+    /** The source of the votes on moves of buckets. No stream has a space in its name. */
+    public static final SourceId VOTES = new SourceId("bucket moves", "votes");
+
     public static SourceId read(WireReader in) {
         return new SourceId(in.text(), in.text());
     }

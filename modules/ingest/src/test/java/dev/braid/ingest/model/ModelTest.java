@@ -73,4 +73,18 @@ class ModelTest {
         assertThat(new FenceModel(EnumSet.complementOf(EnumSet.of(rule))).explore())
                 .isNotNull();
     }
+
+    @Test
+    void aBucketMovesWithNoBatchSavedTwiceAndNoSourceForgotten() {
+        var model = new MoveModel(EnumSet.allOf(MoveModel.Rule.class));
+        assertThat(model.explore()).isNull();
+        assertThat(model.outcomes()).containsExactly("moved", "referred back", "stayed");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aMoveGoesWrongWithout(MoveModel.Rule rule) {
+        assertThat(new MoveModel(EnumSet.complementOf(EnumSet.of(rule))).explore())
+                .isNotNull();
+    }
 }

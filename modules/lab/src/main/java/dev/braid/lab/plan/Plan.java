@@ -19,7 +19,7 @@ public record Plan(
         Map<String, List<Integer>> watchShares) {
     public static final int FORMAT = 1;
     private static final String FILE = "plan.json";
-    static final int TRIO = 3;
+    public static final int TRIO = 3;
 
     public record Site(
             String name,

@@ -13,9 +13,12 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Writes what an operator would: the key, the queries, the cluster file and tokens. The plan goes beside them. */
 public final class ClusterFiles {
@@ -23,6 +26,9 @@ public final class ClusterFiles {
 
     /** The cluster file once every spare node has been added. */
     static final String GROWN_CLUSTER = "grown.yaml";
+
+    /** The grown cluster, without the trios that a site began with if its spare nodes form others. */
+    static final String MOVED_CLUSTER = "moved.yaml";
 
     private static final String KEY = "cluster.key";
     private static final String QUERIES = "queries.sql";
@@ -33,9 +39,20 @@ public final class ClusterFiles {
         Path directory = Files.createDirectories(launcher.directory());
         plan.write(directory);
         writeQueries(plan.scenario(), launcher);
-        LabFiles.YAML.writeValue(directory.resolve(CLUSTER).toFile(), cluster(plan, node -> !node.spare()));
-        if (plan.nodes().stream().anyMatch(Plan.Node::spare))
-            LabFiles.YAML.writeValue(directory.resolve(GROWN_CLUSTER).toFile(), cluster(plan, _ -> true));
+        LabFiles.YAML.writeValue(
+                directory.resolve(CLUSTER).toFile(), cluster(plan, node -> !node.spare(), ClusterFiles::firstTrios));
+        if (plan.nodes().stream().anyMatch(Plan.Node::spare)) {
+            LabFiles.YAML.writeValue(
+                    directory.resolve(GROWN_CLUSTER).toFile(),
+                    cluster(
+                            plan,
+                            _ -> true,
+                            site -> Stream.concat(firstTrios(site).stream(), spareTrios(site).stream())
+                                    .toList()));
+            LabFiles.YAML.writeValue(
+                    directory.resolve(MOVED_CLUSTER).toFile(),
+                    cluster(plan, _ -> true, site -> spareTrios(site).isEmpty() ? firstTrios(site) : spareTrios(site)));
+        }
         writeSecret(directory.resolve(KEY), launcher.output("keygen"));
         var tokens = new RunTokens(token(launcher, "ingest"), token(launcher, "read"), token(launcher, "analyst"));
         writeSecret(directory.resolve(RunTokens.FILE), LabFiles.MAPPER.writeValueAsString(tokens));
@@ -74,7 +91,22 @@ public final class ClusterFiles {
                                 + CheckedQuery.named(query.versions().get(i)).braidSelect() + ";\n");
     }
 
-    private static Map<String, Object> cluster(Plan plan, Predicate<Plan.Node> included) {
+    private static List<List<Plan.Node>> firstTrios(Plan.Site site) {
+        return IntStream.range(0, site.trios()).mapToObj(site::trio).toList();
+    }
+
+    /** Every three spare nodes of a site that has others. */
+    private static List<List<Plan.Node>> spareTrios(Plan.Site site) {
+        if (site.nodes().getFirst().spare()) return List.of();
+        return site.nodes().stream()
+                .filter(Plan.Node::spare)
+                .gather(Gatherers.windowFixed(Plan.TRIO))
+                .filter(nodes -> nodes.size() == Plan.TRIO)
+                .toList();
+    }
+
+    private static Map<String, Object> cluster(
+            Plan plan, Predicate<Plan.Node> included, Function<Plan.Site, List<List<Plan.Node>>> trios) {
         var file = new LinkedHashMap<String, Object>();
         file.put("secret_file", KEY);
         file.put("plaintext_http", true);
@@ -84,12 +116,13 @@ public final class ClusterFiles {
                 "sites",
                 plan.sites().stream()
                         .filter(site -> site.nodes().stream().anyMatch(included))
-                        .map(site -> site(site, included))
+                        .map(site -> site(site, included, trios.apply(site)))
                         .toList());
         return file;
     }
 
-    private static Map<String, Object> site(Plan.Site site, Predicate<Plan.Node> included) {
+    private static Map<String, Object> site(
+            Plan.Site site, Predicate<Plan.Node> included, List<List<Plan.Node>> trios) {
         var entry = new LinkedHashMap<String, Object>();
         entry.put("name", site.name());
         entry.put("region", site.region());
@@ -100,12 +133,11 @@ public final class ClusterFiles {
                         ? List.of(PlannedSource.MEASUREMENTS, PlannedSource.ROUTE_CHANGES)
                         : List.of(PlannedSource.MEASUREMENTS));
         entry.put("consoles", site.consoles());
-        if (site.trios() > 1)
+        if (!trios.equals(List.of(site.trio(0))))
             entry.put(
                     "ingest",
-                    IntStream.range(0, site.trios())
-                            .mapToObj(i ->
-                                    site.trio(i).stream().map(Plan.Node::name).toList())
+                    trios.stream()
+                            .map(trio -> trio.stream().map(Plan.Node::name).toList())
                             .toList());
         entry.put(
                 "nodes",

@@ -2,7 +2,6 @@ package dev.braid.simulator.check;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
-import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SealedLog;
 import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.simulator.cluster.DrawnGeography;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.LongStream;
 
 /**
  * Waits don't add up. However many faults there were, and however many probes died among them, no window waits for longer
@@ -78,13 +78,15 @@ public final class AftermathCheck {
                         peer -> cluster.world.network().path(cluster.machine(member), cluster.machine(peer)).cuts > 0);
     }
 
-    /** That is an outage, for which a site waits far longer. */
+    /** That is an outage, for which a site waits far longer. Sources that have moved to the trio since the window count too. */
     private boolean isHalfSilent(Trio trio, long window) {
-        List<Trio> trios = cluster.topology.site(trio.site()).trios();
+
         int balance = 0;
         for (SimulatedSource source : sources)
             if (source.site.name().equals(trio.site())
-                    && Ingest.trioOf(trios, source.name).equals(trio))
+                    && LongStream.of(Windows.startMillis(window), cluster.world.millis())
+                            .anyMatch(millis -> cluster.trioOf(source.site, source.name, millis)
+                                    .equals(trio)))
                 balance += source.isSilentIn(window) ? 1 : source.isStopping() ? 0 : -1;
         return balance >= 0;
     }

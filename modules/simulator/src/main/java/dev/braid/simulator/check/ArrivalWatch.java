@@ -4,7 +4,6 @@ import dev.braid.catalog.Feed;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.LateRows;
-import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.SealedLog;
 import dev.braid.simulator.client.SentBatch;
@@ -125,7 +124,7 @@ public final class ArrivalWatch {
     }
 
     private Trio trioOf(Awaited batch) {
-        return Ingest.trioOf(cluster.topology.site(batch.sent.site.name()).trios(), batch.sent.batch.source());
+        return cluster.trioOf(batch.sent.site, batch.sent.batch.source(), batch.sent.batch.from());
     }
 
     private long firstWindowOf(Trio trio) {

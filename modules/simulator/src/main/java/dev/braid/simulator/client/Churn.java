@@ -3,7 +3,6 @@ package dev.braid.simulator.client;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.StreamDefinition;
-import dev.braid.ingest.Ingest;
 import dev.braid.simulator.cluster.Dice;
 import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.SimulatedCluster;
@@ -89,7 +88,7 @@ public final class Churn {
     }
 
     public Trio trioOf(SimulatedSource source) {
-        return Ingest.trioOf(cluster.topology.site(source.site.name()).trios(), source.name);
+        return cluster.trioOf(source.site, source.name, cluster.world.millis());
     }
 
     /** How many of a trio's sources never fall silent by themselves. It waits for minutes if no more than that die. */

@@ -287,9 +287,7 @@ public final class SimulatedSource {
 
     private void send(SentBatch sent, int member, Consumer<Boolean> settled) {
         NodeId node = node(member);
-        wasForwarded |= !Ingest.trioOf(cluster.topology.site(site.name()).trios(), name)
-                .members()
-                .contains(node);
+        wasForwarded |= !cluster.trioOf(site, name, sent.batch.from()).members().contains(node);
         cluster.<SaveOutcome>call(
                 node,
                 (_, reply) ->

@@ -4,6 +4,7 @@ import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.cluster.BucketMove;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import java.util.Comparator;
@@ -64,6 +65,13 @@ public record CatalogCensus(Census census) {
             else if (site.nodes().size() > old.nodes().size()) note("node added");
             else if (site.nodes().size() < old.nodes().size()) note("node removed");
             if (old != null && !old.trios().equals(site.trios())) note("trio member replaced");
+            if (old != null
+                    && old.buckets().planned() instanceof BucketMove plan
+                    && !plan.equals(site.buckets().planned()))
+                note(
+                        site.buckets().finalOwner(plan.buckets().getFirst()).equals(plan.newTrio())
+                                ? "buckets moved"
+                                : "move of buckets cancelled");
         }
     }
 

@@ -2,11 +2,13 @@ package dev.braid.simulator.cluster;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
+import dev.braid.cluster.Buckets;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
+import dev.braid.cluster.Trio;
 import dev.braid.control.Member;
 import dev.braid.gateway.live.WindowSubscriptions;
 import dev.braid.operators.plan.Planner;
@@ -263,5 +265,11 @@ public final class SimulatedCluster {
                 text.append("\n  ").append(node.id()).append(": ").append(warning.problem());
         }
         return text.substring(0, Math.min(text.length(), 3000));
+    }
+
+    /** The trio that has a source's bucket at some time. */
+    public Trio trioOf(Site site, String source, long millis) {
+        Buckets buckets = topology.site(site.name()).buckets();
+        return topology.trio(buckets.ownerAt(buckets.bucketOf(source), millis));
     }
 }

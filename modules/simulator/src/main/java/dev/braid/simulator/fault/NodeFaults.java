@@ -5,6 +5,7 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Trio;
 import dev.braid.simulator.cluster.Dice;
 import dev.braid.simulator.cluster.PausableLoop;
 import dev.braid.simulator.cluster.SimulatedCluster;
@@ -27,6 +28,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What can happen to machines. A kind gives null when it has no victim just now. */
@@ -109,7 +111,10 @@ final class NodeFaults {
     void chooseUnluckyNodes() {
         var groups = new ArrayList<List<NodeId>>();
         groups.add(cluster.catalog().members());
-        cluster.topology.trios().forEach(trio -> groups.add(trio.members()));
+        // Seats that are on the move may bring two nodes into one trio.
+        for (Trio trio : cluster.topology.trios())
+            groups.add(Stream.concat(trio.members().stream(), cluster.topology.site(trio.site()).homesOf(trio).stream())
+                    .toList());
         unlucky.clear();
         harmedDisks.clear();
         flippedDisks.clear();

@@ -94,7 +94,7 @@ final class MachineOperations {
                         site.nodes().stream().map(MachineOperations::json).collect(Collectors.joining(", ")));
     }
 
-    private static String json(Node node) {
+    static String json(Node node) {
         return "{\"name\": \"%s\", \"site\": \"%s\", \"peer\": \"%s\", \"http\": \"%s\"}"
                 .formatted(node.id(), node.site(), node.peer(), node.http());
     }

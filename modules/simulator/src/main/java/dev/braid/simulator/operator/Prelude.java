@@ -33,6 +33,9 @@ public enum Prelude {
     ROLLING_RESTART,
     /** Probes fall silent beside single faults, and the waits are timed. */
     ORDINARY_DAY,
+    /** A site gains a trio, or retires one. The storm breaks as its buckets and seats move. */
+    TRIO_ADDED,
+    TRIO_RETIRED,
     /** The first input expires under a short retention, which is then raised again. */
     EXPIRY;
 
@@ -50,6 +53,8 @@ public enum Prelude {
             case 5 -> ROLLING_RESTART;
             case 6, 7, 8, 9 -> EXPIRY;
             case 10, 11, 12, 13 -> ORDINARY_DAY;
+            case 14, 15, 16 -> TRIO_ADDED;
+            case 17, 18, 19 -> TRIO_RETIRED;
             default -> NONE;
         };
     }
@@ -61,6 +66,14 @@ public enum Prelude {
             case NONE, ORDINARY_DAY -> () -> {};
             case HOT_STAGE -> heat(cluster, client.dice);
             case LIMPING_MACHINE -> limp(cluster, client.dice);
+            case TRIO_ADDED -> {
+                new TrioOperations(client).add();
+                yield () -> {};
+            }
+            case TRIO_RETIRED -> {
+                new TrioOperations(client).retire();
+                yield () -> {};
+            }
             case EXPIRY -> {
                 expire(client);
                 yield () -> {};

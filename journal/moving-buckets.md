@@ -1,0 +1,62 @@
+# Moving sources between trios
+
+## The problem
+
+A source's trio was its hash modulo the number of trios, so a site could never gain one, and `site add` reported success for a list that it ignored. A trio promises four things of a source, each from its own log:
+a resend gets the same receipt, of two overlapping batches one counts, the source is awaited, and its late rows arrive. A move must keep all four while nodes hear of it late or never, and with no quorum of the catalog.
+
+## Options
+
+All but the last were worked through on paper only.
+
+| Option | Why not |
+| --- | --- |
+| Many small trios from the start, which move by changing their members | It needs no new protocol. But every site pays for 16 idle logs, every query for 16 frames, and stored sites have one. |
+| The old trio freezes, and the new one takes all later requests after asking it | "I don't have this batch" is not stable. A dead member may hold one with no receipt, and bring it back. The frozen set would need its own agreement. |
+| The old trio's seal hands over each source's reach, as [first planned](ticks.md) | A backlog can bring a batch that reaches across the move hours after that seal. It needs both trios anyway, and once that case is built the list is needless. |
+| Split a batch at the move | Half of a refused batch would count. |
+| Two changes of the catalog: hold the buckets, then let go | A quorum that is lost between them stops a site, and moves happen by themselves. |
+| Both trios confirm every batch until the catalog ends that | Nothing stops, but both await the source meanwhile, so `missing_sources` counts it twice. |
+| **By time, with placeholders, decided at the site** | Chosen |
+
+## The design
+
+**Each millisecond of a source has one trio.** A batch goes to the trio of its `from`. Rivals share a millisecond, so they meet unless one reaches across the move. That one first saves an empty *placeholder*
+for the rest of its span at the new trio. Three things then came free:
+
+- A placeholder is a batch, so claims and disputes settle its races, and it announces its source.
+- The old trio labels the batch as the source's last, so it stops waiting by the usual rule. No roster travels.
+- The old trio's seal of the window before the move says that every awaited source has a placeholder, or was counted as missing. The new trio waits for that, which is a second before it would close anyway.
+
+A placeholder can outlive its batch: the old trio refuses that, or the request breaks off. Refusing the source's next batch for overlapping it would lose rows. So a batch that meets a placeholder goes back to the old trio, with placeholders for the rest of its own span.
+
+**The site decides.** One member that hasn't heard of the move could store a batch that also counts at the new trio, with no receipt to tell of it. So all six must know before any batch can reach the time, or the move is off. That is an atomic commit,
+and it needs a register that is written once. The trio already has one: two overlapping batches, of which one is saved. They are the votes. Whoever needs the outcome votes against, and learns it from the answer. The catalog records it afterwards, and keeps the log until then.
+
+**A trio is never deleted.** Its log answers resends for a day, its shares of tables last for ever, and its raw rows for as long as their retention. Handing each of those to another trio would be three more protocols. Instead a retired trio's seats move to another trio's nodes,
+as in `nodes replace`, which already copies all three. The machines are free in the time of three copies, and not after a day. The price is one idle trio, and its empty frames, for each that the site once had.
+
+**One-offs don't move.** A key is remembered by seals, a resend may get another span if a column was added, and an export's line is found by its kin. None of that divides by time. Since no trio goes away, they stay at their bucket's first. So a site whose load is mostly one-offs gains nothing from a later trio.
+
+**Buckets** number 120, rounded up to a multiple of the site's first trios, so the hash of earlier releases is the first map and nothing is migrated. A bucket rests for longer than a batch can span, so no batch has three trios.
+
+**One rule places them.** A bucket weighs its measured load and 1 ms a second more. That fills a new trio, empties a retired one and relieves a hot one.
+
+## What the tests found
+
+- **The model broke my answer to lost disks.** A member can say that it knows the plan, and then restart on an old disk. I had asked everyone twice, so that its peers would know by the second answer. But three members can each answer and forget in turn, in both rounds.
+  Now a member is prepared only if its peers have told it that they know, and one round is enough. `MoveModel` fails without any one of its nine rules.
+- **A node in both trios asked itself,** and answered for the wrong one, so the new trio didn't wait. The ingest tests had disjoint trios; the simulator's retirements found it in 2 of 100 runs.
+- **A later batch overtook the placeholder,** and passed for the source's first, so the batch between them was owed nowhere and came late.
+- **A source that began and ended** before the move, while the old trio was down, was announced to the new trio and never taken back.
+- **A seat moved just as another member lost its disk,** which left two blank ones and stopped the trio. No fresher report closes that gap, so the placer now gives the seat back to the node that left, which still has its log.
+  If the placer changes just then, an operator has to, with `nodes replace --force`.
+- **One dead source passed for an outage** once all the others had left the old trio. That now asks the new trio whether they are sending there.
+- **Excusing all of the new trio's sources** while the old one was held up made two waits add up. Now only those whose newest batch is a placeholder are excused.
+
+## Limits
+
+- A move needs all six members. One with a dead member waits for its repair.
+- "Half of the sources" is judged in each trio, so a move at a tiny site can leave a trio with one source, whose death then holds it for 5 minutes.
+- A source that dies between its placeholder and its batch is missed at both trios.
+- A source that is refused for an overlap just at the move may have its next batch saved by the old trio, which no longer waits for it.

@@ -1,0 +1,117 @@
+package dev.braid.cluster;
+
+import dev.braid.wire.Digest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says which of a site's trios keeps a batch. A source hashes to a bucket for good, and a bucket has one trio for each stretch of time.
+ *
+ * @param founders the trios that the site began with. They take the buckets in turn, so a source begins at its hash modulo their number.
+ * @param owners each bucket's trio before the moves
+ * @param moves oldest first. Only the last can be one that is not agreed yet.
+ * @param newestPlan the window of the last move that was ever planned, or 0
+ */
+public record Buckets(List<String> founders, List<String> owners, List<BucketMove> moves, long newestPlan) {
+    /** A bucket stays for longer than a batch can span, so no batch reaches across two of its moves. */
+    public static final int REST_WINDOWS = 301;
+
+    private static final int LEAST_COUNT = 120;
+
+    public static Buckets dealtTo(List<String> founders) {
+        int count = founders.isEmpty() ? 0 : founders.size() * Math.ceilDiv(LEAST_COUNT, founders.size());
+        List<String> owners = IntStream.range(0, count)
+                .mapToObj(bucket -> founders.get(bucket % founders.size()))
+                .toList();
+        return new Buckets(founders, owners, List.of(), 0);
+    }
+
+    public int count() {
+        return owners.size();
+    }
+
+    /** Whether one trio has always had every bucket, so that nobody need hash a source. */
+    public boolean isUndivided() {
+        return founders.size() == 1 && newestPlan == 0;
+    }
+
+    public int bucketOf(String source) {
+        return Math.floorMod(Digest.of(source).low(), count());
+    }
+
+    /** The trio that a bucket began at. */
+    public String founderOf(int bucket) {
+        return founders.get(bucket % founders.size());
+    }
+
+    /** The trio for a batch that begins at this time. */
+    public String ownerAt(int bucket, long millis) {
+        return lastMoveBy(bucket, millis) instanceof BucketMove move ? move.newTrio() : owners.get(bucket);
+    }
+
+    /** The trio that has a bucket once all agreed moves have happened. */
+    public String finalOwner(int bucket) {
+        return ownerAt(bucket, Long.MAX_VALUE);
+    }
+
+    /** The buckets that a trio has once all agreed moves have happened. */
+    public IntStream ownedBy(String trio) {
+        return IntStream.range(0, count()).filter(bucket -> finalOwner(bucket).equals(trio));
+    }
+
+    /** A bucket's last agreed move up to a time. */
+    public @Nullable BucketMove lastMoveBy(int bucket, long millis) {
+        for (int i = moves.size() - 1; i >= 0; i--) {
+            BucketMove move = moves.get(i);
+            if (move.agreed() && move.startMillis() <= millis && move.moves(bucket)) return move;
+        }
+        return null;
+    }
+
+    /** A bucket's first move after a time, agreed or not. */
+    public @Nullable BucketMove firstMoveAfter(int bucket, long millis) {
+        for (BucketMove move : moves) if (move.startMillis() > millis && move.moves(bucket)) return move;
+        return null;
+    }
+
+    public boolean mayMove(int bucket, long window) {
+        return !(lastMoveBy(bucket, Long.MAX_VALUE) instanceof BucketMove last)
+                || window >= last.window() + REST_WINDOWS;
+    }
+
+    /** The move that is neither agreed nor cancelled. */
+    public @Nullable BucketMove planned() {
+        return moves.isEmpty() || moves.getLast().agreed() ? null : moves.getLast();
+    }
+
+    public Buckets planning(long window, String oldTrio, String newTrio, List<Integer> buckets) {
+        boolean fits = buckets.stream()
+                .allMatch(
+                        bucket -> mayMove(bucket, window) && finalOwner(bucket).equals(oldTrio));
+        if (planned() != null || window <= newestPlan || !fits)
+            throw new IllegalStateException("a move from " + oldTrio + " at " + window + " can't follow " + moves);
+        var move = new BucketMove(
+                window, oldTrio, newTrio, buckets.stream().sorted().toList(), false);
+        return new Buckets(
+                founders, owners, Stream.concat(moves.stream(), Stream.of(move)).toList(), window);
+    }
+
+    /** With the planned move agreed, or else cancelled. */
+    public Buckets deciding(boolean agreed) {
+        var decided = new ArrayList<>(moves);
+        BucketMove plan = decided.removeLast();
+        if (agreed) decided.add(new BucketMove(plan.window(), plan.oldTrio(), plan.newTrio(), plan.buckets(), true));
+        return new Buckets(founders, owners, List.copyOf(decided), newestPlan);
+    }
+
+    /** As if the oldest move had always held, for when no earlier batch is taken any more. */
+    public Buckets forgettingOldestMove() {
+        var later = new ArrayList<>(owners);
+        for (int bucket : moves.getFirst().buckets())
+            later.set(bucket, moves.getFirst().newTrio());
+        return new Buckets(founders, List.copyOf(later), List.copyOf(moves.subList(1, moves.size())), newestPlan);
+    }
+}

@@ -1,0 +1,40 @@
+package dev.braid.control.api;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.braid.cluster.BucketMove;
+import dev.braid.cluster.Buckets;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Trio;
+import java.util.stream.IntStream;
+
+/** Lists the sites' trios with their buckets. */
+final class TrioPage {
+    private TrioPage() {}
+
+    static ObjectNode of(ApiContext context) {
+        ObjectNode page = StatusPages.header(context);
+        ArrayNode lines = page.putArray("trios");
+        long now = context.view().millis();
+        for (Site site : context.state().topology().sites())
+            for (Trio trio : site.trios()) describe(lines.addObject(), trio, site.buckets(), now);
+        return page;
+    }
+
+    private static void describe(ObjectNode line, Trio trio, Buckets buckets, long now) {
+        line.put("name", trio.name()).put("site", trio.site()).put("retired", trio.retired());
+        ApiJson.putTexts(
+                line, "members", trio.members().stream().map(NodeId::name).toList());
+        line.put(
+                "buckets",
+                IntStream.range(0, buckets.count())
+                        .filter(bucket -> buckets.ownerAt(bucket, now).equals(trio.name()))
+                        .count());
+        for (BucketMove move : buckets.moves())
+            if (move.agreed() && move.involves(trio.name()) && move.startMillis() > now)
+                line.putObject("next")
+                        .put("window", move.window())
+                        .put("buckets", buckets.ownedBy(trio.name()).count());
+    }
+}

@@ -1,0 +1,87 @@
+package dev.braid.control.placement;
+
+import dev.braid.cluster.Buckets;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Trio;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses buckets to move from a site's heavier trios to its lightest. A bucket weighs its load and a little more, so one rule fills a
+ * new trio, empties a retired one and relieves a hot one, and an idle site stays as it is.
+ */
+public final class BucketBalance {
+    public record Choice(Trio from, Trio to, List<Integer> buckets) {}
+
+    /** In µs a second. All of a site's buckets then weigh an eighth of a core, and less load than that moves little. */
+    private static final long IDLE_WEIGHT = 1000;
+
+    /** A trio that weighs this share of another takes nothing from it. */
+    private static final double CLOSE_ENOUGH = 0.75;
+
+    private final Buckets buckets;
+    private final long[] loads;
+    private final long mean;
+
+    /** @param loads what each bucket costs its trio, in µs a second */
+    public BucketBalance(Site site, long[] loads) {
+        buckets = site.buckets();
+        this.loads = loads;
+        mean = site.trios().stream().mapToLong(this::weight).sum()
+                / site.activeTrios().size();
+    }
+
+    /** The next move among some of the trios, at a window. Null if none would help. */
+    public @Nullable Choice next(List<Trio> among, long window) {
+        Trio lightest = among.stream()
+                .filter(trio -> !trio.retired())
+                .min(Comparator.comparingLong(this::weight))
+                .orElse(null);
+        if (lightest == null) return null;
+        return among.stream()
+                .sorted(Comparator.comparing(Trio::retired)
+                        .thenComparingLong(this::weight)
+                        .reversed())
+                .map(trio -> new Choice(trio, lightest, surplus(trio, weight(lightest), window)))
+                .filter(choice -> !choice.buckets.isEmpty())
+                .findFirst()
+                .orElse(null);
+    }
+
+    private List<Integer> surplus(Trio trio, long lightest, long window) {
+        List<Integer> movable = buckets.ownedBy(trio.name())
+                .filter(bucket -> buckets.mayMove(bucket, window))
+                .boxed()
+                .sorted(Comparator.<Integer>comparingLong(this::weight).reversed())
+                .toList();
+        if (trio.retired()) {
+            List<Integer> share = fitting(movable, mean - lightest);
+            return share.isEmpty() ? movable : share;
+        }
+        long own = weight(trio);
+        if (lightest >= CLOSE_ENOUGH * own) return List.of();
+        List<Integer> toTheMean = fitting(movable, Math.min(own - mean, mean - lightest));
+        return toTheMean.isEmpty() ? fitting(movable, (own - lightest) / 2) : toTheMean;
+    }
+
+    /** The first of some buckets that fit into a weight together. */
+    private List<Integer> fitting(List<Integer> heaviestFirst, long room) {
+        var chosen = new ArrayList<Integer>();
+        for (int bucket : heaviestFirst) {
+            if (weight(bucket) > room) continue;
+            chosen.add(bucket);
+            room -= weight(bucket);
+        }
+        return chosen;
+    }
+
+    private long weight(Trio trio) {
+        return buckets.ownedBy(trio.name()).mapToLong(this::weight).sum();
+    }
+
+    private long weight(int bucket) {
+        return IDLE_WEIGHT + loads[bucket];
+    }
+}

@@ -1,0 +1,130 @@
+package dev.braid.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.cluster.Buckets;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
+import dev.braid.cluster.Trios;
+import dev.braid.simulator.check.ExportCheck;
+import dev.braid.simulator.client.SimulatedSource;
+import dev.braid.simulator.cluster.DrawnGeography;
+import dev.braid.world.Machine;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The trios of a site of six nodes change while it runs. A source throws if it gets a late window. */
+class TriosTest extends TableScenario {
+    private static final String FIRST = "[\"s0-1\", \"s0-2\", \"s0-3\"]", SECOND = "[\"s0-4\", \"s0-5\", \"s0-6\"]";
+
+    @Test
+    void aTableOutlivesItsInputAndTheNodesOfTheTrioThatSavedIt() {
+        startWith(1);
+        long keys = fillAndExpire();
+        assertThat(list(FIRST, SECOND)).isEqualTo(200);
+        await(() -> bucketsOf("s0+2") == 60);
+        assertThat(list(SECOND)).isEqualTo(200);
+        await(() -> bucketsOf("s0") == 0 && ingestList().size() == 1);
+
+        for (int node = 1; node <= 3; node++) world.machine("s0-" + node).kill();
+        world.runFor(Duration.ofSeconds(30));
+        for (Machine machine : world.machines()) {
+            if (!machine.isUp()) continue;
+            machine.losePower();
+            machine.start();
+        }
+        assertThat(Requests.ok(cluster, new NodeId("s0-4"), "GET trios", "").findValuesAsText("retired"))
+                .contains("true");
+        world.runFor(Duration.ofSeconds(20));
+        for (int node = 1; node <= 3; node++) {
+            world.machine("s0-" + node).disk().wipe();
+            world.machine("s0-" + node).start();
+        }
+        assertThat(keysAfter(20)).isEqualTo(keys);
+    }
+
+    @Test
+    void aRetiredTrioIsUsedAgainAndOldMovesAreForgotten() {
+        startWith(2);
+        assertThat(send("PUT retention", "{\"retention_s\": 60}")).isEqualTo(200);
+        IntStream.range(0, 6).forEach(this::probe);
+        list(FIRST);
+        await(() -> bucketsOf("s0+2") == 0 && ingestList().size() == 1);
+        list(FIRST, SECOND);
+        world.runFor(Duration.ofSeconds(Buckets.REST_WINDOWS));
+        await(() -> bucketsOf("s0+2") == 60);
+        assertThat(site("s0").trios()).hasSize(2);
+        assertThat(cluster.topology.trio("s0+2").members()).map(NodeId::name).containsOnly("s0-4", "s0-5", "s0-6");
+        await(() -> site("s0").buckets().moves().size() == 1);
+        assertThat(deliveries.lateFrom(newest().firstWindow() + 20)).isEmpty();
+    }
+
+    @Test
+    void aHotTrioShedsLoadByItself() {
+        startWith(2);
+        Buckets dealt = site("s0").buckets();
+        IntStream.iterate(0, number -> number + 1)
+                .filter(number -> dealt.finalOwner(dealt.bucketOf("s0-measurements-" + number))
+                        .equals("s0"))
+                .limit(400)
+                .forEach(this::probe);
+        await(() -> bucketsOf("s0") < 60);
+        long move = site("s0").buckets().newestPlan();
+        world.runFor(Duration.ofSeconds(35));
+
+        assertThat(site("s0").buckets().moves()).hasSize(1);
+        assertThat(sources.stream()
+                        .filter(source -> cluster.trioOf(source.site, source.name, world.millis())
+                                .name()
+                                .equals("s0+2"))
+                        .count())
+                .isBetween(80L, 200L);
+        assertThat(deliveries.lateFrom(move - 10)).isEmpty();
+        new ExportCheck(cluster, move - 1, move + 1).run(sources);
+    }
+
+    @Test
+    void aListIsRefusedUnlessItsTriosAreThreeKnownNodes() {
+        startWith(1);
+        assertThat(list(FIRST, "[\"s0-4\", \"s0-5\", \"s0-5\"]")).isEqualTo(400);
+        assertThat(list(FIRST, "[\"s0-4\", \"s0-5\", \"s0-7\"]")).isEqualTo(404);
+        assertThat(site("s0").isAsFounded()).isTrue();
+    }
+
+    private void startWith(int trios) {
+        Topology topology = DrawnGeography.withSecondTrio(DrawnGeography.draw(2, world.forkRandom()));
+        Site site = topology.site("s0");
+        if (trios == 1) topology = topology.with(Trios.form(site, List.of(List.of()), topology));
+        startScript(query("n", TABLE), PLANNER, topology);
+    }
+
+    private void probe(int number) {
+        var stream = cluster.catalog().findStream(DrawnGeography.MEASUREMENTS);
+        sources.add(new SimulatedSource(cluster, site("s0"), stream, number, SimulatedSource.Manner.HEDGING));
+        sources.getLast().start();
+    }
+
+    private int list(String... trios) {
+        return send("POST sites", """
+                {"name": "s0", "region": "r0", "streams": ["measurements"], "consoles": true, "location": [40, -90],
+                 "nodes": [{"name": "s0-1", "peer": "s0:7001", "http": "s0:8001"}], "ingest": [%s]}""".formatted(String.join(", ", trios)));
+    }
+
+    private JsonNode ingestList() {
+        return Requests.ok(cluster, new NodeId("s0-4"), "GET network", "").at("/sites/0/ingest");
+    }
+
+    private long bucketsOf(String trio) {
+        return site("s0").buckets().ownedBy(trio).count();
+    }
+
+    private void await(BooleanSupplier condition) {
+        for (int second = 0; second < 120 && !condition.getAsBoolean(); second++) world.runFor(Duration.ofSeconds(1));
+        assertThat(condition.getAsBoolean()).isTrue();
+    }
+}
