@@ -43,6 +43,7 @@ On a busier machine whose memory had all been used, four cores held 18.4 million
 
 A client loop has its own HTTP state, tokens' cache, queue and parsers. It reaches ingest through an `Inlet`, whose calls of one pass travel as one parcel. A body keeps its place in the queue until ingest has its batch, so the queue's
 order and refusals still govern overload, and its oldest time covers the hand-off.
+Limits on memory stay the node's. At first each loop had its own places for large parses, so that eight loops could have taken eight times the heap.
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |

@@ -12,9 +12,9 @@ final class BatchEndpoint {
     private final Doorkeeper doorkeeper;
     private final BatchIntake intake;
 
-    BatchEndpoint(NodeView node, Inlet inlet, Doorkeeper doorkeeper, Metrics metrics) {
+    BatchEndpoint(NodeView node, Inlet inlet, LargeParses largeParses, Doorkeeper doorkeeper, Metrics metrics) {
         this.doorkeeper = doorkeeper;
-        intake = new BatchIntake(node, inlet, metrics);
+        intake = new BatchIntake(node, inlet, largeParses, metrics);
     }
 
     /** Of a request that is repeated, only what may have changed since is checked again. */

@@ -36,8 +36,6 @@ final class BatchIntake {
     /** The shortest row is a pair of braces and a comma. */
     private static final int LEAST_ROW_BYTES = 3;
 
-    private static final long MOST_EXPANDED_BYTES = 8 << 20;
-
     private final Map<String, Schema> matchingColumns = new HashMap<>();
     private final NodeView backend;
     private final Inlet inlet;
@@ -48,19 +46,21 @@ final class BatchIntake {
     private final Metrics.Counter savedRows;
     private final Metrics.Counter rejectedRows;
     private final Metrics.Counter repeatedBodies;
-    /** By how much the batches that await a receipt are larger than their bodies, which is all that the bodies' budget counts. */
-    private long expandedBytes;
+    private final LargeParses largeParses;
 
-    BatchIntake(NodeView backend, Inlet inlet, Metrics metrics) {
+    BatchIntake(NodeView backend, Inlet inlet, LargeParses largeParses, Metrics metrics) {
+        this.largeParses = largeParses;
         this.backend = backend;
         this.inlet = inlet;
         loop = backend.loop();
         decoder = new BatchDecoder(backend);
         Runtime runtime = Runtime.getRuntime();
+        // Together, the client loops may keep no more backlog than one loop.
+        int sharers = inlet.isDirect() ? 1 : Math.max(1, runtime.availableProcessors() - 1);
         queue = new BatchQueue(
                 loop,
                 runtime.availableProcessors(),
-                runtime.maxMemory(),
+                runtime.maxMemory() / sharers,
                 () -> inlet.condition().isStartingTogether());
         receiptTiming = metrics.timing("braid_http_receipt_seconds", "From a batch's last byte to its receipt");
         repeatedBodies = metrics.counter(
@@ -190,7 +190,18 @@ final class BatchIntake {
                 done.run();
                 return;
             }
-            if (weight > BatchQueue.LARGE_BYTES && expandedBytes > MOST_EXPANDED_BYTES) {
+            if (weight <= BatchQueue.LARGE_BYTES) start(condition, offLoop, done);
+            else
+                largeParses.enter(
+                        loop,
+                        () -> start(inlet.condition(), offLoop, () -> {
+                            largeParses.leave();
+                            done.run();
+                        }));
+        }
+
+        private void start(IngestCondition condition, boolean offLoop, Runnable done) {
+            if (weight > BatchQueue.LARGE_BYTES && largeParses.haveExpandedTooFar()) {
                 refuse();
                 done.run();
                 return;
@@ -307,9 +318,9 @@ final class BatchIntake {
     private Consumer<SaveOutcome> answerer(
             Exchange exchange, ParsedBatch parsed, int bodyBytes, List<String> ownTrio, long startNanos) {
         long expansion = Math.max(0, parsed.storedBytes() - bodyBytes);
-        expandedBytes += expansion;
+        largeParses.addExpansion(expansion);
         return outcome -> {
-            expandedBytes -= expansion;
+            largeParses.addExpansion(-expansion);
             answer(exchange, parsed, ownTrio, outcome, startNanos);
         };
     }

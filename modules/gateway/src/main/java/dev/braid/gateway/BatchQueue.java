@@ -126,10 +126,14 @@ final class BatchQueue {
         this.held = held;
         this.loop = loop;
         medium = new SizeClass((long) MEDIUM_PARSES_PER_PROCESSOR * processors);
-        large = new SizeClass(Math.max(1, heapBytes / HEAP_BYTES_PER_LARGE_PARSE));
+        large = new SizeClass(largePlaces(heapBytes));
         classes = List.of(large, medium, small);
         backlogRestsUntilNanos = loop.nanos();
         mostBacklogBytes = heapBytes / HEAP_BYTES_PER_BACKLOG_BYTE;
+    }
+
+    static long largePlaces(long heapBytes) {
+        return Math.max(1, heapBytes / HEAP_BYTES_PER_LARGE_PARSE);
     }
 
     void add(int bodyBytes, long window, Job job) {

@@ -39,14 +39,20 @@ public final class ClientGateway implements HttpServer.Handler, NodeView {
     private final BatchEndpoint batches;
     private Snapshot snapshot;
 
-    ClientGateway(Loop loop, NodeId self, MailedInlet inlet, Supplier<Snapshot> published, Metrics metrics) {
+    ClientGateway(
+            Loop loop,
+            NodeId self,
+            MailedInlet inlet,
+            LargeParses largeParses,
+            Supplier<Snapshot> published,
+            Metrics metrics) {
         this.loop = loop;
         this.self = self;
         this.inlet = inlet;
         this.published = published;
         snapshot = published.get();
         doorkeeper = new Doorkeeper(this, snapshot.secrets);
-        batches = new BatchEndpoint(this, inlet, doorkeeper, metrics);
+        batches = new BatchEndpoint(this, inlet, largeParses, doorkeeper, metrics);
         inlet.parsesFrom(batches::oldestUntakenNanos);
     }
 

@@ -14,15 +14,17 @@ public final class ClientGateways {
 
     private final NodeView node;
     private final Inlets inlets;
+    private final LargeParses largeParses;
     private final Metrics metrics;
     private List<byte[]> secrets;
     private volatile ClientGateway.@Nullable Snapshot published;
     private Loop.@Nullable Timer refresh;
     private int open;
 
-    ClientGateways(NodeView node, Inlets inlets, List<byte[]> secrets, Metrics metrics) {
+    ClientGateways(NodeView node, Inlets inlets, LargeParses largeParses, List<byte[]> secrets, Metrics metrics) {
         this.node = node;
         this.inlets = inlets;
+        this.largeParses = largeParses;
         this.secrets = secrets;
         this.metrics = metrics;
         node.watch(_ -> publish());
@@ -32,7 +34,12 @@ public final class ClientGateways {
         open++;
         publish();
         return new ClientGateway(
-                clientLoop, node.self(), inlets.open(clientLoop), () -> Objects.requireNonNull(published), metrics);
+                clientLoop,
+                node.self(),
+                inlets.open(clientLoop),
+                largeParses,
+                () -> Objects.requireNonNull(published),
+                metrics);
     }
 
     /** See {@link Inlets#close}. */

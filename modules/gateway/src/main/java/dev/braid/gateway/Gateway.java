@@ -42,13 +42,15 @@ public final class Gateway implements HttpServer.Handler {
         this.backend = backend;
         doorkeeper = new Doorkeeper(backend, secrets);
         sessions = new Sessions(backend, doorkeeper);
-        batches = new BatchEndpoint(backend, Inlet.direct(backend.ingest()), doorkeeper, metrics);
+        var largeParses =
+                new LargeParses(BatchQueue.largePlaces(Runtime.getRuntime().maxMemory()));
+        batches = new BatchEndpoint(backend, Inlet.direct(backend.ingest()), largeParses, doorkeeper, metrics);
         var inlets = new Inlets(backend.loop(), backend.ingest(), batches::oldestUntakenNanos, moves);
         metrics.gauge(
                 "braid_http_queue_seconds",
                 "How long the oldest batch has waited for ingest",
                 () -> (double) Math.max(0, backend.loop().nanos() - inlets.oldestUntakenNanos()) / 1e9);
-        clientGateways = new ClientGateways(backend, inlets, secrets, metrics);
+        clientGateways = new ClientGateways(backend, inlets, largeParses, secrets, metrics);
         exports = new ExportEndpoint(backend, doorkeeper);
         control = new ControlEndpoint(backend, doorkeeper, quotas);
         eventStreams = new EventStreams(backend, doorkeeper, quotas, metrics);

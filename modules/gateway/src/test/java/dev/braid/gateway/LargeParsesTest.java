@@ -1,0 +1,26 @@
+package dev.braid.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LargeParsesTest {
+    @Test
+    void loopsShareThePlacesInTurn() {
+        var world = new World(1);
+        var parses = new LargeParses(2);
+        var begun = new ArrayList<String>();
+        for (String name : List.of("a", "b", "c", "d"))
+            world.add(name, name + ":1", platform -> parses.enter(platform.loop(), () -> begun.add(name)))
+                    .start();
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(begun).containsExactly("a", "b");
+        parses.leave();
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(begun).containsExactly("a", "b", "c");
+    }
+}
