@@ -34,10 +34,25 @@ Leaks that were not rows, found by reading each reply:
 Limits apply to each tenant, but the frame still has to cross the network. Cutting the whole in its order would let the first tenants take everything. So the largest are cut to an equal share, and a small tenant never loses a row to a large one.
 Producers no longer cut such a result early, since they would have to say whose rows they had dropped. That costs bytes only when a tenant is over its limit.
 
+## Two tenants, one key
+
+If the key lacks the tenant column, an `INSERT` must not replace another's row. I checked that against the table as read, and thought the race was narrow. Two requests sent together to two nodes both got 200 in 30 tries of 30.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse such tables | No. One owner for each prefix is the natural table. |
+| Read again after saving | No. The first writer may have checked before the second lands. |
+| Make the trio's rule on overlapping batches a compare-and-swap | Right, but any two writes would conflict, so a far node would starve. |
+| **Save a claim, read again, then insert** | Chosen. Each side writes before it reads, so at least one sees the other. Only writes of the same key conflict. A claim is a deletion that loses to everything, so stages and compaction need no new case. |
+
+A node that dies between the two steps blocks that key to other tenants for 45 s. Admins claim nothing, so that loads stay one step.
+
 ## Quotas
 
 - **Work is counted in processor time,** on the thread that does it. My first idea was the time from request to answer. That charges a tenant for waiting behind another, and for round trips that cost nothing.
 - **A request's place is held until its work ends,** not until its client leaves. Otherwise hanging up would be a way to fill the queues. It is taken before the body is read, so slow uploads can't fill the room that probes' batches need.
 - **A tenant's connection is trusted only while it counts against the quota.** A trusted one is never closed to make room, so idle ones could have shut probes out.
-- **A tenant's `DELETE` has no subquery.** A self-join of 10,000 rows is 100 million pairs, and all changes at the node wait meanwhile. Charging afterwards would be too late.
+- **A tenant's `DELETE` only compares.** A self-join of 10,000 rows is 100 million pairs, and others' changes wait meanwhile. Charging afterwards would be too late. I first refused only subqueries, taking the rest for linear.
+  An independent test stalled a node's changes for 19 s with 16 rows of 60,000 characters and five patterns of 10,000. The rule is now on the tokens, since the planner works out constant expressions too.
+- **Questions that were let in are stopped once the quota is spent.** With a check on entry alone, eight at once took 49 s against a quota of 10 s.
 - **Rows are counted when they are inserted,** from the table as read. So requests that race at different nodes may each use the same room. An exact count would need one node in charge, which tables avoid.

@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -134,6 +136,9 @@ class TenantsTest {
                 "DROP TABLE owners",
                 "INSERT INTO plans VALUES ('c7')",
                 "DELETE FROM plans",
+                "DELETE FROM rules WHERE name LIKE '%" + "a_".repeat(5000) + "'",
+                "DELETE FROM rules WHERE name LIKE name",
+                "DELETE FROM rules WHERE REPLACE(name, 'a', name) = name || name",
                 "ALTER STREAM measurements ADD COLUMN x BIGINT",
                 "DELETE FROM rules; DROP TABLE owners",
                 "DELETE FROM rules WHERE name IN (SELECT word FROM fixed)",
@@ -160,7 +165,7 @@ class TenantsTest {
         expect(200, admin, "POST sql", insert + "('c8', '6')");
         expect(200, c8, "POST sql", insert + "('c8', '6')");
 
-        assertThat(expect(200, c8, "POST sql", "DELETE FROM rules WHERE name IN ('1', 'b')")
+        assertThat(expect(200, c8, "POST sql", "DELETE FROM rules WHERE name IN ('1', 'b') OR (name LIKE 'b%')")
                         .findPath("deleted")
                         .asInt())
                 .isOne();
@@ -171,6 +176,28 @@ class TenantsTest {
         assertThat(expect(200, admin, "GET tables/rules/rows", "").path("rows")).hasSize(3);
         assertThat(Files.readString(directory.resolve("ams-0.log")))
                 .containsPattern("by c8 \\(analyst of the tenant c8, id \\w+\\): POST /v1/sql DELETE FROM rules WHERE");
+    }
+
+    @Test
+    void ofTwoTenantsThatTakeAKeyAtOnceAtMostOneIsToldSoAndHasIt() throws Exception {
+        List<String> tokens = List.of(cluster.tenantToken("analyst", "t0"), cluster.tenantToken("analyst", "t1"));
+        var told = new ArrayList<String>();
+        for (int key = 0; key < 5; key++) {
+            String row = "{\"prefix\":\"20." + key + ".0.0/16\",\"customer\":\"t#\"}";
+            IntFunction<String> rowOf = tenant -> row.replace("#", Integer.toString(tenant));
+            IntFunction<CompletableFuture<HttpResponse<String>>> insert = tenant -> http.sendAsync(
+                    request(
+                            tokens.get(tenant),
+                            "POST " + cluster.url(tenant) + "v1/tables/owners/rows",
+                            "[" + rowOf.apply(tenant) + "]"),
+                    HttpResponse.BodyHandlers.ofString());
+            var replies = List.of(insert.apply(0), insert.apply(1));
+            for (int tenant = 0; tenant < 2; tenant++)
+                if (replies.get(tenant).join().statusCode() == 200) told.add(rowOf.apply(tenant));
+            if (told.size() == key && insert.apply(0).join().statusCode() == 200) told.add(rowOf.apply(0));
+            assertThat(told).hasSize(key + 1);
+        }
+        assertThat(expect(200, admin, "GET tables/owners/rows", "").toString()).contains(told);
     }
 
     @Test

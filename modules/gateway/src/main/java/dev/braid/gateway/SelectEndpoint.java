@@ -33,8 +33,13 @@ record SelectEndpoint(Questions questions, Doorkeeper doorkeeper, Quotas quotas,
     /** The request's place is released once the question has ended. */
     Question ask(Token token, Quotas.Hold place, String sql, Questions.Wanted wanted) {
         Question question = questions.ask(sql, wanted, new Asker(token.tenant()));
+        Quotas.Hold watch = quotas.stopWhenSpent(
+                token,
+                refusal ->
+                        question.refuse(new Unanswered(Unanswered.Cause.BUSY, String.valueOf(refusal.getMessage()))));
         var _ = question.answer.whenCompleteAsync(
                 (_, _) -> {
+                    watch.release();
                     quotas.charge(token, question.workNanos());
                     place.release();
                 },

@@ -49,6 +49,7 @@ public final class TableEdit implements TableView {
     private final List<byte[]> frames = new ArrayList<>();
     private final Rows changes;
     private final ChangeOrder changeOrder;
+    private final KeyClaims claims;
     private @Nullable Rows found;
 
     /** The changes will be of this window, which must not end before their request arrived by the table trio's clock.
@@ -60,6 +61,7 @@ public final class TableEdit implements TableView {
         this.window = window;
         this.writer = writer;
         changeOrder = new ChangeOrder(table, arrivedMillis);
+        claims = new KeyClaims(table, window, writer);
         changes = new Rows(table.changes());
         runner = Engine.compileUnreplicated(table.plan())
                 .siteRunner(LatestTable.of(table.plan()).getFirst().siteStage(), "", "");
@@ -79,6 +81,7 @@ public final class TableEdit implements TableView {
         var saved = new Rows(table.changes());
         batch.appendTo(saved);
         changeOrder.follow(saved);
+        claims.follow(saved, changes);
         frames.add(frameOf(batch));
     }
 
@@ -136,10 +139,28 @@ public final class TableEdit implements TableView {
         return batchOf(changes);
     }
 
+    /** Null, or else what must be saved in place of the {@link #batch}. The same writer then makes the edit again. */
+    public @Nullable Batch claims() {
+        return claims.wanted.size() == 0 ? null : batchOf(claims.wanted, 0);
+    }
+
+    int changeCount() {
+        return changes.size();
+    }
+
+    /** Whether no other tenant is taking a key that was inserted after so many changes. */
+    boolean claimKeys(int changeCount) {
+        return claims.admit(changes, changeCount);
+    }
+
     private Batch batchOf(Rows some) {
+        return batchOf(some, changeOrder.number());
+    }
+
+    private Batch batchOf(Rows some, long number) {
         long start = Windows.startMillis(window);
         return Batch.of(SOURCE, start, start + 1, true, some)
-                .asOneOff(new OneOff(OneOff.Timing.GIVEN, new Digest(writer, changeOrder.number())));
+                .asOneOff(new OneOff(OneOff.Timing.GIVEN, new Digest(writer, number)));
     }
 
     /** The table after the statements so far. */

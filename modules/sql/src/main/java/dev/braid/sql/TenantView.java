@@ -48,6 +48,7 @@ public final class TenantView implements TableView {
             throw new ForbiddenException("tenants may only read it");
         return edit.wholeOrNothing(() -> {
             Rows before = ownRows();
+            int firstChange = edit.changeCount();
             int exposedBefore = exposedRows();
             List<Integer> counts = Lists.map(changes, this::apply);
             if (exposedRows() < exposedBefore) throw new ForbiddenException("a row's key is taken");
@@ -55,6 +56,8 @@ public final class TenantView implements TableView {
             checkQuota(before.size(), after.size(), mostRows, "rows");
             checkQuota(
                     characters(before), characters(after), (long) CHARACTERS_PER_ROW * mostRows, "characters of text");
+            if (!table.hasTenantInKey() && !edit.claimKeys(firstChange))
+                throw new ForbiddenException("a row's key is being taken by another request; try again");
             return counts;
         });
     }

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -142,9 +143,7 @@ class ExamplesTest {
 
     @Test
     void theRecipeForABaselineGivesTheSameTimeOfYesterday() throws IOException {
-        String recipes = Files.readString(Examples.ROOT.resolve("docs/recipes.md"));
-        String sql = recipes.replaceFirst("(?s).*(CREATE QUERY against_yesterday.*?)```.*", "$1");
-        var run = new ReferenceRun(Examples.plans(sql).get("against_yesterday"), List.of("europe"), FIRST);
+        var run = recipe("against_yesterday");
         for (int second = 0; second < 86_400 + 900; second++)
             run.next(
                     second % 900 == 0
@@ -152,6 +151,26 @@ class ExamplesTest {
                             : List.of());
         assertThat(json(run.next(List.of(pings(run, "a", "10.0.0.1", "5")))))
                 .isEqualTo("[{'region':'europe','rtt_us':5,'yesterday_us':1900}]");
+    }
+
+    @Test
+    void theRecipeForIncidentsGivesOneRowForTroubleThatFlickers() throws IOException {
+        var run = recipe("past_incidents");
+        var results = new TreeSet<String>();
+        for (int second = 0; second < 200; second++) {
+            String rtt = second <= 100 && second % 20 == 0 ? "null" : "5";
+            results.add(json(run.next(Lists.map(List.of("a", "b", "c"), probe -> pings(run, probe, "10.0.0.1", rtt)))));
+        }
+        assertThat(results)
+                .containsExactly(
+                        "[]",
+                        "[{'prefix':'10.0.0.0/24','began':1800000000000,'ended':1800000100000,'regions':1,'lost':18}]");
+    }
+
+    private static ReferenceRun recipe(String query) throws IOException {
+        String recipes = Files.readString(Examples.ROOT.resolve("docs/recipes.md"));
+        String sql = recipes.replaceFirst("(?s).*(CREATE QUERY " + query + ".*?)```.*", "$1");
+        return new ReferenceRun(Examples.plans(sql).get(query), List.of("europe"), FIRST);
     }
 
     private static ReferenceRun run(String query) {

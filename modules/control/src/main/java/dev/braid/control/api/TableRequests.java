@@ -18,6 +18,7 @@ import dev.braid.operators.plan.Outline;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.TableChange;
 import dev.braid.operators.plan.TableDefinition;
+import dev.braid.sql.script.TenantScripts;
 import dev.braid.wire.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -89,12 +90,13 @@ final class TableRequests {
         ClusterState state = context.state();
         work.run(
                 call,
-                () -> editsOf(sql, tenantsDefinitions(call, context.planner().outline(sql), state), state),
+                () -> editsOf(sql, tenantsDefinitions(call, sql, state), state),
                 edits -> apply(call, edits, emptyAnswer(), call::answer));
     }
 
-    /** Others' changes wait for a tenant's, so its work must be no more than linear in its own rows. */
-    private static List<String> tenantsDefinitions(Call call, List<Outline> statements, ClusterState state) {
+    private List<String> tenantsDefinitions(Call call, String sql, ClusterState state) {
+        List<Outline> statements = context.planner().outline(sql);
+        if (TenantScripts.problemWith(sql) instanceof String problem) throw new Refusal(403, problem);
         if (statements.size() > MOST_TENANTS_STATEMENTS)
             throw new Refusal(
                     413,
@@ -105,8 +107,6 @@ final class TableRequests {
         for (Outline statement : statements) {
             if (statement.kind() != Outline.Kind.CHANGE)
                 throw new Refusal(403, "a tenant's token may only INSERT and DELETE its own rows here");
-            if (statement.mentions().contains("select") || statement.mentions().contains("table"))
-                throw new Refusal(403, "a tenant's DELETE can have no subquery");
             KeyedTable table = visibleTable(call, state, statement.name());
             places.set(definitions.find(table.name(), definitions.all().size()));
         }

@@ -18,7 +18,9 @@ import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * One read of a table with a primary key, and the changes that follow from it. It reads the batches since its first request arrived from the
@@ -32,10 +34,16 @@ final class TableSession {
     /** A trio takes no batch from over 10 s ahead. */
     private static final long MOST_LEAD_WINDOWS = 7;
 
+    /** A write lands within so many windows of its request, if it claimed keys. Rivals look back further, to allow for clocks. */
+    private static final long CLAIM_WINDOWS = 30;
+
+    private static final long CLAIMS_REACH_NANOS = Seconds.nanos(45);
+
     private final TableAccess.Parts node;
     private final KeyedTable table;
     private final List<TableAccess.Request> requests;
     private final boolean wantsRows;
+    private final long writer;
     private final long arrivedNanos;
     private final Consumer<List<TableAccess.Outcome>> reply;
     private final Loop.Timer timeout;
@@ -44,6 +52,12 @@ final class TableSession {
 
     /** What each request gets once the batch is saved. Empty until that has been computed. */
     private List<TableAccess.Outcome> outcomes = List.of();
+
+    /** When the first request arrived by the trio's clock, once keys have been claimed for a tenant. */
+    private OptionalLong claimedAtMillis = OptionalLong.empty();
+
+    /** Takes the first window that sees the batch. */
+    private LongConsumer onSaved = this::confirm;
 
     private long computedFor;
     private long leadWindows;
@@ -62,6 +76,7 @@ final class TableSession {
         this.requests = requests;
         wantsRows = requests.getFirst().isRead();
         this.reply = reply;
+        writer = node.loop().random().nextLong();
         arrivedNanos = requests.stream()
                 .mapToLong(TableAccess.Request::arrivedNanos)
                 .min()
@@ -78,8 +93,9 @@ final class TableSession {
 
     private void read() {
         if (done) return;
+        long sinceNanos = claimedAtMillis.isPresent() ? arrivedNanos - CLAIMS_REACH_NANOS : arrivedNanos;
         cancelRead =
-                new OpenChanges(node, table, arrivedNanos, reason -> trouble = reason, this::readEarlierRows)::cancel;
+                new OpenChanges(node, table, sinceNanos, reason -> trouble = reason, this::readEarlierRows)::cancel;
     }
 
     private void readEarlierRows(OpenChanges.Found changes) {
@@ -98,20 +114,25 @@ final class TableSession {
     }
 
     private void compute(OpenChanges.Found changes, List<byte[]> parts) {
-        long writer = node.loop().random().nextLong();
-        node.loop().offload(Loop.Priority.PROTECTED_QUERY, () -> edit(changes, writer, parts), Runnable::run);
+        node.loop().offload(Loop.Priority.PROTECTED_QUERY, () -> edit(changes, parts), Runnable::run);
     }
 
     /** Gives the step to take on the loop. */
-    private Runnable edit(OpenChanges.Found changes, long writer, List<byte[]> parts) {
+    private Runnable edit(OpenChanges.Found changes, List<byte[]> parts) {
         long window = changes.window();
         try {
-            var edit = new TableEdit(table.definition(), window, changes.arrivedMillis(), writer, node.roomBytes());
+            var edit = new TableEdit(
+                    table.definition(),
+                    window,
+                    claimedAtMillis.orElse(changes.arrivedMillis()),
+                    writer,
+                    node.roomBytes());
             parts.forEach(edit::addPart);
             changes.saved().forEach(edit::addSaved);
             List<TableAccess.Outcome> computed = requests.stream()
                     .map(request -> request.caller().payFor(node.loop(), () -> serve(request, edit, window)))
                     .toList();
+            if (edit.claims() instanceof Batch claims) return () -> claim(claims, changes.arrivedMillis());
             Batch batch = edit.batch();
             if (batch.bytes().length <= Batch.MAX_BYTES) return () -> begin(batch, computed);
             return () -> fail(new Refusal(
@@ -149,6 +170,17 @@ final class TableSession {
         return new Refusal(status, table.name() + (wantsRows ? " can't be read: " : " was not changed: ") + reason);
     }
 
+    private void claim(Batch claims, long arrivedMillis) {
+        onSaved = _ -> {
+            onSaved = this::confirm;
+            claimedAtMillis = OptionalLong.of(claimedAtMillis.orElse(arrivedMillis));
+            mayBeSaved = false;
+            leadWindows = 0;
+            read();
+        };
+        begin(claims, List.of());
+    }
+
     private void begin(Batch batch, List<TableAccess.Outcome> computed) {
         computedFor = Windows.of(batch.from());
         outcomes = computed;
@@ -164,11 +196,15 @@ final class TableSession {
     /** The same batch counts once, however often it is sent. */
     private void save(Batch batch) {
         if (done) return;
-        mayBeSaved = true;
         long window = Windows.of(batch.from());
+        if (claimedAtMillis.isPresent() && window > Windows.of(claimedAtMillis.getAsLong()) + CLAIM_WINDOWS) {
+            giveUp();
+            return;
+        }
+        mayBeSaved = true;
         node.ingest().save(Topology.TABLES, table.stream(), batch, saved -> {
             switch (saved) {
-                case SaveOutcome.Saved receipt when receipt.lateWindows().isEmpty() -> confirm(window + 1);
+                case SaveOutcome.Saved receipt when receipt.lateWindows().isEmpty() -> onSaved.accept(window + 1);
                 case SaveOutcome.Saved receipt ->
                     saveLater(batch, Math.max(window + 1, Windows.of(receipt.openFromMillis())));
                 // It is too far ahead, and will fit in time. An earlier window would show it before changes that it

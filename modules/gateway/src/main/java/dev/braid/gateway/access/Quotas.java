@@ -6,11 +6,14 @@ import dev.braid.gateway.http.Exchange;
 import dev.braid.gateway.http.Refusal;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps each tenant within its share of this node. Other tokens have no quotas. */
@@ -50,6 +53,7 @@ public final class Quotas {
         /** When its work so far will have been earned. It may be a minute ahead. */
         long earnedAtNanos = loop.nanos();
 
+        final List<Consumer<Refusal>> stoppable = new ArrayList<>();
         int connections;
         int sessions;
         int requests;
@@ -114,12 +118,7 @@ public final class Quotas {
         if (!(accountOf(token) instanceof Account account)) return new Hold(() -> {});
         if (account.requests >= MOST_REQUESTS)
             throw over(token, MOST_REQUESTS + " requests at once", "wait for their answers");
-        long waitNanos = waitNanos(token);
-        if (waitNanos > 0)
-            throw over(
-                    token,
-                    limits.workSeconds() + " s of work a minute",
-                    "try again in " + Math.ceilDiv(waitNanos, 1_000_000_000) + " s");
+        if (waitNanos(token) > 0) throw overWork(token);
         account.requests++;
         return new Hold(() -> {
             account.requests--;
@@ -141,7 +140,15 @@ public final class Quotas {
     public void charge(Token token, long workNanos) {
         if (!(accountOf(token) instanceof Account account)) return;
         account.chargedNanos.addAndGet(workNanos);
-        account.owedNanos();
+        if (waitNanos(token) > 0)
+            for (Consumer<Refusal> stop : List.copyOf(account.stoppable)) stop.accept(overWork(token));
+    }
+
+    /** Until it is released, has long work stopped if the tenant's other requests use up the quota. */
+    public Hold stopWhenSpent(Token token, Consumer<Refusal> stop) {
+        if (!(accountOf(token) instanceof Account account)) return new Hold(() -> {});
+        account.stoppable.add(stop);
+        return new Hold(() -> account.stoppable.remove(stop));
     }
 
     /** How long until the token's tenant may have more work done. */
@@ -167,6 +174,13 @@ public final class Quotas {
     private void forgetIdle() {
         accounts.values().removeIf(Account::isIdle);
         if (!accounts.isEmpty()) loop.schedule(MINUTE_NANOS, this::forgetIdle);
+    }
+
+    private Refusal overWork(Token token) {
+        return over(
+                token,
+                limits.workSeconds() + " s of work a minute",
+                "try again in " + Math.ceilDiv(waitNanos(token), 1_000_000_000) + " s");
     }
 
     private Refusal over(Token token, String quota, String advice) {

@@ -1,10 +1,12 @@
 package dev.braid.gateway.access;
 
 import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.cluster.TenantQuotas;
 import dev.braid.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,16 @@ class QuotasTest {
         assertThatThrownBy(() -> quotas.request(tenant(1))).hasMessageEndingWith("try again in 1 s");
         world.runFor(ofSeconds(2));
         quotas.request(tenant(1));
+    }
+
+    @Test
+    void questionsThatWereLetInAreStoppedOnceTheQuotaIsSpent() {
+        var stopped = new ArrayList<Integer>();
+        for (int number : List.of(1, 2)) quotas.stopWhenSpent(tenant(number), _ -> stopped.add(number));
+        quotas.charge(tenant(1), ofSeconds(6).toNanos());
+        assertThat(stopped).isEmpty();
+        quotas.charge(tenant(1), ofSeconds(6).toNanos());
+        assertThat(stopped).containsExactly(1);
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.braid.history.ask;
 
 import dev.braid.history.job.Answer;
 import dev.braid.history.job.Effort;
+import dev.braid.history.job.Unanswered;
 import java.util.concurrent.CompletableFuture;
 
 /** A question that is under way. Any thread may use it. */
@@ -13,7 +14,12 @@ public final class Question {
 
     /** Does nothing once it is answered. */
     public void cancel() {
-        if (answer.completeExceptionally(Effort.cancelled())) effort.cancel();
+        refuse(Effort.cancelled());
+    }
+
+    /** The same, with a reason. */
+    public void refuse(Unanswered reason) {
+        if (answer.completeExceptionally(reason)) effort.cancel();
     }
 
     /** How long this node's engines have worked on it. */

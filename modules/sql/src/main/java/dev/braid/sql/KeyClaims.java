@@ -1,0 +1,101 @@
+package dev.braid.sql;
+
+import dev.braid.frame.Rows;
+import dev.braid.frame.SameRows;
+import dev.braid.operators.plan.TableDefinition;
+import dev.braid.sql.algebra.Lists;
+import dev.braid.wire.Digest;
+import dev.braid.wire.Windows;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps two tenants from taking the same key at once. Each saves a claim, and then reads again before it inserts, so at least one sees
+ * the other. A claim is a deletion with the least number, which changes no row. See journal/tenants.md.
+ */
+final class KeyClaims {
+    private static final long NUMBER = 0;
+    private static final int WRITER = TableDefinition.NUMBER + 1, STEP = TableDefinition.NUMBER + 2;
+
+    /** What a step means here. A release ends all of its writer's claims, and is saved with that one's changes. */
+    private static final long CLAIM = 0, RELEASE = 1;
+
+    private record Claim(long writer, String tenant) {}
+
+    /** The claims that this edit has yet to save. */
+    final Rows wanted;
+
+    private final TableDefinition table;
+    private final long writer;
+    private final long millis;
+    private final List<Integer> keyColumns;
+    private final Map<Digest, Set<Claim>> byKey = new HashMap<>();
+    private final Set<Long> released = new HashSet<>();
+    private boolean hasClaimed;
+
+    KeyClaims(TableDefinition table, long window, long writer) {
+        this.table = table;
+        this.writer = writer;
+        millis = Windows.startMillis(window);
+        wanted = new Rows(table.changes());
+        keyColumns = Lists.map(table.key(), column -> TableDefinition.FIRST_COLUMN + column);
+    }
+
+    /** Takes saved changes. If they have this writer's claims, it adds the release to {@code changes}. */
+    void follow(Rows saved, Rows changes) {
+        if (table.tenantColumn() == null || table.hasTenantInKey()) return;
+        for (int row = 0; row < saved.size(); row++) {
+            if (saved.longs(TableDefinition.NUMBER).get(row) != NUMBER) continue;
+            long itsWriter = saved.longs(WRITER).get(row);
+            if (saved.longs(STEP).get(row) == RELEASE) released.add(itsWriter);
+            else
+                byKey.computeIfAbsent(keyOf(saved, row), _ -> new HashSet<>())
+                        .add(new Claim(itsWriter, tenantOf(saved, row)));
+            if (itsWriter == writer && !hasClaimed) {
+                hasClaimed = true;
+                add(saved, row, RELEASE, changes);
+            }
+        }
+    }
+
+    /** Whether a tenant's insertions, from this row on, can go ahead once the {@link #wanted} claims are saved. */
+    boolean admit(Rows changes, int firstRow) {
+        int[] insertions = IntStream.range(firstRow, changes.size())
+                .filter(row -> changes.longs(TableDefinition.LIVE).get(row) != 0)
+                .toArray();
+        for (int row : insertions) {
+            var own = new Claim(writer, tenantOf(changes, row));
+            Set<Claim> claims = byKey.getOrDefault(keyOf(changes, row), Set.of());
+            if (hasClaimed && !claims.contains(own)) return false;
+            for (Claim claim : claims) if (!claim.tenant().equals(own.tenant()) && isRivals(claim)) return false;
+        }
+        if (!hasClaimed) for (int row : insertions) add(changes, row, CLAIM, wanted);
+        return true;
+    }
+
+    /** Tenants that share an edit see each other's rows. */
+    private boolean isRivals(Claim claim) {
+        return claim.writer() != writer && !released.contains(claim.writer());
+    }
+
+    private Digest keyOf(Rows changes, int row) {
+        return SameRows.digestOf(changes, row, keyColumns);
+    }
+
+    private String tenantOf(Rows changes, int row) {
+        return changes.texts(TableDefinition.FIRST_COLUMN
+                        + table.plan().tenantIndex().orElseThrow())
+                .get(row);
+    }
+
+    private void add(Rows like, int row, long step, Rows into) {
+        long[] head = {millis, NUMBER, writer, step, 0};
+        for (int column = 0; column < into.schema().size(); column++)
+            if (column < head.length) into.longs(column).add(head[column]);
+            else into.column(column).addFrom(like.column(column), row);
+    }
+}
