@@ -79,6 +79,6 @@ public final class DemoCommand implements Tool {
                 Ctrl-C stops the demo and checks its answers. The worst anomaly of each second:
 
                 """,
-                console, run.tokens.analyst(), URLEncoder.encode(panel.url(), StandardCharsets.UTF_8), panel.token());
+                console, run.tokens.admin(), URLEncoder.encode(panel.url(), StandardCharsets.UTF_8), panel.token());
     }
 }

@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The bearer tokens of a run's cluster. */
-public record RunTokens(String ingest, String read, String analyst) {
+public record RunTokens(String ingest, String read, String admin) {
     public static final String FILE = "tokens.json";
 
     public static RunTokens in(Path directory) throws IOException {

@@ -54,7 +54,7 @@ public final class ClusterFiles {
                     cluster(plan, _ -> true, site -> spareTrios(site).isEmpty() ? firstTrios(site) : spareTrios(site)));
         }
         writeSecret(directory.resolve(KEY), launcher.output("keygen"));
-        var tokens = new RunTokens(token(launcher, "ingest"), token(launcher, "read"), token(launcher, "analyst"));
+        var tokens = new RunTokens(token(launcher, "ingest"), token(launcher, "read"), token(launcher, "admin"));
         writeSecret(directory.resolve(RunTokens.FILE), LabFiles.MAPPER.writeValueAsString(tokens));
         return tokens;
     }
