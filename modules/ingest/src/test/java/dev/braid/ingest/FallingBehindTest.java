@@ -125,6 +125,30 @@ class FallingBehindTest {
     }
 
     @Test
+    void norWhenAMemberThatHasRestartedTakesThemForNew() {
+        TestSite site = steady(1);
+        Probe slow = site.addProbe(0, false);
+        slow.clockMillis = -90_000;
+        slow.returnsHome = true;
+        long window = site.run(15_000).window();
+        slow.fallSilent(8000);
+        site.run(1000).machine(0).kill();
+        site.run(6000).machine(0).start();
+        assertThat(site.run(15_000).worstDelayMillis(window)).isLessThan(500);
+    }
+
+    @Test
+    void norWhenANodesQueueCouldExplainTheirLag() {
+        TestSite site = steady(1);
+        site.addProbe(0, true).clockMillis = -700;
+        site.run(15_000).parseMillis[0] = 600;
+        site.send(0, TestSite.STREAM, site.probes.getFirst().sent.getLast().batch, _ -> {});
+        site.run(1).parseMillis[0] = 0;
+        long window = site.window();
+        assertThat(site.run(5000).windows().tailMap(window - 1).values()).allMatch(seal -> seal.missing() == 0);
+    }
+
+    @Test
     void aSlowClockIsGivenUpOnHoweverUnevenItsReceiptsAre() {
         TestSite site = steady(1);
         Probe slow = site.addProbe(0, false);

@@ -56,6 +56,11 @@ final class ClockLag {
         clock = Clock.RIGHT;
     }
 
+    /** The source has begun another run. */
+    void forget() {
+        clock = Clock.UNMEASURED;
+    }
+
     /**
      * Notes how far behind the present the source's newest batch ended as it came.
      *

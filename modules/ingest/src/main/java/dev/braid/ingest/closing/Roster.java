@@ -408,6 +408,7 @@ public final class Roster {
             if (batch.from() > source.stopsUntil) source.coverage.add(source.stopsUntil, batch.from(), openMillis());
             source.stopsUntil = Source.UNENDING;
             source.firstFrom = batch.from();
+            source.lag.forget();
             checked = checkedHere = 0;
         }
         source.firstFrom = Math.min(source.firstFrom, batch.from());
@@ -429,7 +430,9 @@ public final class Roster {
         else if (isLive && leavesShortGap(source, batch, progress)) source.idle.overtaken(progress);
         // The batch that is owed may be timing out in one queue after another, while later ones get through.
         if (isLive && availability.isSaturated()) source.idle.noteTried();
-        if (joins && !source.awaited && source.stopsUntil > openMillis()) await(source, batch);
+        // Its taker may have restarted and taken it for new, or put its lag down to a queue.
+        boolean isStillSlow = source.wasGivenUpOn && source.lag.isSlow();
+        if (joins && !isStillSlow && !source.awaited && source.stopsUntil > openMillis()) await(source, batch);
         if (!source.awaited) return batch.with(source.id, new Marks(countsFrom, open, Marks.NEVER));
         // A member that is behind must remember the window that the taker will promise. A batch that was fetched, or is
         // long overtaken, promises nothing new, and a start would take a new mark on it for a sign of life.
