@@ -184,9 +184,8 @@ final class BatchIntake {
         @Override
         public void run(boolean offLoop, Runnable done) {
             IngestCondition condition = inlet.condition();
-            // A pause leaves thousands of these, whose sources have long since gone to other members.
-            if (exchange.abandoned() && condition.hasJustWoken()) {
-                exchange.refuse(new Refusal(503, "the client left while this node stood still"));
+            if (exchange.abandoned() && isSuperfluous(condition)) {
+                exchange.drop();
                 done.run();
                 return;
             }
@@ -218,6 +217,14 @@ final class BatchIntake {
                         ingest -> ingest.findParsed(site, stream.name(), fingerprint),
                         known -> take(known, site, fingerprint, offLoop, handedOver));
             else take(null, site, fingerprint, offLoop, handedOver);
+        }
+
+        /** Whether a request whose client has left has most likely been saved elsewhere. If not, its source will send it again. */
+        private boolean isSuperfluous(IngestCondition condition) {
+            // A pause leaves thousands, which are too old to show that their sources live.
+            if (condition.hasJustWoken()) return true;
+            boolean mayBeHedge = headers.failoverMillis() > 0 || condition.isBeingHedged();
+            return mayBeHedge && sender.noteBrokenOff(body.head());
         }
 
         private void take(

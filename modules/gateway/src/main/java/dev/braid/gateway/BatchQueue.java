@@ -14,10 +14,9 @@ import org.jspecify.annotations.Nullable;
  * still run on time. The oldest window's go first, since consoles are waiting for it. What has waited too long is refused
  * unparsed, before its sender would give up on it.
  *
- * <p>Within a window the newest go first, a few to a pass. Sources hedge when a receipt is slow, so taking all in turn
+ * <p>Within a window the newest go first. Sources hedge when a receipt is slow, so taking all in turn
  * would make every source send every batch twice. This way most receipts stay quick, and only the rest are hedged. A
- * window that is overdue is hedged in any order, so it is taken in turn and in bulk, which shares more syncs and refuses
- * fewer requests.
+ * window that is overdue is hedged in any order, so it is taken in turn, which refuses fewer requests.
  *
  * <p>The backlog of a source that was given up on gets only what is left. No window waits for it, in the queue either.
  */
@@ -37,9 +36,6 @@ final class BatchQueue {
     private static final int SMALL_PLACES = 1024;
 
     private static final long LEAST_SLICE_NANOS = 4_000_000, MOST_SLICE_NANOS = 40_000_000;
-
-    /** A receipt takes about five passes, each of which also carries the copies and receipts of as many batches. */
-    private static final int BODIES_PER_PASS = 16;
 
     /** A waiting request costs nothing, and a refused one is read again. Clients give up after 3 s. */
     private static final long MOST_WAIT_NANOS = 2_000_000_000;
@@ -62,7 +58,6 @@ final class BatchQueue {
 
     private static final class Waiting implements Comparable<Waiting> {
         final long window;
-        final boolean overdue;
         final long rank;
         final long sinceNanos;
 
@@ -75,7 +70,6 @@ final class BatchQueue {
         Waiting(Job job, long window, boolean overdue, long number, long sinceNanos) {
             this.job = job;
             this.window = window;
-            this.overdue = overdue;
             rank = overdue ? number : -number;
             this.sinceNanos = sinceNanos;
         }
@@ -115,7 +109,6 @@ final class BatchQueue {
     private boolean parsingBacklog;
     private long backlogRestsUntilNanos;
     private long added;
-    private long addedAtLastDrain;
     private int refusedSinceSweep;
     private boolean draining;
     private boolean watching;
@@ -188,14 +181,10 @@ final class BatchQueue {
         // As long as the rest of the pass took, or a slow node would spend it all on requests that it then refuses.
         long sliceNanos = Math.clamp(startNanos - deferredNanos, LEAST_SLICE_NANOS, MOST_SLICE_NANOS);
         refuseOld(startNanos);
-        // A flood that doesn't wait for receipts must not leave the node reading and never saving.
-        long quota = Math.max(BODIES_PER_PASS, (added - addedAtLastDrain) / 2);
-        addedAtLastDrain = added;
         if (!held.getAsBoolean())
             for (SizeClass sizeClass : classes)
-                for (Waiting next; (next = startNext(sizeClass)) != null; )
-                    if ((!next.overdue && --quota <= 0) || loop.nanos() - startNanos >= sliceNanos) break;
-        boolean hasMore = quota <= 0 || loop.nanos() - startNanos >= sliceNanos || drainBacklog();
+                while (startNext(sizeClass)) if (loop.nanos() - startNanos >= sliceNanos) break;
+        boolean hasMore = loop.nanos() - startNanos >= sliceNanos || drainBacklog();
         draining = false;
         if (hasMore) drainSoon();
         watch();
@@ -257,12 +246,12 @@ final class BatchQueue {
         for (SizeClass sizeClass : classes) sizeClass.byWindow.removeIf(waiting -> waiting.over);
     }
 
-    /** Returns the body whose turn it was, if any. */
-    private @Nullable Waiting startNext(SizeClass sizeClass) {
+    /** False if no body can have a turn now. */
+    private boolean startNext(SizeClass sizeClass) {
         Waiting next = sizeClass.freePlaces == 0 ? null : sizeClass.byWindow.poll();
-        if (next == null) return null;
+        if (next == null) return false;
         Job job = next.job;
-        if (job == null) return next;
+        if (job == null) return true;
         next.job = null;
         sizeClass.freePlaces--;
         job.run(sizeClass != small, () -> {
@@ -270,7 +259,7 @@ final class BatchQueue {
             finish(next);
             if (!sizeClass.byWindow.isEmpty() || !backlog.isEmpty()) drainSoon();
         });
-        return next;
+        return true;
     }
 
     private void finish(Waiting waiting) {

@@ -46,9 +46,12 @@ final class Sender {
         tell();
     }
 
-    void noteBrokenOff(byte[] head) {
-        if (BodyPreview.source(head, binary) instanceof String named)
-            inlet.tell(ingest -> ingest.brokenOff(stream, named));
+    /** False if the first bytes name no source that a window could wait for. */
+    boolean noteBrokenOff(byte[] head) {
+        String named = BodyPreview.source(head, binary);
+        if (named == null || named.equals(BodyPreview.NO_SOURCE)) return false;
+        inlet.tell(ingest -> ingest.brokenOff(stream, named));
+        return true;
     }
 
     private void settle(@Nullable String named) {

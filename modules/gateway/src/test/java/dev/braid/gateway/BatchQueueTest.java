@@ -115,12 +115,10 @@ class BatchQueueTest {
     }
 
     @Test
-    void withinAWindowTheNewestGoFirstAndOnlyAFewInAPass() {
+    void withinAWindowTheNewestGoFirst() {
         List<Integer> order = addTwenty(7);
         loop.pass();
-        assertThat(order).hasSize(16).startsWith(19, 18);
-        loop.pass();
-        assertThat(order).hasSize(20).endsWith(0);
+        assertThat(order).hasSize(20).startsWith(19, 18).endsWith(0);
     }
 
     @Test

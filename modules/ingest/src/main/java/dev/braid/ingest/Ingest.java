@@ -93,7 +93,7 @@ public interface Ingest extends IngestCondition {
     /** The gateway has refused a request unparsed, but its first bytes named its source. */
     default void turnedAway(String stream, String source) {}
 
-    /** A source has hung up in the middle of a request. */
+    /** A source has hung up before its request was parsed. */
     default void brokenOff(String stream, String source) {}
 
     /** Whether a source was given up on and has yet to reach the present, so that no window waits for its old batches. */

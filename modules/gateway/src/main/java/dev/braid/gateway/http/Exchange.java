@@ -15,6 +15,9 @@ public final class Exchange {
     /** A refused body earns time like any other, or closing would destroy the refusal. But not without end. */
     private static final int MOST_TIMED_BYTES = 32 << 20;
 
+    /** As in nginx's logs. Only the metrics show it. */
+    private static final int CLIENT_LEFT = 499;
+
     /** An answer of known length. */
     record Reply(int status, String contentType, byte[] content) {}
 
@@ -69,6 +72,11 @@ public final class Exchange {
     /** Whether the client has hung up, so that an answer would reach nobody. */
     public boolean abandoned() {
         return left;
+    }
+
+    /** Ends an abandoned exchange. */
+    public void drop() {
+        reply(CLIENT_LEFT, Json.CONTENT_TYPE, new byte[0]);
     }
 
     /** For work that should stop when nobody waits for it. */

@@ -73,6 +73,7 @@ final class IdleTime {
 
     /** The source is at work on the batch that it owes. It is not silent, but that is no headway. */
     void noteTried() {
+        count(0);
         activeAt = availability.nowAt();
     }
 

@@ -93,7 +93,7 @@ public final class RequestWitness {
             if (!source.isRunning() && source.stopsUntil >= moveMillis) source.heardAt = availability.nowAt();
     }
 
-    /** A source has hung up in the middle of a request, so it is alive. */
+    /** A source has hung up before its request was parsed, so it is alive. */
     public void brokenOff(SourceId id) {
         if (roster.find(id) instanceof Source source) {
             source.heardAt = Math.max(source.heardAt, availability.nowAt());

@@ -1,6 +1,7 @@
 package dev.braid.node.shell;
 
 import io.netty.channel.Channel;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
@@ -19,8 +20,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lets a loop sleep through its clients' requests, and still wake for other nodes. The clients' sockets are in an epoll set of
  * their own, which is itself a member of the loop's. So one system call shuts all of them out. See journal/ticks.md.
+ *
+ * <p>It also keeps a flood of them from lengthening a pass. Those that don't fit in a slice wait in the kernel, in turn.
  */
 final class ClientGate implements IoHandler {
+    private static final int SOCKETS_AT_ONCE = 128;
+    private static final long SLICE_NANOS = 20_000_000;
+
     private static final IoHandlerContext WITHOUT_WAITING = new IoHandlerContext() {
         @Override
         public boolean canBlock() {
@@ -43,10 +49,13 @@ final class ClientGate implements IoHandler {
     private @Nullable IoRegistration gate;
     private volatile int clientsPort;
     private boolean open = true;
+    private boolean behind;
+    private @Nullable QueueMarker marker;
 
     ClientGate(ThreadAwareExecutor loop) {
         all = EpollIoHandler.newFactory().newHandler(loop);
-        clients = EpollIoHandler.newFactory().newHandler(loop);
+        clients = EpollIoHandler.newFactory(SOCKETS_AT_ONCE, DefaultSelectStrategyFactory.INSTANCE)
+                .newHandler(loop);
     }
 
     /** Connections to this port count as clients from now on. */
@@ -62,7 +71,20 @@ final class ClientGate implements IoHandler {
 
     /** Serves the clients that are ready, whether or not it is open. */
     void serveClients() {
-        clients.run(WITHOUT_WAITING);
+        long startNanos = System.nanoTime();
+        do behind = clients.run(WITHOUT_WAITING) >= SOCKETS_AT_ONCE;
+        while (behind && System.nanoTime() - startNanos < SLICE_NANOS);
+    }
+
+    /** Whether the last slice left ready clients unserved. */
+    boolean isBehind() {
+        return behind;
+    }
+
+    /** Runs a task once the clients that the last slice left have been served. */
+    void afterReadyClients(Runnable task) {
+        if (marker != null && behind) marker.send(task);
+        else task.run();
     }
 
     @Override
@@ -71,6 +93,7 @@ final class ClientGate implements IoHandler {
         if (gate == null) {
             gate = all.register(new ClientSet(descriptorOf(clients), this));
             gate.submit(EpollIoOps.EPOLLIN);
+            marker = new QueueMarker(clients);
         }
         return clients.register(handle);
     }

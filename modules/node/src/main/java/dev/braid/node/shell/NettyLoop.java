@@ -128,9 +128,13 @@ public final class NettyLoop implements Loop, AutoCloseable {
     public void afterPendingInput(Runnable task) {
         markers++;
         endHold();
-        Loop.super.afterPendingInput(() -> {
+        Runnable passed = () -> {
             markers--;
             task.run();
+        };
+        Loop.super.afterPendingInput(() -> {
+            if (gate == null) passed.run();
+            else gate.afterReadyClients(() -> defer(passed));
         });
     }
 
@@ -142,7 +146,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     @Override
     public void holdClientsUntil(long nanos) {
         long now = System.nanoTime();
-        if (gate == null || now - hurriedUntilNanos < 0 || markers > 0) return;
+        if (gate == null || gate.isBehind() || now - hurriedUntilNanos < 0 || markers > 0) return;
         if (endOfHold != null) endOfHold.cancel();
         gate.setOpen(false);
         endOfHold = schedule(nanos - now, this::serveHeldClients);

@@ -1,6 +1,7 @@
 package dev.braid.node.shell;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.braid.gateway.http.HttpLimits;
 import dev.braid.gateway.http.HttpServer;
@@ -13,9 +14,11 @@ import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -27,16 +30,22 @@ import org.junit.jupiter.api.condition.OS;
 /** Each test begins with a request that is held for an hour. */
 @EnabledOnOs(OS.LINUX)
 class ClientGateTest {
+    private static final int FLOOD = 900;
+
     private final CompletableFuture<Integer> servedByThen = new CompletableFuture<>();
     private final NettyLoop loop = new NettyLoop(Sockets.EPOLL, servedByThen::completeExceptionally);
     private final InetSocketAddress address = new InetSocketAddress("127.0.0.1", FreePorts.one());
     private final Semaphore served = new Semaphore(0);
     private final Socket client = new Socket();
+    private long workNanos;
 
     @BeforeEach
     void holdARequest() throws IOException {
         var server = new HttpServer(loop.eventLoop(), loop, HttpLimits.forThisProcess(), null, new NodeMetrics());
-        server.serveWith(_ -> served.release());
+        server.serveWith(_ -> {
+            LockSupport.parkNanos(workNanos);
+            served.release();
+        });
         loop.clientsUse(address.getPort());
         bind(() -> server.bind(loop.sockets().serverChannels(), address));
         client.connect(address);
@@ -46,7 +55,11 @@ class ClientGateTest {
             held.complete(null);
         }));
         held.join();
-        client.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+        request(client);
+    }
+
+    private static void request(Socket socket) throws IOException {
+        socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
     }
 
     @AfterEach
@@ -73,6 +86,27 @@ class ClientGateTest {
                     loop.holdClientsUntil(loop.nanos() + TimeUnit.HOURS.toNanos(1));
                 }))
                 .isOne();
+    }
+
+    @Test
+    void timersOvertakeAFloodOfRequestsAndAMarkerDoesNot() throws IOException {
+        var flood = new ArrayList<Socket>();
+        for (int i = 0; i < FLOOD; i++) flood.add(new Socket(address.getAddress(), address.getPort()));
+        var accepted = new CompletableFuture<Void>();
+        loop.execute(() -> loop.afterPendingInput(() -> accepted.complete(null)));
+        accepted.join();
+
+        var servedAtTimer = new CompletableFuture<Integer>();
+        int servedAtMarker = servedAfter(then -> {
+            workNanos = 200_000;
+            for (Socket socket : flood) assertThatCode(() -> request(socket)).doesNotThrowAnyException();
+            loop.schedule(5_000_000, () -> servedAtTimer.complete(served.availablePermits()));
+            loop.afterPendingInput(then);
+        });
+        for (Socket socket : flood) socket.close();
+
+        assertThat(servedAtTimer.join()).isLessThan(FLOOD / 2);
+        assertThat(servedAtMarker).isEqualTo(FLOOD + 1);
     }
 
     @Test
