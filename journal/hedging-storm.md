@@ -96,3 +96,44 @@ of the shared machine. On separate one-core machines it might win, and it was no
 - **The tail of `healthy` is not the collector's.** Of the four slowest windows in one run, none met a pause of over 6 ms or a lag of the checker over 14 ms, and
   they were late at every console. That points to a sync or the host stalling one site, which we didn't confirm.
 - On cores that are full, the checker alone takes three of them in a storm, at a higher priority, and no order of ours ended it.
+
+## After ticks: where a storm queues
+
+`experiments/overload/freeze.json` stops the busy site for 2 s, with its three nodes on two cores. We logged, each second and at each node, how many requests were answered, how long they had been in ingest, and how many of their clients had left.
+
+- **The queue was not where we had been ordering it.** Up to 8,000 requests were inside ingest, for 0.5 to 1.3 s each. One pass read every ready socket and the next answered them all, so passes took hundreds of milliseconds.
+  Statuses came late, and members took each other for silent and answered 503.
+- **One member did nothing of use.** Probes stay with the member that answers first, and hedge at the next. That one is slowed by the new connections, so it never wins. All of its requests had been abandoned, and it parsed and copied them.
+
+| In a storm, % of the nodes' CPU | Accepting and closing | Compilers | Collector | `send` and `recv` | Parsing |
+| --- | --- | --- | --- | --- | --- |
+| | 17 | 14 | 13 | 8 | 4 |
+
+So recognising small copies before their parse, which we had planned, could gain 2%. Two thirds of the cost of a connection is the kernel's.
+
+We tried these with 600 probes and the three nodes on one core, two runs at a time. Other work slowed the checker throughout, so the figures are rough.
+
+| | Thousands of rows saved a second, in two runs | Answers of 503 |
+| --- | --- | --- |
+| As it was | 75, 71 | 654, 1,976 |
+| 256 sockets to a pass | 66, 59 | 0, 0 |
+| Dropping abandoned requests | 82, 67 | 1,389, 1,736 |
+| **Both, and parsing all that a pass has read** | 88, 69 | 341, 0 |
+| The same with 64 sockets | 67, 39 | 0, 0 |
+
+We kept the fourth, for its short passes; its gain in rows is within the noise. A slice is 20 ms and not a count, since a tick must take a whole burst. The read-through marker could no longer count passes, so
+it joins the kernel's queue of ready sockets.
+
+**A fast lane lost.** If most receipts beat the hedge, the storm would end. So we let only 128 requests into ingest at a time, newest first. They still took 30 to 60 ms on saturated cores, those that waited got 197,000 answers of 429,
+and the site ended 25 s behind, where without it the site had recovered in 12 s. `experiments/overload/fast-lane.patch` has it.
+
+On a quiet machine, side by side, one run each. The load is about half of what the new code holds on two cores. Both runs were invalid, since the checker lagged by up to 1.1 s in the storms.
+
+| | 0.4 | Now |
+| --- | --- | --- |
+| Before the pause | 12 s behind since its start | On time, on one core |
+| On time again after the pause | Never | 4 s |
+| Off for 2 s: nothing saved for; 27 s later | 13 s; 28 s behind | 10 s; 9 s behind |
+| Statuses | Late | On time |
+
+So this is no regression, and **a restart at peak still misses its 20 s.** In its first 10 s the compilers take 40% of a node.

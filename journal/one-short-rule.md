@@ -85,6 +85,8 @@ The package did not shrink: it has 2,860 lines where it had 2,587. The guesses w
 
 ## What remains
 
+All but the second were [taken up later](saturated-closing.md).
+
 - A probe that uses one node at a time, and meets a cut from the senders at three nodes in a row, is given up on after 10 s. Such a node can't stop its count, or one that nobody uses could never testify. One simulator seed
   in some thousands drew that, and the simulator now leaves 5 s between such cuts at a site.
 - Outlines hold about five minutes of a busy trio. Backlogs that are spread over more than that at once read pages again, and then rest five times as long.

@@ -54,3 +54,14 @@ No system can keep such a probe on time and also keep the promised waits. Take t
 In the second the probe lives, and B and C hear nobody in between because they are cut off too, just as it tries them. Every node gets the same bytes at the same moments. The first run has one failure, so its window must close after `failover_grace`, and then so does the second's.
 
 So the simulator pardons a probe only if it uses one node at a time, has met such a cut at two nodes with one batch, and has spent its whole `failover_grace` on that batch. Every other promise holds through these cuts.
+
+## The outside checker
+
+One run each, on 32 cores. *Withheld* is the time for which the machine waited for its host's CPUs. No run had a wrong window or a wrongly late row.
+
+| Scenario | Code | Broken | On time, where demanded | Nodes' cores | Withheld, s |
+| --- | --- | --- | --- | --- | --- |
+| `island` | 0.4 | R4, R7, S1, S5, T1, V2: it never caught up | 0% | 11.1 | 2,173 |
+| | Before this entry | T1 | 0% | 11.5 | 228 |
+| | After it, and with longer ticks | R6, R7: one node gave no status for 1.4 s, once, as the cut healed | 100%; p99 726 ms | 9.4 | 96 |
+| `backlog-returns` | The same | None | 100%; p99 759 ms | 1.3 | 10 |
