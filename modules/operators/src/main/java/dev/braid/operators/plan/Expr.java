@@ -2,6 +2,7 @@ package dev.braid.operators.plan;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.braid.frame.Type;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,19 @@ public sealed interface Expr {
 
     /** A {@link UserFunction}. It gives null if an argument is null or the method throws. */
     record UserCall(String className, String method, List<Expr> args, Type type) implements Expr {}
+
+    /** It and all that it is made of. */
+    default List<Expr> terms() {
+        var terms = new ArrayList<>(List.of(this));
+        for (int i = 0; i < terms.size(); i++)
+            terms.addAll(
+                    switch (terms.get(i)) {
+                        case Call call -> call.args();
+                        case UserCall call -> call.args();
+                        case Ref _, Literal _ -> List.of();
+                    });
+        return terms;
+    }
 
     static Expr call(Op op, Type type, Expr... args) {
         return new Call(op, List.of(args), type);

@@ -1,7 +1,6 @@
 package dev.braid.operators.plan;
 
-import dev.braid.operators.expr.ExprAnalysis;
-import dev.braid.operators.join.Matcher;
+import dev.braid.frame.Type;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -104,7 +103,7 @@ public final class LatePaths {
 
     private boolean traceColumns(int stage, int input, List<Expr> columns, Use use, Set<Place> path) {
         var tested = new BitSet();
-        use.tested().stream().forEach(column -> ExprAnalysis.markColumns(columns.get(column), tested));
+        use.tested().stream().forEach(column -> tested.or(columnsOf(columns.get(column))));
         int time = use.time() >= 0 && columns.get(use.time()) instanceof Expr.Ref ref ? ref.column() : -1;
         return knowsWindow(stage, columns) && trace(stage, input, new Use(time, tested), path);
     }
@@ -144,8 +143,14 @@ public final class LatePaths {
                 || !knowsWindow(stage, Stream.ofNullable(match.condition()).toList())) return false;
         int width = width(stage, join.left());
         BitSet tested = use.testing(columnsOf(match.condition())).tested();
-        for (int column : Matcher.columns(match, true)) tested.set(column);
-        for (int column : Matcher.columns(match, false)) tested.set(width + column);
+        for (Match.Key key : match.keys()) {
+            tested.set(key.left());
+            tested.set(width + key.right());
+        }
+        if (match.containment() instanceof Match.Containment(int left, int right, var _)) {
+            tested.set(left);
+            tested.set(width + right);
+        }
         if (use.time() < width)
             return isTable(stage, join.right())
                     && trace(stage, join.left(), new Use(use.time(), tested.get(0, width)), path);
@@ -170,12 +175,12 @@ public final class LatePaths {
     /** Only a site stage computes late rows under their own windows. */
     private boolean knowsWindow(int stage, List<Expr> exprs) {
         return plan.stages().get(stage).scope() == Stage.Scope.SITE
-                || exprs.stream().noneMatch(ExprAnalysis::readsWindow);
+                || exprs.stream().noneMatch(expr -> expr.terms().contains(Expr.call(Op.WINDOW_START, Type.TIMESTAMP)));
     }
 
     private static BitSet columnsOf(@Nullable Expr expr) {
         var columns = new BitSet();
-        ExprAnalysis.markColumns(expr, columns);
+        if (expr != null) for (Expr term : expr.terms()) if (term instanceof Expr.Ref ref) columns.set(ref.column());
         return columns;
     }
 

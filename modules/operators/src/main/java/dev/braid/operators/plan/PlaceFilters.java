@@ -2,9 +2,7 @@ package dev.braid.operators.plan;
 
 import dev.braid.frame.Schema;
 import dev.braid.frame.Type;
-import dev.braid.operators.expr.ExprAnalysis;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -75,11 +73,13 @@ public final class PlaceFilters {
     private static boolean namesPlaces(Expr term, int siteColumn) {
         if (!(term instanceof Expr.Call(Op op, List<Expr> args, var _))) return false;
         if (op == Op.NOT) return lists(args.getFirst(), siteColumn);
-        if (op == Op.OR) {
-            var columns = new BitSet();
-            ExprAnalysis.markColumns(term, columns);
-            return columns.cardinality() == 1 && args.stream().allMatch(arg -> lists(arg, siteColumn));
-        }
+        if (op == Op.OR)
+            return term.terms().stream()
+                                    .filter(Expr.Ref.class::isInstance)
+                                    .distinct()
+                                    .count()
+                            == 1
+                    && args.stream().allMatch(arg -> lists(arg, siteColumn));
         return lists(op == Op.NOT_EQUAL ? new Expr.Call(Op.EQUAL, args, Type.BOOLEAN) : term, siteColumn);
     }
 
