@@ -35,6 +35,16 @@ def restart(c, nodes, empty=False):
     time.sleep(8)
 
 
+def add_late_routes(duck, batches):
+    rows = [{**row, "late": (late := row["ts"] // 1000 in batch["late_windows"]), "came": batch["arrived"] if late else row["ts"] // 1000}
+            for batch in batches for row in batch["rows"]]
+    duck.sql("CREATE TABLE late (ts DOUBLE, prefix VARCHAR, origin_as BIGINT)")
+    for row in filter(lambda row: row["late"], rows):
+        rivals = [other for other in rows if other["prefix"] == row["prefix"] and other["came"] <= row["came"]]
+        if row is min(rivals, key=lambda other: (-other["ts"], other["origin_as"])):
+            duck.execute("INSERT INTO late VALUES (?, ?, ?)", [row["came"] * 1000 + 999.5, row["prefix"], row["origin_as"]])
+
+
 def scenario(c):
     for name in QUERIES:
         for node in ("ams-1", "nyc-3"):
@@ -60,8 +70,7 @@ def scenario(c):
     c.quiet.update(c.at)
     time.sleep(3)
 
-    duck, inputs = duckdb.connect(), []
-    need(not any(reply["late_windows"] for *_, reply in c.receipts[12:]), "a batch was late")
+    duck = duckdb.connect()
     for table, stream, extra in (("m", "measurements", ", regexp_replace(target, '1$', '0/24') AS prefix"), ("r", "route_changes", "")):
         with open(stream + ".jsonl", "w") as file:
             for _, batch, _, reply in c.receipts:
@@ -69,7 +78,11 @@ def scenario(c):
                     if row["ts"] // 1000 not in reply["late_windows"]:
                         print(json.dumps({**row, "source": batch["source"]}), file=file)
         duck.sql(f"CREATE TABLE {table} AS SELECT * {extra} FROM '{stream}.jsonl'")
-        inputs += ["--input", f"{stream}={stream}.jsonl"]
+    span = f"from={seen['nyc-3', 'plain'][0]['window']}&to={max(events[-1]['window'] for events in seen.values())}"
+    export = "".join(c.request(nodes[2], "/v1/streams/route_changes/batches?" + span).read().decode() for nodes in c.at.values())
+    open("export.jsonl", "w").write(export)
+    add_late_routes(duck, map(json.loads, export.splitlines()))
+    inputs = ["--input", "measurements=measurements.jsonl", "--input", "route_changes=export.jsonl", "--to", span.split("=")[-1]]
     offline = [json.loads(line) for line in c.braid("run", HOME + "/examples/lanternet.sql", "q.sql", *inputs).stdout.splitlines()]
     seen.update({("braid run", name): [event for event in offline if event["query"] == name] for name in QUERIES})
     for (reader, name), events in seen.items():

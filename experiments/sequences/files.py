@@ -15,6 +15,7 @@ duck.sql(f"""
         CASE WHEN random() > 0.25 THEN (1000 * pow(300, random()))::BIGINT END AS rtt_us, net(k) || '.0/24' AS prefix FROM skewed({rate});
     CREATE TABLE r AS SELECT ts, net(k) || '.0/24' AS prefix, 'announce' AS kind, k % 70000 AS origin_as,
         concat_ws(' ', (random() * 500)::INT, 6939, [174, 3356, 1299, 2914][1 + (random() * 3)::INT], k % 999, k % 70000) AS as_path FROM skewed({rate // 10});
+    CREATE TABLE late (ts DOUBLE, prefix VARCHAR, origin_as BIGINT);
     COPY (SELECT * EXCLUDE prefix FROM m) TO 'm.jsonl' (FORMAT json); COPY r TO 'r.jsonl' (FORMAT json)""")
 open("q.sql", "w").write(SCRIPT)
 for name in sys.argv[2:] or QUERIES:

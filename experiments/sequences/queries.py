@@ -1,6 +1,7 @@
 """One query for each of LAG, SESSION, ASOF JOIN, patterns, approximate percentiles and times, and the same for DuckDB.
 
 DuckDB's has the window first. It reads m (ts, source, target, rtt_us, prefix) and r (ts, prefix, origin_as, as_path), with times in milliseconds.
+late (ts, prefix, origin_as) has the late routes that reached the table, each just before the first window that sees it.
 """
 VIEWS = "CREATE VIEW origins AS SELECT ts, prefix, origin_as FROM route_changes; CREATE VIEW losses AS SELECT ts, target FROM measurements WHERE rtt_us IS NULL;"
 QUERIES = {
@@ -21,7 +22,7 @@ QUERIES = {
     "by_origin": ("""SELECT COUNT(*) AS n, SUM(origin_as) AS total FROM measurements m
                      ASOF JOIN origins r ON PREFIX(m.target, 24, 48) = r.prefix AND m.ts >= r.ts HAVING n > 0""",
                   """SELECT m.ts // 1000, COUNT(*), SUM(origin_as) FROM m
-                     ASOF JOIN (SELECT ts, prefix, min(origin_as) AS origin_as FROM r GROUP BY ALL) r ON m.prefix = r.prefix AND m.ts >= r.ts GROUP BY 1"""),
+                     ASOF JOIN (SELECT ts, prefix, min(origin_as) AS origin_as FROM (SELECT ts, prefix, origin_as FROM r UNION ALL FROM late) GROUP BY ALL) r ON m.prefix = r.prefix AND m.ts >= r.ts GROUP BY 1"""),
     "transit": (r"SELECT COUNT(*) AS n FROM route_changes WHERE REGEXP_MATCHES(as_path, '\b(174|3356) \d+ \d+$') HAVING n > 0",
                 r"SELECT ts // 1000, COUNT(*) FROM r WHERE regexp_matches(as_path, '\b(174|3356) \d+ \d+$') GROUP BY 1"),
     "exact": ("SELECT source, QUANTILE_DISC(rtt_us, 0.75) AS p FROM measurements GROUP BY source",

@@ -28,6 +28,9 @@ final class Forwarding {
     /** A member that owes answers and has given none at all for so long is down or frozen. A busy one keeps answering. */
     private static final long SILENCE_NANOS = 150_000_000;
 
+    /** A change to a table waits for an export, and must count within 2 s. */
+    private static final long EXPORT_SILENCE_NANOS = 300_000_000;
+
     /** For so long, or until it answers, such a member is asked last. */
     private static final long SHUN_NANOS = 2_000_000_000;
 
@@ -119,11 +122,7 @@ final class Forwarding {
             long last,
             boolean withArrivals,
             Consumer<ExportOutcome> reply) {
-        export(
-                trio,
-                0,
-                new WireWriter().varint(trios).text(stream).i64(first).i64(last).bool(withArrivals),
-                reply);
+        new Export(trio, new WireWriter().varint(trios).text(stream).i64(first).i64(last).bool(withArrivals), reply).askNext();
     }
 
     void serveExport(TrioMember member, int trios, WireReader in, Consumer<WireWriter> reply) {
@@ -164,22 +163,6 @@ final class Forwarding {
         else reply.accept(new WireWriter());
     }
 
-    private void export(Trio trio, int tried, WireWriter request, Consumer<ExportOutcome> reply) {
-        NodeId member = trio.members().get(tried);
-        Consumer<ExportOutcome> answered = outcome -> {
-            if (outcome instanceof ExportOutcome.NotYet
-                    && tried + 1 < trio.members().size()) export(trio, tried + 1, request, reply);
-            else reply.accept(outcome);
-        };
-        var target = new Calls.Target(member, trio.name(), Messenger.Priority.LIVE, EXPORT_NANOS);
-        calls.call(
-                target,
-                Calls.Request.EXPORT,
-                request,
-                in -> answered.accept(Outcomes.readExport(in, id -> remotePages(member, trio, id))),
-                () -> answered.accept(new ExportOutcome.NotYet("trio " + trio.name() + " doesn't answer")));
-    }
-
     private ExportOutcome.Pages remotePages(NodeId member, Trio trio, long id) {
         var target = new Calls.Target(member, trio.name(), Messenger.Priority.CATCH_UP, PAGE_NANOS);
         return (page, failed) -> calls.call(
@@ -217,6 +200,55 @@ final class Forwarding {
 
     private Contact contact(NodeId member) {
         return contacts.computeIfAbsent(member, _ -> new Contact(loop.nanos()));
+    }
+
+    private NodeId takeNext(List<NodeId> untried) {
+        for (int i = 0; i < untried.size(); i++)
+            if (loop.nanos() - contact(untried.get(i)).shunnedUntilNanos >= 0) return untried.remove(i);
+        return untried.removeFirst();
+    }
+
+    /** Asks a further member whenever the last is silent or can't answer yet. The first that can, counts. */
+    private final class Export {
+        private final Trio trio;
+        private final WireWriter request;
+        private final Consumer<ExportOutcome> reply;
+        private final List<NodeId> untried;
+        private int unable;
+        private boolean ended;
+
+        Export(Trio trio, WireWriter request, Consumer<ExportOutcome> reply) {
+            this.trio = trio;
+            this.request = request;
+            this.reply = reply;
+            untried = new ArrayList<>(trio.members());
+        }
+
+        void askNext() {
+            if (ended || untried.isEmpty()) return;
+            NodeId member = takeNext(untried);
+            Loop.Timer silence = loop.schedule(EXPORT_SILENCE_NANOS, () -> {
+                contact(member).shunnedUntilNanos = loop.nanos() + SHUN_NANOS;
+                askNext();
+            });
+            calls.call(
+                    new Calls.Target(member, trio.name(), Messenger.Priority.LIVE, EXPORT_NANOS),
+                    Calls.Request.EXPORT,
+                    request,
+                    in -> {
+                        silence.cancel();
+                        answered(Outcomes.readExport(in, id -> remotePages(member, trio, id)));
+                    },
+                    () -> answered(new ExportOutcome.NotYet("trio " + trio.name() + " doesn't answer")));
+        }
+
+        private void answered(ExportOutcome outcome) {
+            if (ended) return;
+            ended = !(outcome instanceof ExportOutcome.NotYet)
+                    || ++unable == trio.members().size();
+            if (ended) reply.accept(outcome);
+            else askNext();
+        }
     }
 
     /** What a forwarder has seen of a member of another trio. */
@@ -269,7 +301,7 @@ final class Forwarding {
         }
 
         void askNext() {
-            NodeId member = takeUntried();
+            NodeId member = takeNext(untried);
             int thisAttempt = ++attempt;
             if (batch.size() <= Content.LARGE_BYTES) {
                 ask(
@@ -332,12 +364,6 @@ final class Forwarding {
                     },
                     () -> answered(thisAttempt, silence()));
             if (repeatable && !untried.isEmpty()) watch(contact, askedNanos);
-        }
-
-        private NodeId takeUntried() {
-            for (int i = 0; i < untried.size(); i++)
-                if (loop.nanos() - contact(untried.get(i)).shunnedUntilNanos >= 0) return untried.remove(i);
-            return untried.removeFirst();
         }
 
         private void watch(Contact contact, long askedNanos) {

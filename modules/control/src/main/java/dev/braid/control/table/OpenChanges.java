@@ -5,6 +5,7 @@ import dev.braid.cluster.Topology;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.ExportOutcome;
+import dev.braid.platform.Loop;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,7 @@ final class OpenChanges {
     private long readFrom;
     private long arrivedMillis;
     private long trioAheadMillis;
+    private long pagePatienceNanos = Seconds.nanos(0.5);
     private boolean done;
 
     /** It tries until it is cancelled, and tells {@code trouble} why it has to try again. */
@@ -88,7 +90,8 @@ final class OpenChanges {
                     arrivedMillis =
                             Math.min(arrivalBy.applyAsLong(pages.siteMillis()), Windows.endMillis(present(pages)) - 1);
                     boolean hasAll = open >= readFrom && Windows.of(arrivedMillis) >= first;
-                    if (hasAll && open <= readFrom + SLACK_WINDOWS) readPages(pages, new ArrayList<>());
+                    if (hasAll && open <= readFrom + SLACK_WINDOWS)
+                        readPages(pages, new Found(present(pages), readFrom, arrivedMillis, new ArrayList<>()));
                     else readAgainFrom(open);
                 }
             }
@@ -100,18 +103,32 @@ final class OpenChanges {
         node.loop().defer(this::readOpenWindows);
     }
 
-    private void readPages(ExportOutcome.Pages pages, List<Batch> saved) {
+    private void readPages(ExportOutcome.Pages pages, Found soFar) {
         if (done) return;
+        // Its member may have died. If it is only slow, the first reading to end counts.
+        Loop.Timer silence = node.loop().schedule(pagePatienceNanos, () -> {
+            pagePatienceNanos *= 4;
+            readOpenWindows();
+        });
         pages.next(
                 page -> {
+                    silence.cancel();
                     if (done) return;
                     for (ExportOutcome.SavedBatch batch : page)
-                        if (batch.lateWindows().isEmpty()) saved.add(batch.batch());
-                    if (page.isEmpty())
-                        reply.accept(new Found(windowAfter(present(pages), saved), readFrom, arrivedMillis, saved));
-                    else readPages(pages, saved);
+                        if (batch.lateWindows().isEmpty()) soFar.saved().add(batch.batch());
+                    done = page.isEmpty();
+                    if (done)
+                        reply.accept(new Found(
+                                windowAfter(soFar.window(), soFar.saved()),
+                                soFar.readFrom(),
+                                soFar.arrivedMillis(),
+                                soFar.saved()));
+                    else readPages(pages, soFar);
                 },
-                reason -> retry(reason, this::readOpenWindows));
+                reason -> {
+                    silence.cancel();
+                    retry(reason, this::readOpenWindows);
+                });
     }
 
     /** The trio's clock only tells whether the first unsealed window has ended already. */
