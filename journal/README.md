@@ -41,6 +41,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [fixed-times](fixed-times.md) | Conditions on fixed times, and advice that works |
 | [mapped-addresses](mapped-addresses.md) | Where `::ffff:a.b.c.d` becomes IPv4 |
 | [sql-planning](sql-planning.md) | From SQL to stages |
+| [sequences](sequences.md) | Sessions, `LAG` and `ASOF JOIN` with a bounded past; patterns and approximate percentiles |
 | [shared-stages](shared-stages.md) | Running similar queries as one |
 | [stage-cost](stage-cost.md) | What the stages cost in a cluster, and their roofline |
 | [rank-first](rank-first.md) | Three plans for a global ranking |

@@ -122,7 +122,16 @@ final class Forwarding {
             long last,
             boolean withArrivals,
             Consumer<ExportOutcome> reply) {
-        new Export(trio, new WireWriter().varint(trios).text(stream).i64(first).i64(last).bool(withArrivals), reply).askNext();
+        new Export(
+                        trio,
+                        new WireWriter()
+                                .varint(trios)
+                                .text(stream)
+                                .i64(first)
+                                .i64(last)
+                                .bool(withArrivals),
+                        reply)
+                .askNext();
     }
 
     void serveExport(TrioMember member, int trios, WireReader in, Consumer<WireWriter> reply) {

@@ -46,6 +46,46 @@ public final class RelLineage {
                 && (isRowTime(rel, expr) || offsetMillis(rel, expr).isPresent());
     }
 
+    /**
+     * Whether an order by it means to go from one window to the next: it is computed from the time of this second's rows, or of a
+     * window's groups. The single rows of a window or a table are all at hand.
+     */
+    public static boolean ordersWindows(Rel rel, Expr expr) {
+        return ordersWindows(rel, expr, false);
+    }
+
+    private static boolean ordersWindows(Rel rel, Expr expr, boolean grouped) {
+        if (!(expr instanceof Expr.Ref(int column, var _)))
+            return expr.equals(Exprs.WINDOW_START)
+                    || Exprs.args(expr).stream().anyMatch(arg -> ordersWindows(rel, arg, grouped));
+        return switch (rel) {
+            case Rel.Scan _ -> column == 0;
+            case Rel.Values _, Rel.Latest _ -> false;
+            case Rel.Span span -> grouped && ordersWindows(span.input(), expr, true);
+            case Rel.Calc calc -> ordersWindows(calc.input(), calc.columns().get(column), grouped);
+            case Rel.Aggregate(Rel input, List<Expr> keys, List<AggregateCall> calls, var _, var _) ->
+                column < keys.size()
+                        ? ordersWindows(input, keys.get(column), true)
+                        : expr.type().equals(Type.TIMESTAMP)
+                                && ordersWindows(
+                                        input,
+                                        calls.get(column - keys.size()).args().getFirst(),
+                                        true);
+            case Rel.Join join ->
+                column < join.left().width()
+                        ? ordersWindows(join.left(), expr, grouped)
+                        : join.givesRightColumns()
+                                && ordersWindows(
+                                        join.right(),
+                                        Exprs.shift(expr, -join.left().width()),
+                                        grouped);
+            case Rel.Sequence sessions
+            when sessions.holdsRowsBack() -> grouped && expr.type().equals(Type.TIMESTAMP);
+            case Rel.TopN _, Rel.Sequence _, Rel.Union _ ->
+                rel.inputs().stream().anyMatch(input -> column < input.width() && ordersWindows(input, expr, grouped));
+        };
+    }
+
     /** Whether a timestamp always lies in the window of the row that it is computed from. */
     public static boolean isRowTime(Rel rel, Expr time) {
         if (!(time instanceof Expr.Ref(int column, var _))) {

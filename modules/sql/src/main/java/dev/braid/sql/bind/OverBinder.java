@@ -99,10 +99,7 @@ final class OverBinder {
     private static int range(SqlWindow window, Over over, Rel rows) {
         SqlNode from = window.getLowerBound();
         SqlNode to = window.getUpperBound();
-        boolean byTime = Exprs.used(over.sorted()).stream()
-                        .anyMatch(column -> RelLineage.movesWithWindows(
-                                rows, rows.columnRefs().get(column)))
-                || !over.sorted().stream().allMatch(Exprs::isTimeless);
+        boolean byTime = over.sorted().stream().anyMatch(key -> RelLineage.ordersWindows(rows, key));
         if (from == null && !byTime) return 0;
         if (from == null
                 || window.isRows()
