@@ -117,6 +117,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [quiet-runs](quiet-runs.md) | Release 0.3 against 0.2 on a quiet machine |
 | [machines-audit](machines-audit.md) | Faults and power losses on separate machines, checked from outside, with every run |
 | [tenants](tenants.md) | Where access is decided, how a customer gets only its rows, and what quotas count |
+| [rules-as-rows](rules-as-rows.md) | 30,000 rules as one query, and how a changed rule takes effect soon |
 | [history](history.md) | Where past results live, and what answers one-off SQL |
 | [changed-tests](changed-tests.md) | Whether tests that were changed are as strict as before |
 | [assumptions](assumptions.md) | The code, read against what it relies on |

@@ -1,0 +1,42 @@
+# Rules as rows
+
+## The problem
+
+1,000 customers want 30,000 rules, and a cluster takes 200 queries. So a rule is a row, and `examples/customers.sql` is one query. That puts all customers in one job, where one's rules could stop everyone's alerts.
+
+## The shape of the query
+
+| Choice | Why |
+| --- | --- |
+| Paths are first summed for each distinct watched prefix, and rules join those by equality | A direct `rule CONTAINS path` would let 10,000 rules on one short prefix make a billion pairs, and stop the query. Now a rule costs one pair for each region. |
+| Holdings are checked only for rules in trouble | That is about one in twenty. Routing rules are checked first, since a busy block can have thousands of routes. |
+| An alert is a sliding group over the last 31 s of "the rule was met" | It opens when the group is new, and closes in the group's last second. So it needs no recursion and no table that grows with old rules' names. The price is that a row doesn't say since when it is open. |
+| One query, with the columns `opened` and `closed` | A query with a table shares no stages, so a second one for changes would double the cost. |
+
+My first draft was right and wasteful. On 15 nodes at 400,000 rows/s, on a busy machine, it took the cluster from 1.88 to 2.67 cores, and from 14 to 29 Mbit/s between regions. Its plan showed why:
+
+- A query that listed each customer's prefixes sent and stored 750 kB in every second, at every console node. Tables now have `tenant_access = 'read'`, and that query is gone.
+- Every watched path went to a global stage, only to meet the rules there. The planner took a side for small only if the other side didn't read it too. Keyed tables now always count as small.
+- The condition that picks a reading every 15 s was moved to the sites, as a second scan with frames of its own. The script now keeps it above the aggregate.
+- The planner probed the small table of rules with the whole routing table in each second. A `LEFT JOIN` fixes the order; the planner has no sizes to go by.
+
+Together the first three left 22 Mbit/s. I did not time them one by one.
+
+## A changed rule
+
+A tenant's `INSERT` must count its rows, and did so by fetching the whole table. From another continent that was three round trips for the open windows, three or more for 30,000 rows, and then a save that was late by then. All tenants at a node waited in one line.
+
+| Option | Verdict |
+| --- | --- |
+| A copy of the table at each node | No. Changes at any one node are rare, so the copy would be cold. |
+| Forward the whole request to a member of the table trio | No. If that member dies, the outcome is open, and asking another may apply it twice. |
+| **Forward only the read** | Chosen. It can be repeated at any member, and the write stays as it was. One round trip brings the tenant's own rows and changes. Members keep the table cut by tenant for 10 s, and each tenant has a line of its own. |
+
+With five changes a second on that busy machine, `from_window` began 2.2 s after sending at the median and 6.0 s at the 99th percentile, and 17 s under faults. With this change alone it was 1.1 s, 2.2 s and 4.6 s.
+
+## Alertmanager
+
+Rows became alerts on the node's loop, with two sorted maps each, and at most 1,000 fired. They are now only recognised in each window, on a thread of their own, and built when they are posted.
+A tenant gets no more places than are left for the others, so one that renames its rules in each second can't fill the room.
+
+On three nodes with a real Alertmanager, 8,000 rules of 1,000 customers fired at once, 500 of them muted. The loss paused for 23 s, and a node was killed. Each of the 7,500 notified once, within 5.2 s of the first lost packet, and resolved once.
