@@ -56,8 +56,9 @@ Limits on memory stay the node's. At first each loop had its own places for larg
 **The read-through time** is the least of all loops'. A marker passes the node's loop, which accepts, and then the others. A moving connection can leave one loop before the marker and reach the next after it. So a move counts
 as under way until the next loop has read the socket, and a marker that overlaps one waits for it and goes round again. A loop that takes over a second to answer makes the node count as stopped. Hearing and outages are judged where they were, over the whole node.
 
-The simulator gives each start of a node up to two client loops, with the shipped inlets, and pauses one alone. It doesn't run their HTTP. On real processes, `experiments/cores/faults.yaml` kept every promise through a pause, a kill and an empty disk, with
-plain requests at 2.4 million rows/s and shared connections at 3.6. The loops came and went meanwhile.
+The simulator gives each start of a node up to two client loops, with the shipped inlets, and pauses one alone. It doesn't run their HTTP. A marker that skipped the client loops passed 150 seeds, probably because
+the drawn probes try other nodes. `PausedClientLoopTest` has some that don't, and fails on it. On real processes, `experiments/cores/faults.yaml` kept every promise through a pause, a kill and an empty disk, with
+plain requests at 2.4 million rows/s, shared connections at 3.6 and binary batches at 3. The loops came and went meanwhile.
 
 They cost CPU where they run: shared connections at 1.5 million rows/s took 2.58 cores with them and 2.48 without. A light node has none. Side by side on a starved machine, one took 152 ms/s and 174 wakings, against 160 and 219 with the second thread.
 
