@@ -92,7 +92,7 @@ export class Cluster {
   }
 
   get isTenant() {
-    return this.session.tenant !== null;
+    return Boolean(this.session.tenant);
   }
 
   get mayWriteQueries() {
