@@ -16,6 +16,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [filing](filing.md) | The index in arrays, and where a small batch's time still goes |
 | [ticks](ticks.md) | Blocks, ticks and a trio that sleeps; the shape for shards and buckets |
 | [moving-buckets](moving-buckets.md) | Adding and retiring trios, and moving sources between them |
+| [lent-seats](lent-seats.md) | Surviving a second death in a trio: a spare sooner, or an epoch in the catalog |
 | [one-round-receipts](one-round-receipts.md) | A receipt after one round of syncs, and why two old disks can't be noticed |
 | [ingest-agreement](ingest-agreement.md) | How a trio agrees on a window's batches |
 | [overlapping-batches](overlapping-batches.md) | Letting only one of two overlapping batches count |

@@ -50,7 +50,7 @@ as in `nodes replace`, which already copies all three. The machines are free in 
 - **A later batch overtook the placeholder,** and passed for the source's first, so the batch between them was owed nowhere and came late.
 - **A source that began and ended** before the move, while the old trio was down, was announced to the new trio and never taken back.
 - **A seat moved just as another member lost its disk,** which left two blank ones and stopped the trio. No fresher report closes that gap, so the placer now gives the seat back to the node that left, which still has its log.
-  If the placer changes just then, an operator has to, with `nodes replace --force`.
+  At first only the placer remembered that node, and another seed restarted the placer.
 - **One dead source passed for an outage** once all the others had left the old trio. That now asks the new trio whether they are sending there.
 - **Excusing all of the new trio's sources** while the old one was held up made two waits add up. Now only those whose newest batch is a placeholder are excused.
 

@@ -3,11 +3,13 @@ package dev.braid.admin;
 import dev.braid.catalog.Catalog;
 import dev.braid.cluster.AlertmanagerSettings;
 import dev.braid.cluster.ClusterFile;
+import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.SecretPermissions;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
+import dev.braid.cluster.Trios;
 import dev.braid.control.consensus.InitialCatalog;
 import dev.braid.control.consensus.Members;
 import dev.braid.frame.StreamDefinition;
@@ -124,6 +126,16 @@ public final class CheckConfigCommand implements Tool {
                         .findFirst()
                         .ifPresent(member -> doubts.add(member + " takes the ingest of " + site.name()
                                 + " from far away, which slows its receipts and windows; give the site three nodes"));
+            for (Trio trio : site.trios())
+                if (trio.members().stream()
+                                .map(member -> topology.node(member).host())
+                                .distinct()
+                                .count()
+                        < Math.min(
+                                Trios.SIZE,
+                                site.nodes().stream().map(Node::host).distinct().count()))
+                    doubts.add("two of " + trio.members() + " share a machine, whose loss would stop " + site.name()
+                            + " and could lose batches; name nodes of different machines in its `ingest`");
         }
     }
 }

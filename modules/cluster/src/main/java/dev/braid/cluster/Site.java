@@ -74,8 +74,7 @@ public record Site(
     public boolean isAsFounded() {
         return buckets.newestPlan() == 0
                 && buckets.founders().size() == trios.size()
-                && trios.stream()
-                        .allMatch(trio -> !trio.retired() && trio.listed().equals(trio.members()));
+                && trios.stream().allMatch(trio -> trio.equals(new Trio(trio.name(), name, trio.members())));
     }
 
     /** The trios that are not retired. */

@@ -1,6 +1,7 @@
 package dev.braid.cluster;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Three nodes that save and seal a site's batches, or a share of them. Members may be at other sites.
@@ -8,27 +9,44 @@ import java.util.List;
  * @param listed the nodes that the site's {@code ingest} list last named for it. Its seats go to them one at a time, unless it is retired.
  * @param retired it has been taken off that list. Its buckets go to the site's other trios and its seats to their nodes, where it goes on
  *     serving what it has saved.
+ * @param before its members until the placer moved a seat, while the heir has yet to merge. Otherwise it is empty.
  */
-public record Trio(String name, String site, List<NodeId> members, List<NodeId> listed, boolean retired) {
+public record Trio(
+        String name, String site, List<NodeId> members, List<NodeId> listed, boolean retired, List<NodeId> before) {
     public Trio(String name, String site, List<NodeId> members) {
-        this(name, site, members, members, false);
+        this(name, site, members, members, false, List.of());
     }
 
     public boolean keepsTables() {
         return name.equals(Topology.TABLES);
     }
 
+    /** The nodes that sources may be using for it. One whose seat is lent still forwards their batches. */
+    public List<NodeId> inUse() {
+        return retired
+                ? members
+                : Stream.concat(members.stream(), listed.stream()).distinct().toList();
+    }
+
     public Trio listing(List<NodeId> nodes) {
-        return new Trio(name, site, members, members.containsAll(nodes) ? members : nodes, false);
+        return new Trio(name, site, members, members.containsAll(nodes) ? members : nodes, false, before);
     }
 
     public Trio retiring() {
-        return retired ? this : new Trio(name, site, members, members, true);
+        return retired ? this : new Trio(name, site, members, members, true, before);
+    }
+
+    public Trio remembering(List<NodeId> earlier) {
+        return new Trio(name, site, members, listed, retired, earlier);
+    }
+
+    public Trio asBefore() {
+        return new Trio(name, site, before, listed, retired, List.of());
     }
 
     /** The list stays, so the seat goes back. */
     public Trio lending(NodeId old, NodeId heir) {
-        return new Trio(name, site, replace(members, old, heir), listed, retired);
+        return new Trio(name, site, replace(members, old, heir), listed, retired, List.of());
     }
 
     /** The heir takes a node's place for good, as a member and in the list. */

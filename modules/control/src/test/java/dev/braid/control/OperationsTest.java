@@ -231,7 +231,7 @@ class OperationsTest {
     }
 
     @Test
-    void aTrioMemberThatIsFencedOffForTenMinutesIsReplacedByASpare() {
+    void aFencedMembersSeatIsLentToASpareUntilItIsBack() {
         Site site = rig.catalog().topology().siteOf(rig.placer());
         List<NodeId> members = site.trios().getFirst().members();
         NodeId dead = members.stream()
@@ -258,8 +258,15 @@ class OperationsTest {
                                 .trio(site.name())
                                 .members()
                                 .contains(spare.id())))
-                .isGreaterThan(590);
+                .isBetween(28.0, 40.0);
         assertThat(rig.catalog().topology().trio(site.name()).members()).doesNotContain(dead);
+
+        rig.fenced.remove(dead);
+        rig.machine(dead).start();
+        rig.await(
+                "the seat's return",
+                60,
+                () -> rig.catalog().topology().trio(site.name()).members().equals(members));
     }
 
     @Test

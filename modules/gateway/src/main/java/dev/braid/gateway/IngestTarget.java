@@ -40,7 +40,7 @@ record IngestTarget(String site, Buckets buckets, StreamDefinition stream) {
                     503, "the site " + site.name() + " takes " + stream.name() + " once every query reads it there");
         if (!site.streams().contains(stream.name()))
             throw backend.onceReady(new Refusal(404, "the site " + site.name() + " doesn't ingest " + stream.name()));
-        // Receipts have sent sources to the nodes of a trio that is now retired, so those go on forwarding.
+        // Sources still use a node whose seat is lent, or whose trio is retired, so it forwards their batches.
         for (Trio trio : site.trios())
             if (trio.members().contains(backend.self()) || trio.listed().contains(backend.self()))
                 return new IngestTarget(site.name(), site.buckets(), stream);

@@ -251,7 +251,7 @@ final class TrioMember implements Peer.Handler {
         trio = newTrio;
         catalog = newCatalog;
         List<NodeId> outsiders = catalog.topology().site(trio.site()).trios().stream()
-                .flatMap(other -> other.members().stream())
+                .flatMap(other -> other.inUse().stream())
                 .filter(node -> !trio.members().contains(node))
                 .distinct()
                 .toList();

@@ -11,6 +11,7 @@ import dev.braid.cluster.Trios;
 import dev.braid.simulator.check.ExportCheck;
 import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.simulator.cluster.DrawnGeography;
+import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.List;
@@ -86,6 +87,44 @@ class TriosTest extends TableScenario {
                 .isBetween(80L, 200L);
         assertThat(deliveries.lateFrom(move - 10)).isEmpty();
         new ExportCheck(cluster, move - 1, move + 1).run(sources);
+    }
+
+    @Test
+    void aSiteWithASpareSurvivesASecondDeath() {
+        startWith(1);
+        IntStream.range(0, 6).forEach(this::probe);
+        long from = Windows.of(world.millis());
+        world.runFor(Duration.ofSeconds(10));
+        world.machine("s0-3").kill();
+        world.runFor(Duration.ofSeconds(50));
+        world.machine("s0-2").kill();
+        world.runFor(Duration.ofSeconds(20));
+        assertThat(sources).allMatch(source -> source.batches.get(source.batches.size() - 5).receipt != null);
+
+        world.machines().forEach(Machine::start);
+        await(() -> site("s0").isAsFounded());
+        world.runFor(Duration.ofSeconds(5));
+        new ExportCheck(cluster, from, Windows.of(world.millis()) - 3).run(sources);
+    }
+
+    @Test
+    void aSeatGoesBackIfADiskIsLostJustAsItMoves() {
+        startWith(1);
+        IntStream.range(0, 6).forEach(this::probe);
+        long from = Windows.of(world.millis());
+        list("[\"s0-1\", \"s0-2\", \"s0-4\"]");
+        assertThat(world.runUntil(() -> !cluster.topology.trio("s0").before().isEmpty(), Duration.ofMinutes(1)))
+                .isTrue();
+        world.machine("s0-2").kill();
+        world.machine("s0-2").disk().wipe();
+        world.runFor(Duration.ofSeconds(1));
+        cluster.placers().forEach(placer -> cluster.machine(placer).kill());
+        world.machines().forEach(Machine::start);
+
+        await(() -> cluster.topology.trio("s0").members().contains(new NodeId("s0-3")));
+        await(() -> site("s0").isAsFounded());
+        world.runFor(Duration.ofSeconds(5));
+        new ExportCheck(cluster, from, Windows.of(world.millis()) - 3).run(sources);
     }
 
     @Test

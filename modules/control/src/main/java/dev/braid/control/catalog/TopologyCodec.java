@@ -86,7 +86,7 @@ final class TopologyCodec {
     /** What has become of a site's trios and buckets since it began. A trio is written as its place in the site's list. */
     private static void writeChanges(WireWriter out, Site site) {
         for (Trio trio : site.trios())
-            out.list(trio.listed(), Fields::writeNode).bool(trio.retired());
+            out.list(trio.listed(), Fields::writeNode).bool(trio.retired()).list(trio.before(), Fields::writeNode);
         List<String> names = site.trios().stream().map(Trio::name).toList();
         Buckets buckets = site.buckets();
         out.varint(buckets.founders().size()).list(buckets.owners(), (_, owner) -> out.varint(names.indexOf(owner)));
@@ -102,8 +102,13 @@ final class TopologyCodec {
 
     private static Site readChanges(WireReader in, Site site) {
         var trios = new ArrayList<>(site.trios());
-        trios.replaceAll(trio ->
-                new Trio(trio.name(), trio.site(), trio.members(), Fields.readList(in, Fields::readNode), in.bool()));
+        trios.replaceAll(trio -> new Trio(
+                trio.name(),
+                trio.site(),
+                trio.members(),
+                Fields.readList(in, Fields::readNode),
+                in.bool(),
+                Fields.readList(in, Fields::readNode)));
         String[] names = trios.stream().map(Trio::name).toArray(String[]::new);
         return site.withTrios(trios)
                 .withBuckets(new Buckets(

@@ -11,9 +11,6 @@ import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,46 +19,60 @@ import org.slf4j.LoggerFactory;
 final class Reseating {
     private static final Logger LOG = LoggerFactory.getLogger(Reseating.class);
 
-    private record Change(NodeId leaver, NodeId heir) {}
+    /** A node that keeps crashing as it starts gets no seat. */
+    private static final long STEADY_MILLIS = 20_000;
 
     private final ClusterView view;
-    private final Map<String, Change> lastChanges = new TreeMap<>();
 
     Reseating(ClusterView view) {
         this.view = view;
     }
 
     void advance(ClusterState state, Draft draft) {
-        for (String name : lastChanges.keySet()) if (takeBack(state.topology().trio(name), draft)) return;
+        for (Trio trio : state.topology().trios()) {
+            Trio next = trio.before().isEmpty() ? trio : confirmed(state, trio);
+            if (!next.equals(trio)) draft.topology = draft.topology.with(next);
+        }
         for (Site site : state.topology().sites())
             for (Trio trio : site.trios())
                 for (NodeId leaver : site.leavers(trio)) {
+                    if (!trio.before().isEmpty()) continue;
+                    if (!trio.retired() && trio.listed().stream().anyMatch(node -> isGivenUp(state, trio, node))) {
+                        draft.topology = draft.topology.with(trio.listing(trio.members()));
+                        return;
+                    }
                     // A change of members would cancel the move.
                     if (site.buckets().planned() instanceof BucketMove plan && plan.involves(trio.name())) continue;
                     if (draft.isOpened(trio.name()) && !canDoWithout(state, trio, leaver, view)) continue;
                     if (!(heir(state, site, trio, view) instanceof NodeId heir)) continue;
                     LOG.info("{} takes the seat of {} in {}", heir, leaver, trio.name());
-                    draft.topology = draft.topology.withSeat(trio, leaver, heir);
-                    lastChanges.put(trio.name(), new Change(leaver, heir));
+                    draft.topology = draft.topology.with(trio.withSeat(leaver, heir)
+                            .remembering(draft.isOpened(trio.name()) ? trio.members() : List.of()));
                     return;
                 }
     }
 
     /** A member that loses its disk before the heir has merged leaves two blank disks. The leaver still has its own, and comes back. */
-    private boolean takeBack(Trio trio, Draft draft) {
-        Change last = Objects.requireNonNull(lastChanges.get(trio.name()));
-        if (!trio.members().contains(last.heir)
-                || trio.members().contains(last.leaver)
-                || !draft.topology.contains(last.leaver)) return false;
-        if (view.details(last.heir).warnings().stream()
-                .noneMatch(warning -> warning.code().equals("ingest-history-lost"))) return false;
-        LOG.warn(
-                "{} has lost a disk while {} was joining, so {} gets its seat back",
-                trio.name(),
-                last.heir,
-                last.leaver);
-        draft.topology = draft.topology.with(trio.lending(last.heir, last.leaver));
-        return true;
+    private Trio confirmed(ClusterState state, Trio trio) {
+        NodeId heir = trio.members().stream()
+                .filter(member -> !trio.before().contains(member))
+                .findFirst()
+                .orElseThrow();
+        boolean hasMerged = view.report(heir) instanceof NodeReport report
+                && report.version() >= state.catalog().version()
+                && report.sealedBefore().getOrDefault(trio.name(), 0L) > 0;
+        if (hasMerged || !trio.before().stream().allMatch(state.topology()::contains))
+            return trio.remembering(List.of());
+        if (view.details(heir).warnings().stream()
+                .noneMatch(warning -> warning.code().equals("ingest-history-lost"))) return trio;
+        LOG.warn("{} has lost a disk while {} was joining, so it goes back to {}", trio.name(), heir, trio.before());
+        return trio.asBefore();
+    }
+
+    /** Whether a listed node that has no seat is not to get one, so that the trio had better stay as it is. */
+    private static boolean isGivenUp(ClusterState state, Trio trio, NodeId node) {
+        return !trio.members().contains(node)
+                && (!state.topology().contains(node) || state.draining().contains(node));
     }
 
     /** Whether the other two hold every acknowledged batch between them, and know that they are the two. */
@@ -91,7 +102,9 @@ final class Reseating {
                 .flatMap(List::stream)
                 .filter(node ->
                         !trio.members().contains(node) && state.topology().contains(node))
-                .filter(node -> view.report(node) != null && !view.isOverdue(node))
+                .filter(node -> view.report(node) instanceof NodeReport report
+                        && report.upMillis() >= STEADY_MILLIS
+                        && !view.isOverdue(node))
                 .findFirst()
                 .orElse(null);
     }
