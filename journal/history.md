@@ -1,7 +1,7 @@
 # History
 
 **The problem.** Braid could not say what had happened. Results were kept only for consoles to read in order, and under one retention with the raw rows, so 30 days
-of `anomalies` (52 million rows) would have kept 56 TB of measurements. [The manual](../docs/history.md) has the result.
+of `anomalies` (52 million rows) would have kept 56 TB of measurements. [The manual](../docs/history.md) has the result. [Raw rows](raw-history.md) have their own entry.
 
 ## Decisions
 
@@ -25,8 +25,12 @@ node's heap. DuckDB takes about a second of CPU to start, so it packs every 15 m
 
 **One job to a process, one database to a question.** Cancelling and the time limit are a kill, which works whatever DuckDB is doing, and costs the next question a second.
 DuckDB's memory limit leaves some things out, so the process also watches its resident size. Opening a database takes 30 ms, and is done after the answer before.
-It is locked to one directory, which has only the named queries' files. The parsed statement is checked too, since tenants' filters will be in the views and a
-file must then not be readable by its path. `Relations` is the only place that turns names into rows, and `SelectEndpoint` the only one that admits.
+It is locked to one directory, which has only the named queries' files. The parsed statement is checked too, so that no
+file can be read by its path. `Relations` is the only place that turns names into rows, and a tenant's question runs on a copy of its own rows. With a filter in a view, the optimiser could try
+a cast on another's row, and the error would show it. Filtering every version by the newest tenant column gave one tenant another's old rows, so the `Lineage` notes when that column last changed.
+
+**Files carry their cluster's id.** A cluster that is formed anew knows none of the old queries, so it deleted a surviving `history/` as that of dropped ones. Adopting the files was considered: the backup
+would have to promise a month that perhaps no disk has, and every question without a bound would then fail. They are set aside instead.
 
 **A gap fails only the questions that could read it.** Failing all would make one lost minute cost a month. A poisoned row in the view would depend on the order in which the
 optimiser applies filters. So the conditions on `window_time` alone are taken from the parsed statement, and run on each second of the gap. It errs towards refusing.
@@ -34,11 +38,14 @@ optimiser applies filters. So the conditions on `window_time` alone are taken fr
 **PostgreSQL's protocol is written here,** as only a small part of it is needed. Parameters become literals, so a prepared statement goes the way of any other. DuckDB's own
 `pg_catalog` shows settings and paths, so a script makes a small one.
 
+**A transaction's changes wait in the session** and go as one script at `COMMIT`. Applying each at once would be simpler, but psycopg begins a transaction unasked, and its `ROLLBACK` would then lie.
+What a script can't give is refused: a second table, or reading one's own changes. Like inserts are joined, since a script has at most 200 statements.
+
 ## Wrong guesses
 
 - Streaming results from the driver, to stop at 8 MiB early. Running out of memory then came back as "Invalid result set". Results are now built whole, under the cap.
-- That "up to the newest window" needs no check. A node that was cut off answered with no rows for the last 25 s, which reads as "no anomalies". Overdue windows are now a gap.
-  The bound is 15 s and not the deadline, or each probe that dies would fail every dashboard for 10 s.
+- That "up to the newest window" needs no check. A node that was cut off answered with no rows for the last 25 s, which reads as "no anomalies". A bound of 15 s only shortened the silence,
+  and the deadline as a bound would fail every dashboard whenever a probe dies. So a question waits for the windows that had ended when it came. That costs up to one window's delay.
 - That versions' columns could be joined by name. DuckDB then converts: `BIGINT` to `DOUBLE` rounds, and `TIMESTAMP` to `BIGINT` fails every question. A column is now its name and its type.
 - That `::numeric` means the same. DuckDB rounds it to three places, which a JDBC parameter in simple mode showed. The PostgreSQL port respells it; HTTP has DuckDB's meaning.
 - That small row groups make a look-up quick. Reading their descriptions took 45 of its 70 ms.
@@ -56,18 +63,19 @@ optimiser applies filters. So the conditions on `window_time` alone are taken fr
 
 The last was taken, with Snappy, which more engines read. Files with a `DOUBLE` stay at version 1 for the same reason.
 
-Through a node's line of questions, with 14 minutes of spool, three threads and every answer checked. Nine runs each, on a machine with a load of 45 to 60 on 32 cores:
+Through a node's line of questions, with 14 minutes of spool, three threads and every answer checked. Nine runs each, on a busy machine of 32 cores: its load was 45 to 60 at first, and about 30 later.
+ClickHouse is Debian's 18.16, from 2018, with the rows loaded into a `MergeTree` in the same order; conda-forge had none. It took 23 bytes a row, and our files 11.
 
-| Question | Median, ms | Range | Target |
-| --- | --- | --- | --- |
-| One that reads nothing, after the first (1.3 s) | 19 | 16 to 21 | |
-| The rows of one prefix | **115** | 103 to 172 | 100 |
-| The busiest prefix, by day | **173** | 134 to 208 | 100 |
-| The top 20 rows | **1,107** | 911 to 1,235 | 1,000 |
-| The top 20 prefixes | 655 | 579 to 825 | 1,000 |
+| Question | At first, ms | Later | Range | ClickHouse | Target |
+| --- | --- | --- | --- | --- | --- |
+| One that reads nothing, after the first (1.3 s) | 19 | 15 | 11 to 26 | | |
+| The rows of one prefix | 115 | 81 | 61 to 138 | 26 | 100 |
+| The busiest prefix, by day | 173 | **124** | 103 to 163 | 24 | 100 |
+| The top 20 rows | 1,107 | 844 | 749 to 959 | 547 | 1,000 |
+| The top 20 prefixes | 655 | 379 | 333 to 505 | 866 | 1,000 |
 
-Three miss. DuckDB alone is two to four times as quick on like files, so the time is on our side of it. It has not been profiled. The suspects are the spool, which each question parses;
-the fresh database, which reads every file's description again; and the filter on time, which even whole files get. Try those in that order, on a quiet machine.
+In between, whole files lost their filter on time. How much is due to that and how much to the load was not measured. What is left over DuckDB alone is probably the spool, which each question parses,
+and the fresh database, which reads every file's description again.
 
 Writing: on a real node with one query of 20 rows a window, history's threads took 0.42 CPU-seconds in 329 s. Packing a day took 1.8 s on one thread. With an engine's start every 15 minutes, estimated at 1.5 s,
 that is about 3 ms a second on each console node. Three nodes take 180 to 1,600 ms a second for 400,000 rows ([sizing](../docs/sizing.md)), so it should add 0.6 to 5%. That is arithmetic, not a run under load.
@@ -77,14 +85,5 @@ history equalled that console's record. 50 heavy questions and one that ran out 
 
 ## Next
 
-**Raw rows** (designed, not built; a stream's `retention` and its name in `FROM` are refused).
-
-- Each trio member packs its own log, so the three copies need no new traffic. Pieces are spans of *arrival* windows, which are sealed and so the same on all members, and never change when a late row comes.
-  Each row has its `window_time` and `late`. Statistics on `ts` prune, and the gap check must widen a condition on time by the greatest lateness.
-- JSON is far too costly at 400,000 rows a second. The node should hand the engine the log's encoded batches, and the engine decode them with `frame` and append vectors. A tenth of the main job's CPU is
-  some tens of nanoseconds a row, so probably only one member should pack and the others fetch, through `Refill` as it is. Measure that first.
-- The log must not expire what no two members have packed. That is one more term in the placer's safe window.
-- A question sends each site the conditions and columns that `GapCheck` knows how to find, and gets Parquet back. A silent site is a gap that has a name. Sums by site come later.
-
-**Also open:** progress of a question; warnings in `braid status`, which sees only the member's own; changes to tables through the PostgreSQL port; `to_char` and Grafana's list of tables;
-scrubbing files between restarts (they are checked at start, before packing and before sending); keeping history when a cluster is restored into a new one; the notes of a window that has no rows; ClickHouse's times for comparison.
+- `to_char`; PostgreSQL's own type names in `information_schema`; the count of a `DELETE` in a transaction; the notes of a window that has no rows.
+- Grafana itself has not been run. The statements that its source builds, for its lists and its time macros, were sent through psql.

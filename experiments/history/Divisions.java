@@ -24,13 +24,14 @@ public class Divisions {
 
     static String question() {
         boolean sums = random.nextInt(3) > 0;
+        boolean isDistinct = random.nextInt(4) == 0; // Its order by anything but its own columns would be arbitrary.
         String key = value();
-        String sql = "SELECT " + (sums ? any("", "", "DISTINCT ") : "") + key + any("", " AS k", " AS d", " AS n") + ", "
+        String sql = "SELECT " + (isDistinct ? "DISTINCT " : "") + key + any("", " AS k", " AS d", " AS n") + ", "
                 + (sums ? any(aggregate(), aggregate() + " + " + key, "sum(" + aggregate() + ") OVER ()") : any(value(), value(), "count(*) OVER ()")) + any("", " AS n", " AS d", " AS m")
                 + " FROM s" + any("", "", "", " JOIN range(3) ON range = d", " LEFT JOIN range(3) ON range = d", " RIGHT JOIN range(12) ON range = d")
                 + any("", " WHERE " + value() + any(" > 2", " IS NULL", " = 97", " = 1"), " WHERE site = 'b'", " WHERE ts < '2027-01-01 22:00:05' OR ts IS NULL")
                 + (sums ? " GROUP BY " + any("1", "ALL", key, "k", "d", key + ", " + value(), "ROLLUP (" + key + ")") + any("", " HAVING " + any(aggregate(), value(), "n", "m") + " > 1") : "")
-                + " ORDER BY " + any("1", "2", "d", "n", "k", "n + 0", value(), sums ? aggregate() : "price") + any("", " DESC", " NULLS FIRST") + ", 1, 2 LIMIT " + any("4", "40 OFFSET 2");
+                + " ORDER BY " + (isDistinct ? "2" : any("1", "2", "d", "n", "k", "n + 0", value(), sums ? aggregate() : "price")) + any("", " DESC", " NULLS FIRST") + ", 1, 2 LIMIT " + any("4", "40 OFFSET 2");
         return any(sql, sql, "SELECT (SELECT max(a::DOUBLE) + count(*) FROM (" + sql + ") t(a)) FROM (SELECT 1 AS n, 2 AS d, 2 AS k, 'x' AS site)");
     }
 

@@ -9,13 +9,13 @@ import java.util.*;
 
 /** Asks a node and DuckDB alone in turn, and compares their answers. */
 public class RawQuestions {
-    public static void time(Path directory, StreamDefinition stream, int threads) throws Exception {
+    public static void time(Path directory, StreamDefinition stream, int threads, int minutes) throws Exception {
         Statement duck = DriverManager.getConnection("jdbc:duckdb:").createStatement();
         duck.execute("SET threads = " + threads + "; SET memory_limit = '4GB'; CREATE VIEW s AS FROM '" + directory + "/a/rows/s/a/*/*.parquet'");
         try (var cluster = new TestCluster(directory)) {
             cluster.stream(stream);
             cluster.caps = new Caps(2L << 30, threads, Duration.ofMinutes(10), Duration.ofSeconds(15));
-            cluster.next = TestCluster.START + 3599;
+            cluster.next = TestCluster.START + 60L * minutes - 1;
             cluster.readableFrom = cluster.next + 1;
             cluster.start("a");
             for (String sql : List.of(

@@ -5,6 +5,8 @@ import dev.braid.overlay.Messenger;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +28,11 @@ public final class Calls implements AutoCloseable {
 
     private static final int MOST_WAITING_REQUESTS = 256;
 
+    /** Beyond this, chunks are dropped, and asked for again. */
+    private static final int MOST_UNSENT_BYTES = 32 << 20;
+
+    private static final int SMALL_BYTES = 4096;
+
     /** What a request is for. */
     public enum Kind {
         PIECE,
@@ -44,6 +51,8 @@ public final class Calls implements AutoCloseable {
     private final Messenger messenger;
     private final Map<Kind, Server> servers = new ConcurrentHashMap<>();
     private final Map<Long, CompletableFuture<WireReader>> awaited = new ConcurrentHashMap<>();
+
+    private final AtomicLong unsentBytes = new AtomicLong();
 
     /** So that a reply to an earlier process is not taken for this one's. */
     private final AtomicLong ids = new AtomicLong(ThreadLocalRandom.current().nextLong());
@@ -71,16 +80,30 @@ public final class Calls implements AutoCloseable {
     /** Null if the peer doesn't answer in time. */
     public @Nullable WireReader ask(NodeId peer, Kind kind, WireWriter request, Duration wait)
             throws InterruptedException {
-        long id = ids.incrementAndGet();
-        var reply = new CompletableFuture<WireReader>();
-        awaited.put(id, reply);
-        send(peer, headOf(id, kind), request);
+        List<WireReader> replies = askAtOnce(peer, kind, List.of(request), wait);
+        return replies.isEmpty() ? null : replies.getFirst();
+    }
+
+    /** The replies in order, up to the first that doesn't come in time. */
+    public List<WireReader> askAtOnce(NodeId peer, Kind kind, List<WireWriter> requests, Duration wait)
+            throws InterruptedException {
+        long firstId = ids.addAndGet(requests.size()) - requests.size() + 1;
+        var coming = new ArrayList<CompletableFuture<WireReader>>();
+        for (WireWriter request : requests) {
+            long id = firstId + coming.size();
+            coming.add(new CompletableFuture<>());
+            awaited.put(id, coming.getLast());
+            send(peer, headOf(id, kind), request);
+        }
+        var replies = new ArrayList<WireReader>();
         try {
-            return reply.get(wait.toMillis(), TimeUnit.MILLISECONDS);
+            for (CompletableFuture<WireReader> reply : coming)
+                replies.add(reply.get(wait.toMillis(), TimeUnit.MILLISECONDS));
+            return replies;
         } catch (ExecutionException | TimeoutException _) {
-            return null;
+            return replies;
         } finally {
-            awaited.remove(id);
+            for (int i = 0; i < coming.size(); i++) awaited.remove(firstId + i);
         }
     }
 
@@ -109,6 +132,13 @@ public final class Calls implements AutoCloseable {
 
     private void send(NodeId to, WireWriter head, WireWriter body) {
         byte[] bytes = head.toBytes(body.array(), body.size());
-        loop.execute(() -> messenger.send(to, Messenger.Channel.HISTORY, Messenger.Priority.CATCH_UP, bytes));
+        if (bytes.length > SMALL_BYTES && unsentBytes.get() > MOST_UNSENT_BYTES) return;
+        unsentBytes.addAndGet(bytes.length);
+        loop.execute(() -> messenger.send(
+                to,
+                Messenger.Channel.HISTORY,
+                Messenger.Priority.CATCH_UP,
+                bytes,
+                () -> unsentBytes.addAndGet(-bytes.length)));
     }
 }

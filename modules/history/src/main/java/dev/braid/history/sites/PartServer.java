@@ -27,7 +27,7 @@ public final class PartServer implements AutoCloseable {
     /** The longest that a reply to an order is held back. */
     static final Duration POLL_TIME = Duration.ofMillis(500);
 
-    private static final Duration LEASE = Duration.ofSeconds(20);
+    private static final Duration LEASE = Duration.ofSeconds(30);
     private static final int MOST_ORDERS = 128;
 
     private static final class Work {

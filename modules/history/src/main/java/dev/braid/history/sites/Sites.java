@@ -36,11 +36,14 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** Gets the parts of a question from the trios, from whichever member of each can answer. */
 public final class Sites {
     private static final long MOST_BYTES = 1L << 30;
     private static final int MOST_CHUNKS_IN_FLIGHT = 32;
+    private static final int MOST_CHUNKS_IN_A_ROUND = 8;
+    private static final int MOST_SILENT_ROUNDS = 2;
     private static final Duration SILENCE = PartServer.POLL_TIME.plusMillis(2500);
 
     /** Those that another member may not share. */
@@ -175,25 +178,42 @@ public final class Sites {
             }
         }
 
+        /** A chunk takes several round trips, so it asks for more at once while they come quickly. */
         private void download(NodeId member, Order order, long size) throws IOException, InterruptedException {
             long sinceNanos = System.nanoTime();
+            int count = 1;
+            int silentRounds = 0;
             try (OutputStream out = Files.newOutputStream(file)) {
-                for (long offset = 0; offset < size; offset += Calls.CHUNK_BYTES) {
-                    if (System.nanoTime() - sinceNanos > caps.time().toNanos()) throw PartMaker.tooLarge(offset);
-                    chunks.acquire();
-                    try {
-                        WireReader reply = calls.ask(
-                                member,
-                                Calls.Kind.PART_BYTES,
-                                new WireWriter().i64(order.id()).varint(offset),
-                                SILENCE.plus(caps.patience()));
-                        byte[] chunk = reply == null ? new byte[0] : reply.bytes();
+                for (long offset = 0; offset < size; ) {
+                    long roundNanos = System.nanoTime();
+                    if (roundNanos - sinceNanos > caps.time().toNanos()) throw PartMaker.tooLarge(offset);
+                    List<WireReader> replies = askForChunks(member, order, offset, Math.min(count, (int)
+                            Math.ceilDiv(size - offset, Calls.CHUNK_BYTES)));
+                    silentRounds = replies.isEmpty() ? silentRounds + 1 : 0;
+                    if (silentRounds == MOST_SILENT_ROUNDS) throw silent();
+                    for (WireReader reply : replies) {
+                        byte[] chunk = reply.bytes();
                         if (chunk.length != Math.min(Calls.CHUNK_BYTES, size - offset)) throw silent();
                         out.write(chunk);
-                    } finally {
-                        chunks.release();
+                        offset += chunk.length;
                     }
+                    count = System.nanoTime() - roundNanos < SILENCE.toNanos()
+                            ? Math.min(2 * count, MOST_CHUNKS_IN_A_ROUND)
+                            : Math.ceilDiv(count, 2);
                 }
+            }
+        }
+
+        private List<WireReader> askForChunks(NodeId member, Order order, long offset, int count)
+                throws InterruptedException {
+            List<WireWriter> requests = LongStream.range(0, count)
+                    .mapToObj(chunk -> new WireWriter().i64(order.id()).varint(offset + chunk * Calls.CHUNK_BYTES))
+                    .toList();
+            chunks.acquire(count);
+            try {
+                return calls.askAtOnce(member, Calls.Kind.PART_BYTES, requests, SILENCE.plus(caps.patience()));
+            } finally {
+                chunks.release(count);
             }
         }
 
