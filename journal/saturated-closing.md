@@ -27,6 +27,9 @@ was failing over cost `OrdinaryDayTest` 0.7 s more.
 The price is that a probe which dies at a saturated site holds its window for `failover_grace`, or until half a second after the site has caught up. We kept that limit. Without it one dead probe would stop
 all results for as long as an overload lasts. So a probe is still late if none of its requests reaches any node for 10 s.
 
+The same run on one core now gives up on nobody. The checker can still count late rows against a starved site in one way, which we saw once, in an invalid run. A probe that returns from its own silence is awaited only once it has reached the present, and the checker
+forgives it for just 3 s. Awaiting it sooner is what used to let [backlogs stop a site](one-short-rule.md).
+
 ## Slow clocks
 
 `experiments/overload/islet.json` is `island`'s busiest site by itself. On one core, its nine slow clocks held it for 37 s. A window gave up on them only if each had been idle for a `grace` at the same moment,
@@ -42,6 +45,9 @@ although receipts were quick enough for a backlog to have shrunk by a `grace`.
 | And quick receipts at that moment | When the site recovers, receipts are quick before the source has had time to gain |
 
 A first batch that is over 2 s old, with no trouble at the site, gets no allowance for slow receipts.
+
+`rough-day.json` then showed slow clocks coming back, each time for a window, or for 10 s at a saturated site. We first blamed a restarted member that takes them for new, and a queue that seems to explain their lag. Both were real, but the long waits came
+from clocks that were 90 s slow. Those had never been awaited, so during a fault any hedge of theirs passed for a first batch that had been held up. A clock that is known to be slow now joins in none of these ways.
 
 A slow clock that declares nothing still costs the long wait while some node hears no source, or refuses requests unread. A sound probe that loses as long at that node with every batch looks just the same, and is promised
 that wait. Those tests stay marked as expected to fail.

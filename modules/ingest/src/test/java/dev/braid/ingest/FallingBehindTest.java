@@ -138,6 +138,17 @@ class FallingBehindTest {
     }
 
     @Test
+    void oneThatWasTooSlowEverToBeAwaitedIsNotAnnouncedByItsHedgesDuringAFault() {
+        TestSite site = steady(1).run(12_000);
+        Probe slow = site.addProbe(0, false);
+        slow.clockMillis = -90_000;
+        slow.hedgeMillis = 1;
+        long window = site.run(5000).window();
+        site.machine(2).kill();
+        assertThat(site.run(15_000).worstDelayMillis(window)).isLessThan(500);
+    }
+
+    @Test
     void norWhenANodesQueueCouldExplainTheirLag() {
         TestSite site = steady(1);
         site.addProbe(0, true).clockMillis = -700;

@@ -430,9 +430,8 @@ public final class Roster {
         else if (isLive && leavesShortGap(source, batch, progress)) source.idle.overtaken(progress);
         // The batch that is owed may be timing out in one queue after another, while later ones get through.
         if (isLive && availability.isSaturated()) source.idle.noteTried();
-        // Its taker may have restarted and taken it for new, or put its lag down to a queue.
-        boolean isStillSlow = source.wasGivenUpOn && source.lag.isSlow();
-        if (joins && !isStillSlow && !source.awaited && source.stopsUntil > openMillis()) await(source, batch);
+        // A slow clock's taker may have restarted and taken it for new, or put its lag down to a queue.
+        if (joins && !source.lag.isSlow() && !source.awaited && source.stopsUntil > openMillis()) await(source, batch);
         if (!source.awaited) return batch.with(source.id, new Marks(countsFrom, open, Marks.NEVER));
         // A member that is behind must remember the window that the taker will promise. A batch that was fetched, or is
         // long overtaken, promises nothing new, and a start would take a new mark on it for a sign of life.
@@ -458,7 +457,7 @@ public final class Roster {
             source.lag.measure(
                     lagMillis,
                     source.newestUntil == 0 ? 0 : batch.until() - batch.from(),
-                    source.idle.receiptMillis(),
+                    source.awaited ? source.idle.receiptMillis() : availability.receiptMillis(),
                     source.stream.graceMillis());
         source.newestUntil = batch.until();
         source.spans.add(batch.from(), batch.until(), prompt);

@@ -98,9 +98,9 @@ final class Source {
         return since >= from && newestUntil == until;
     }
 
-    /** Whether an old batch may make it awaited, which one that was given up on has to earn by catching up. */
+    /** Whether an old batch may make it awaited, which a slow clock, or one that was given up on, has to earn by catching up. */
     boolean mayBeAnnounced() {
-        return !awaited && !wasGivenUpOn && isRunning();
+        return !awaited && !wasGivenUpOn && !lag.isSlow() && isRunning();
     }
 
     boolean isRunning() {
