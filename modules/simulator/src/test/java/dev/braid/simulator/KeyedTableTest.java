@@ -56,6 +56,26 @@ class KeyedTableTest extends TableScenario {
     }
 
     @Test
+    void aChangeThroughAnotherNodeCountsWithinTwoSecondsWhicheverMemberIsDead() {
+        startScript(OWNERS + ALL_ROWS, PLANNER);
+        List<NodeId> members = cluster.catalog().topology().tableTrio().members();
+        String other = cluster.topology.nodes().stream()
+                .filter(node -> !members.contains(node.id()))
+                .findFirst()
+                .orElseThrow()
+                .id()
+                .name();
+        for (NodeId member : members) {
+            cluster.machine(member).kill();
+            long sent = world.millis();
+            assertThat(Windows.startMillis(change(other, "INSERT INTO owners VALUES (1, 1)")))
+                    .isLessThanOrEqualTo(sent + 2000);
+            cluster.machine(member).start();
+            world.runFor(Duration.ofSeconds(20));
+        }
+    }
+
+    @Test
     void aTableOutlivesItsLogItsReadersAndEachDisk() {
         start(TABLE);
         change("s1-1", OWNERS + "INSERT INTO owners VALUES (4, 40), (6, 60), (7, 70); DELETE FROM owners WHERE k = 7");

@@ -23,6 +23,9 @@ public final class HistoryMerge {
     private static final long REST_NANOS = 1_000_000_000;
     private static final long VOUCH_NANOS = 3_000_000_000L;
 
+    /** A peer that has only just died still counts as prompt. */
+    private static final long SILENCE_NANOS = 250_000_000;
+
     private record Pages(long first, long last) {}
 
     private final Loop loop;
@@ -163,6 +166,7 @@ public final class HistoryMerge {
         private final List<Consumer<Boolean>> callers = new ArrayList<>();
         private final Loop.Timer timer = loop.schedule(VOUCH_NANOS, () -> end(false));
         private int asked;
+        private int answered;
         private int compared;
         private boolean started;
         private boolean ended;
@@ -176,19 +180,24 @@ public final class HistoryMerge {
         void start() {
             started = true;
             vouchings.put(pages, this);
-            ask(peers.get(peers.get(0).isPrompt() || !peers.get(1).isPrompt() ? 0 : 1));
+            Peer first = peers.get(peers.get(0).isPrompt() || !peers.get(1).isPrompt() ? 0 : 1);
+            ask(first);
+            loop.schedule(SILENCE_NANOS, () -> {
+                if (!ended && asked == 1) ask(peers.other(first));
+            });
         }
 
         private void ask(Peer peer) {
             asked++;
             long first = pages.first * Page.WINDOWS, last = pages.last * Page.WINDOWS;
             reconciler.compare(peer, CopyReconciler.Purpose.LIVE, first, last, result -> {
+                answered++;
                 if (result != CopyReconciler.Result.FAILED) compared++;
                 if (result != CopyReconciler.Result.FAILED
                         && (compared == 2 || mergedOnce[peers.other(peer).slot()])) noteMerged();
                 if (compared == 2 || (whole && result == CopyReconciler.Result.DONE_WITH_WHOLE_PEER)) end(true);
-                else if (asked == 2 || ended) end(false);
-                else ask(peers.other(peer));
+                else if (answered == 2 || ended) end(false);
+                else if (asked == 1) ask(peers.other(peer));
             });
         }
 
