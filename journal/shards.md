@@ -72,6 +72,7 @@ rows that a result leaves out. We missed the third, and the random plans did too
 
 A share is at least 50 ms of scanning. There are at most √(scan ÷ merge) of them, by measured costs, so a stage whose keys hardly repeat stops dividing. With 50 queries over 2 million prefixes, scans were 39% of the nodes' CPU, absorbing 5%, and the
 serial sorting and encoding 7.5%. Dividing that by key range is the next step, if frames come to be the limit.
+That trio had eight cores a node on a busy machine, and ran the later stages too. It held 2.85 million rows/s in batches of 125, and fell behind at 3.4 while its loops waited for cores. Its answers were not checked.
 
 ## Why a trio fell behind with its loop at 60%
 
@@ -89,6 +90,8 @@ We also tried the compiler's default limits on inlining at one member of three, 
 
 A new segment began with 64 KiB of zeros, so the loop wrote those of its first commits. At 150 MB/s that is twice a second. Where pages are slow to touch, commits then grow, and the loop ends up writing nearly all zeros: it went from 48% to 89% in one step.
 A log of over about 20 MB/s now has its next segment filled ahead, on another thread. At 4 million rows/s, the loop then spent none of its time on zeros, against 5% before.
+We have not seen that raise the capacity. The one later run, on a busy machine, held 14.8 million and fell behind at 17 with its loop at 39% and its sync threads' time doubled.
+In that run and in one with JSON, a connection between two members was ended as stalled, so that their copies went by the dearer overlay. We don't know whether that was cause or effect.
 
 ## What is left, and the next step
 
