@@ -70,3 +70,5 @@ Six runs in turn on a 32-core machine that ran nothing else, with fresh seeds. N
 | 1080a6fc | 874085969 | 7.47 | 100% | 766 | 54 | 3.0 |
 
 The new code takes 73% of the CPU, against a target of 40%, and its receipts miss their 40 ms. 0.4's one failure came with the longest wait for the host, so it says nothing for the new code.
+
+[Later, shorter runs](whole-nodes.md#at-full-size) gave 55% in `crowded` and 44% in `everyday`.
