@@ -71,3 +71,10 @@ One run each, on 32 cores. *Withheld* is the time for which the machine waited f
 | | Before this entry | T1 | 0% | 11.5 | 228 |
 | | After it, and with longer ticks | R6, R7: one node gave no status for 1.4 s, once, as the cut healed | 100%; p99 726 ms | 9.4 | 96 |
 | `backlog-returns` | The same | None | 100%; p99 759 ms | 1.3 | 10 |
+
+## What remains
+
+- **`rough-day.json` fails its deadline.** With 800 probes on three cores of a machine that was 95% busy, 41% of windows were on time, and nothing else broke. A restart amid returning backlogs saturates the site, and one silent probe then held a window for 22 s:
+  the long wait starts again at failures. We have not measured how much of that is the new rule's price. Backlogs yield only to their own node's queue, and should yield to a busy machine too.
+- **Twice capacity.** With the trio on one core, we raised `overload-blind.yaml`'s surge to 2.75 million rows a second. It saved 1.29 million, of about 1.4 that lighter loads extrapolate to. But its queries stood still meanwhile,
+  and it then saved only 0.7 to 1.1 million. It was not on time 60 s later, where the target is 43 s. One run, with no late row for a sound probe.
