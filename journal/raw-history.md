@@ -43,7 +43,8 @@ Parts travel as DuckDB's own files: through Parquet a 128-bit sum came back as a
 - That right answers show that sums run at the sites. At first every such rewriting failed, and the fallback hid it. `DividerTest` looks at the parts.
 - That a site which seals nothing can answer about earlier times. It can give receipts for late rows meanwhile, and 406 such rows were missing. It now looks for notices that are not sealed.
 - That one chunk at a time would do for a part. 30 MB over 80 ms took 23 to 33 s, and one late chunk lost all. With up to eight at once it takes 10 to 14 s, and a silent round is asked again.
-- That a node may check every file as it starts. A month of raw rows is terabytes. Files are checked at their first use, and weekly.
+- That a node may check every file as it starts. A month of raw rows is terabytes. But a check at first use and weekly was too little: a bit that was flipped in between
+  gave a wrong value, since DuckDB checks nothing. A question now also checks files whose time has changed, and its newest 32 MiB. Checking all would read a month for each look-up, so the rest needs checksums of pages in the reader.
 - That a log which has no room could be held to its seals less the retention time. Full disks stop the seals, so it would never have expired.
 
 ## Figures
@@ -69,10 +70,11 @@ Loading the whole hour outran its merges, so it has five minutes.
 | | The 20 targets with most loss | 2.8 | 2.2 | 0.7 |
 
 At the heavy trio, [50 heavy questions and one that ran out of memory](../experiments/history/crowd.py) got 30 answers, twenty 429s and a 422. The worst window took 588 ms, and 596 ms in a run with no questions.
-With no retention, a first question there copied 108 s of the log in 21 s, and the worst window took **1,779 ms**, probably since old pages of the index are read on the loop. Reads now rest in between.
+With no retention, a first question there copied 108 s of the log in 21 s, and the worst window took **1,779 ms**, probably since old pages of the index are read on the loop. With rests between reads it took 20 s, and the worst window 471 ms; one run each.
 
 [Six nodes under faults](../experiments/history/faults.py), with logs that keep a minute: in two runs of ten minutes there were 6 kills, 5 power cuts as files were being finished,
 16 lost disks, each with a kill as soon as its first file was back, and 5 nearly full disks. All 549 answers about raw rows equalled the receipts, and all 529 about results a console's record. Nodes without room refused 19.
+Answers also stayed whole through `nodes replace`, and through adding a trio and retiring it, after the logs had expired.
 PyArrow 25 and Polars 1.44 read a node's 50 million raw rows with the same sums as DuckDB. Spark and Trino were not tried.
 
 ## Next

@@ -126,6 +126,15 @@ class RawRowsTest {
             Stream.of("a", "b", "c").forEach(cluster::start);
             for (String seat : List.of("aa", "ba", "bb", "cb"))
                 awaitSafe(cluster, seat.substring(0, 1), seat.substring(1), START + 120);
+            // One keeper's copy is damaged while it runs.
+            Path damaged = directory
+                    .resolve("b/rows/s/b/window_date=2027-01-01")
+                    .toFile()
+                    .listFiles()[0]
+                    .toPath();
+            byte[] bytes = Files.readAllBytes(damaged);
+            bytes[100] ^= 1;
+            Files.write(damaged, bytes);
             cluster.readableFrom = START + 120;
             cluster.moveSeat("a", "d", "b", "c");
             assertHasEachRowOnce(cluster, "a", START);

@@ -2,12 +2,12 @@ package dev.braid.history.store;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -38,10 +38,16 @@ public final class Archive {
     private static final Duration SCRUB_EVERY = Duration.ofDays(7);
     private static final long SCRUB_STEP_BYTES = 64 << 20;
 
+    /** A question checks this much even of what has been verified, which takes about 10 ms. */
+    private static final long RECHECKED_BYTES = 32 << 20;
+
+    /** When a piece was found sound, and when its file had then last been written. */
+    private record Verified(long atNanos, FileTime written) {}
+
     private final Path packed;
     private final Path spool;
     private final TreeMap<Long, Piece> pieces = new TreeMap<>();
-    private final Map<Piece, Long> verifiedAtNanos = new ConcurrentHashMap<>();
+    private final Map<Piece, Verified> verified = new ConcurrentHashMap<>();
     private boolean loaded;
 
     Archive(Path packed, Path spool) {
@@ -52,7 +58,9 @@ public final class Archive {
     public static int checksumOf(Path file) throws IOException {
         var crc = new CRC32C();
         try (InputStream in = new CheckedInputStream(Files.newInputStream(file), crc)) {
-            in.transferTo(OutputStream.nullOutputStream());
+            for (var buffer = new byte[64 << 10]; in.read(buffer) >= 0; ) {
+                // The stream sums what is read.
+            }
         }
         return (int) crc.getValue();
     }
@@ -92,7 +100,7 @@ public final class Archive {
             sync(parentOf(target));
             for (Piece old : replaced) pieces.remove(old.span().from());
             pieces.put(piece.span().from(), piece);
-            verifiedAtNanos.put(piece, System.nanoTime());
+            verified.put(piece, new Verified(System.nanoTime(), Files.getLastModifiedTime(target)));
             for (Piece old : replaced) if (!old.equals(piece)) deleteFile(old);
         }
     }
@@ -108,19 +116,25 @@ public final class Archive {
     /** Links some pieces into a directory, where they outlast their replacement or expiry. Damaged ones are left out. */
     public List<Piece> linkInto(Path directory, Predicate<Piece> wanted) throws IOException {
         var sound = new ArrayList<Piece>();
-        for (Piece piece : linkUnverified(directory, wanted))
-            if (verifiedAtNanos.containsKey(piece) || verify(piece, directory.resolve(piece.name()))) sound.add(piece);
-        return sound;
+        long recheckedBytes = 0;
+        for (Piece piece : linkUnverified(directory, wanted).reversed()) {
+            Path link = directory.resolve(piece.name());
+            recheckedBytes += Files.size(link);
+            boolean isUntouched = verified.get(piece) instanceof Verified last
+                    && last.written.equals(Files.getLastModifiedTime(link));
+            if ((isUntouched && recheckedBytes > RECHECKED_BYTES) || verify(piece, link)) sound.add(piece);
+        }
+        return sound.reversed();
     }
 
     /** Verifies a few of the pieces that have not been lately. */
     public void scrub() throws IOException {
         List<Piece> all = pieces();
-        verifiedAtNanos.keySet().retainAll(new HashSet<>(all));
+        verified.keySet().retainAll(new HashSet<>(all));
         long bytes = 0;
         for (Piece piece : all) {
-            if (verifiedAtNanos.get(piece) instanceof Long nanos && System.nanoTime() - nanos < SCRUB_EVERY.toNanos())
-                continue;
+            if (verified.get(piece) instanceof Verified last
+                    && System.nanoTime() - last.atNanos < SCRUB_EVERY.toNanos()) continue;
             if (verify(piece)) bytes += pathOf(piece).toFile().length();
             if (bytes >= SCRUB_STEP_BYTES) return;
         }
@@ -144,9 +158,12 @@ public final class Archive {
     }
 
     private boolean verify(Piece piece, Path link) throws IOException {
-        if (Files.exists(link) && checksumOf(link) == piece.checksum()) {
-            verifiedAtNanos.put(piece, System.nanoTime());
-            return true;
+        if (Files.exists(link)) {
+            var now = new Verified(System.nanoTime(), Files.getLastModifiedTime(link));
+            if (checksumOf(link) == piece.checksum()) {
+                verified.put(piece, now);
+                return true;
+            }
         }
         Path file = pathOf(piece);
         synchronized (this) {
