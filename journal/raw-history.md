@@ -44,7 +44,7 @@ Parts travel as DuckDB's own files: through Parquet a 128-bit sum came back as a
 - That a site which seals nothing can answer about earlier times. It can give receipts for late rows meanwhile, and 406 such rows were missing. It now looks for notices that are not sealed.
 - That one chunk at a time would do for a part. 30 MB over 80 ms took 23 to 33 s, and one late chunk lost all. With up to eight at once it takes 10 to 14 s, and a silent round is asked again.
 - That a node may check every file as it starts. A month of raw rows is terabytes. But a check at first use and weekly was too little: a bit that was flipped in between
-  gave a wrong value, since DuckDB checks nothing. A question now also checks files whose time has changed, and its newest 32 MiB. Checking all would read a month for each look-up, so the rest needs checksums of pages in the reader.
+  gave a wrong value, since DuckDB checks nothing. A question now also checks files whose time has changed, and its newest 8 MiB. Checking all would read a month for each look-up, so the rest needs checksums of pages in the reader.
 - That a log which has no room could be held to its seals less the retention time. Full disks stop the seals, so it would never have expired.
 
 ## Figures

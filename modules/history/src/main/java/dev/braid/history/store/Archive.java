@@ -38,8 +38,8 @@ public final class Archive {
     private static final Duration SCRUB_EVERY = Duration.ofDays(7);
     private static final long SCRUB_STEP_BYTES = 64 << 20;
 
-    /** A question checks this much even of what has been verified, which takes about 10 ms. */
-    private static final long RECHECKED_BYTES = 32 << 20;
+    /** A question checks this much even of what has been verified, which takes a few milliseconds. */
+    private static final long RECHECKED_BYTES = 8 << 20;
 
     /** When a piece was found sound, and when its file had then last been written. */
     private record Verified(long atNanos, FileTime written) {}
