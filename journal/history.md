@@ -75,7 +75,8 @@ ClickHouse is Debian's 18.16, from 2018, with the rows loaded into a `MergeTree`
 | The top 20 prefixes | 655 | 379 | 333 to 505 | 866 | 1,000 |
 
 In between, whole files lost their filter on time. How much is due to that and how much to the load was not measured.
-Two last runs at a load of over 90, in which each question also verified 32 MiB, took 139 and 242 ms for one prefix, and 1,091 and 1,749 ms for the top 20 rows. What is left over DuckDB alone is probably the spool, which each question parses,
+Two runs at a load of over 90, in which each question also verified 32 MiB, took 139 and 242 ms for one prefix, and 1,091 and 1,749 ms for the top 20 rows.
+With 8 MiB, at a load of 70, the five took 12, 72, 123, 850 and 378 ms. What is left over DuckDB alone is probably the spool, which each question parses,
 and the fresh database, which reads every file's description again.
 
 Writing: on a real node with one query of 20 rows a window, history's threads took 0.42 CPU-seconds in 329 s. Packing a day took 1.8 s on one thread. With an engine's start every 15 minutes, estimated at 1.5 s,
