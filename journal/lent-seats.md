@@ -30,6 +30,13 @@ The price is a copy of the log for each outage over 30 s, and a moment at each o
 
 The table trio keeps its ten minutes. Its members are at three sites, so silence is more often a cut than a death.
 
+## Results
+
+`scenarios/second-death.yaml` kills two members of a trio 53 s apart, on real processes at 20,000 rows a second. In its one run every window was right and on time, and the worst took 1.1 s.
+
+`experiments/repair/AlwaysDown.java` ran 1,000 simulated nodes at 250 sites with a spare each, and kept ten down, for five minutes each. In 390 s, none of 9,975 deliveries of `anomalies` was late. That is one seed, with three probes a site and no CPU charged, and
+too short to meet a double death. By the arithmetic, deaths at that rate still put two into one trio within 30 s about once in six hours, or once a month if a machine stays down for an hour.
+
 ## Not done
 
 - A site with no spare still stops as before.

@@ -54,8 +54,23 @@ as in `nodes replace`, which already copies all three. The machines are free in 
 - **One dead source passed for an outage** once all the others had left the old trio. That now asks the new trio whether they are sending there.
 - **Excusing all of the new trio's sources** while the old one was held up made two waits add up. Now only those whose newest batch is a placeholder are excused.
 
+## On real processes
+
+`scenarios/trios.yaml` adds a trio and retires the first at 100,000 rows a second, with kills at both moves. No run had a wrong, lost or repeated result. The machine was shared with other work.
+
+| Run | On time | Worst window | Note |
+| --- | --- | --- | --- |
+| 1 | 100% | 1.4 s | A step missed its moment, so the last kill didn't happen. |
+| 2 | 91% | 4.6 s | Its cores were shared with simulations. A probe with one batch in flight was given up on at its own trio, and stayed late for ten windows more than the lab allows, with receipts at 459 ms at p99. We take that for starvation, and have not proved it. |
+| 3, with the seed of 2, on three cores of its own | 96% | 6.5 s | No late row. A probe fell silent while two of the site's nodes were down, three windows before the move, and its wait took that long. |
+| 4, likewise, with a new seed | 100% | 1.1 s | |
+
+A site of two trios that release 0.4 had written was opened, and retired one in 21 s. With that trio's nodes off, all 80 batches got their receipts again and were exported, and the table had every row.
+
 ## Limits
 
+- **A seat moves before its heir has the history,** as in `nodes replace`. A disk that is lost during that copy leaves the trio in doubt until an operator accepts it, which one simulator run in about 400 with a move drew. Giving the seat back is no cure by then, since the heir has acknowledged batches.
+  The heir should copy first, as a fourth member with no vote.
 - A move needs all six members. One with a dead member waits for its repair.
 - "Half of the sources" is judged in each trio, so a move at a tiny site can leave a trio with one source, whose death then holds it for 5 minutes.
 - A source that dies between its placeholder and its batch is missed at both trios.

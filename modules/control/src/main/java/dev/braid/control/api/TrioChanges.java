@@ -52,8 +52,9 @@ final class TrioChanges {
                         " is a new trio of " + trio.members()
                                 + ". It gets its share of the sources half a minute after all three run, plus as long as the queries look back");
             else if (trio.retired())
-                lines.append(" is retired, and its sources and batches go to the other trios. Keep "
-                        + after.leavers(trio) + " running until `braid site trios` no longer names them");
+                lines.append(
+                        " is retired, and its sources and batches go to the other trios. Keep " + after.leavers(trio)
+                                + " running until `braid site trios` no longer names them, and drain them before you stop them");
             else lines.append(" has the seats " + trio.listed() + " once those nodes run and have copied its batches");
         }
         return lines.toString();
