@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Probes of several habits, backlogs, rival batches, one-offs and table writers, through faults. The checker shares no code with Braid.
-    record.py SITES EPISODE,EPISODE,...      exits 1 if the record breaks a promise. Needs root, nftables, loop devices and cc."""
-import asyncio, collections, itertools
+    record.py SITES EPISODE,EPISODE,...      exits 1 if the record breaks a promise. Needs root, nftables, loop devices and cc.
+LARGE=1 adds batches of 0.3 to 2 MB, relays' too. RAW='1 d' or RAW=none gives the stream that retention, and asks about its rows all the time."""
+import asyncio, collections, hashlib, itertools, re
 from rig import *
 
 COUNT = "SELECT site, COUNT(*) AS n, SUM(v) AS s FROM s GROUP BY site"
@@ -15,13 +16,15 @@ TEXTS = {  # name: kind, lateness, text
     "keyed": ("keyed", 0, "SELECT k, v FROM rules"), "keyed_waits": ("keyed", 5, "SELECT k, v FROM rules")}
 LATER = ("newest", "newest_waits", "keyed", "keyed_waits", "looked_up")
 create = lambda name, late, text, how="": f"CREATE {how} QUERY {name} " + f"WITH (allowed_lateness = '{late} s') " * bool(late) + f"AS {text};\n"
-SQL = """CREATE STREAM s (ts TIMESTAMP NOT NULL, k BIGINT, v BIGINT);
+LARGE, RAW = os.environ.get("LARGE"), os.environ.get("RAW")
+SQL = f"""CREATE STREAM s (ts TIMESTAMP NOT NULL, k BIGINT, v BIGINT{", pad VARCHAR" * bool(LARGE)}){f" WITH (retention = '{RAW}')" * (RAW not in (None, "none"))};
 CREATE VIEW kv AS SELECT ts, k, v FROM s;
 CREATE TABLE rules (k BIGINT PRIMARY KEY, v BIGINT);
 """ + "".join(create(name, *rest[1:]) for name, rest in TEXTS.items())
 PATH, WRITERS = "/v1/streams/s/batches", 3
 broken, ids, sent, contests, tasks, idle = collections.defaultdict(list), itertools.count(1), [], [], set(), collections.defaultdict(list)
 changes, versions, faults, going = [[] for _ in range(WRITERS)], collections.defaultdict(list), [], [True]
+questions = collections.Counter()
 bad = lambda promise, *what: broken[promise].append(what)
 rows = lambda a, b, n, keys=400: [{"ts": random.randrange(a, b), "k": random.randrange(keys), "v": next(ids)} for _ in range(n)]
 
@@ -129,13 +132,65 @@ async def odd_senders(site):
         await asyncio.sleep(.2)
 
 
+async def large_senders(site):
+    """Batches that are stored in pieces: on time or late, plain, relayed, one-off, and against a large or a small rival."""
+    for n in itertools.count():
+        await asyncio.sleep(1.5)
+        if not going[0]: return
+        until = now() - random.choice([0, random.randrange(9000)]); begin = until - random.randrange(100, 4000)
+        if begin <= c.began or sum(not e["answers"] for e in sent if "pad" in e["batch"]["rows"][0]) > 8: continue
+        padded = lambda: [{**row, "pad": random.randbytes(2500).hex()} for row in rows(begin, until, random.choice([60, 110, 400]))]
+        span = lambda made: {"source": f"{site}-l{n}", "from": begin, "until": until, "last": True, "rows": made}
+        order = random.sample(c.at[site], 3)
+        if n % 4 == 0: task(deliver(site, "backlog", span(padded()), order, 2, at_once=random.choice([1, 3])))
+        if n % 4 == 1: task(deliver(site, "relay", span([{**row, "source": f"via-{row['v'] % 5}"} if row["v"] % 5 else row for row in padded()]), order, 2, at_once=random.choice([1, 3])))
+        if n % 4 == 2: task(deliver(site, "one-off", {"source": "once", "rows": padded()}, order, 2, at_once=2))
+        if n % 4 == 3: contests.append([task(deliver(site, "rival", span(made), order[k:] + order[:k], 2)) for k, made in enumerate([padded(), padded()[:random.choice([3, 400])]])])
+
+
+def check_raw(node, since, until):
+    """Asks for the rows of a span, and compares them with the receipts that had come before. Returns them by `v`."""
+    asked, due = now(), [(e, a[1]) for e in list(sent) for a in e["answers"][:1] if a[0] == 200]
+    status, reply = c.call(node, "/v1/select", f"""SELECT string_agg(concat_ws(' ', v, epoch_ms(ts), k, source, site, late, {"left(md5(pad), 6)" if LARGE else "NULL"}), ',') AS r
+        FROM s WHERE ts >= to_timestamp({since}) AND ts < to_timestamp({until}) GROUP BY v % 64""", 90)
+    questions[status if status in (0, 200) else re.sub(r"\d+", "N", str(reply))[:230] + f" ({status})"] += 1
+    if status not in (0, 200, 429, 503): bad("a question is answered", status, reply)
+    if status != 200: return
+    lines = [line.split() for row in reply["rows"] for line in row["r"].split(",")]
+    got = {int(line[0]): line[1:] for line in lines}
+    if len(got) != len(lines): bad("raw rows come once", node, asked, len(lines) - len(got), faults[-1:])
+    for entry, receipt in due:
+        for row in entry["batch"]["rows"]:
+            if not since <= row["ts"] // 1000 < until or row.get("x") == "many": continue
+            want = [str(row["ts"]), str(row["k"]), row.get("source", entry["batch"]["source"]), entry["site"], str(row["ts"] // 1000 in receipt["late_windows"]).lower()]
+            if "pad" in row: want.append(hashlib.md5(row["pad"].encode()).hexdigest()[:6])
+            if got.get(row["v"]) != want: bad("raw rows are as receipted", node, "asked", asked, (since, until), entry["habit"], "receipt", entry["answers"][0][2:], want, got.get(row["v"]), faults[-1:]); break
+    questions["rows"] += len(got)
+    return got
+
+
+def asker():
+    while going[0]:
+        until = now() // 1000 - random.choice([-5, -5, 3, random.randrange(60)])
+        check_raw(random.choice([nodes[k] for nodes in c.at.values() for k in range(3 // len(c.at))]), until - 25, until)
+        time.sleep(2)
+
+
+def check_all_raw(saved, first, last):
+    for node in c.nodes[::len(c.at)]:
+        for since in range(first, last, 100):
+            got = eventually(lambda: check_raw(node, since, min(since + 100, last)), 40) or {}
+            if odd := set(got) ^ {row["v"] for _, row, _ in saved if since <= row["ts"] // 1000 < min(since + 100, last)}: bad("raw rows are as exported", node, since, len(odd), len(got))
+    say("questions:", *(f"\n    {n} {what}" for what, n in questions.items()))
+
+
 async def writer(key):
     while going[0]:
         number = len(changes[key]) + 1
         value = None if number % 4 == 0 else key * 10**6 + number
         sql = f"DELETE FROM rules WHERE v = {key * 10**6 + number - 1}" if value is None else f"INSERT INTO rules VALUES ({key}, {value}), ({key + 100}, {value})"
         changes[key].append(change := dict(value=value, tries=1, sent=now(), window=1 << 60))
-        while (answer := await post(random.choice(c.nodes), "/v1/sql", sql, seconds=33))[0] != 200:
+        while (answer := await post(random.choice(c.nodes), "/v1/sql", sql, seconds=float(os.environ.get("WRITERS_WAIT_S", 33))))[0] != 200:
             if answer[0] not in (0, 429, 503): bad("a change is refused", answer)
             change["tries"] += 1; await asyncio.sleep(.2)
         change.update(window=answer[1]["from_window"], got=now())
@@ -148,6 +203,7 @@ async def clients():
         for habit in ("sticky", "turns", "slow", "declares", "socket"):
             for index in range(int(os.environ.get("SOCKETS", 9)) if habit == "socket" else 3): task(probe(site, habit, index, sockets))
         task(odd_senders(site))
+        if LARGE: task(large_senders(site))
     for key in range(WRITERS): task(writer(key))
     await asyncio.Event().wait()
 
@@ -242,6 +298,12 @@ def check_batches(first, last):
         if refused and (good or line or entry["habit"] != "rival" or refused[0][0] != 409): bad("a refusal saves nothing", entry, line)
         if len({(a[1]["saved"], tuple(a[1]["late_windows"])) for a in good}) > 1: bad("same receipt", entry)
         if not good: continue
+        if "pad" in batch["rows"][0]:
+            for row in batch["rows"]:
+                own, w = line_of.get(row["v"], {"rows": []}), row["ts"] // 1000
+                found = [(r["pad"], r.get("source", own["source"]), w in own["late_windows"]) for r in own["rows"] if r["v"] == row["v"]]
+                if found != [(row["pad"], row.get("source", batch["source"]), w in good[0][1]["late_windows"])]: bad("a large batch is whole", entry["habit"], good, len(found)); break
+        if entry["habit"] == "relay": continue
         if not line or len(line["rows"]) != good[0][1]["saved"] or line["late_windows"] != good[0][1]["late_windows"]: bad("not lost", entry, line)
         elif good[0][3] < last * 1000 and line.get("arrived", 1 << 60 if any(r["ts"] // 1000 in line["late_windows"] for r in line["rows"]) else 0) > good[0][3] // 1000: bad("arrives by its receipt", entry, line)
         if good[0][1]["late_windows"] and entry["habit"] not in ("backlog", "rival", "one-off") and batch["from"] > c.settled:
@@ -326,13 +388,15 @@ def scenario(c):
     spawn(asyncio.run, clients())
     for query in TEXTS:
         for node in random.sample(c.nodes, 2): c.watch(node, query, first)
+    for _ in range(2 * bool(RAW)): spawn(asker)
     time.sleep(12); c.settled = now()
     for kind in sys.argv[2].split(","):
         episode(kind, dice)
         if "recovers" in broken: break
     time.sleep(11); last = now() // 1000 - 1; time.sleep(5)
     going[0] = False
-    check_windows(check_batches(first, last), first, last)
+    check_windows(saved := check_batches(first, last), first, last)
+    if RAW: check_all_raw(saved, first, last)
     os.system("grep -hE 'ERROR|Exception' *-?.log | cut -c1-260 | head -20")
     for promise, cases in broken.items():
         say("BROKEN", promise, len(cases))
