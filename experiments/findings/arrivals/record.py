@@ -127,7 +127,7 @@ async def odd_senders(site):
             task(deliver(site, "backlog", span(f"{site}-b{n}"), order(), 1, at_once=random.choice([1, 3])))
             first = order()
             contests.append([task(deliver(site, "rival", span(f"{site}-r{n}", 10 * k), first[k:] + first[:k], 1)) for k in range(random.choice([2, 3]))])
-            extra = [{**row, "x": random.choice([1, 1, "many"])} for row in rows(begin, until, 3)]
+            extra = [{**row, **({"pad": None} if LARGE else {}), "x": random.choice([1, 1, "many"])} for row in rows(begin, until, 3)]
             if n % 3 == 0: task(deliver(site, "one-off", {"source": "once", "rows": extra[:-1] + [{**extra[-1], "x": 2}]}, order(), 1, at_once=3))
         await asyncio.sleep(.2)
 
@@ -138,7 +138,7 @@ async def large_senders(site):
         await asyncio.sleep(1.5)
         if not going[0]: return
         until = now() - random.choice([0, random.randrange(9000)]); begin = until - random.randrange(100, 4000)
-        if begin <= c.began or sum(not e["answers"] for e in sent if "pad" in e["batch"]["rows"][0]) > 8: continue
+        if begin <= c.began or sum(not e["answers"] for e in sent if e["batch"]["rows"][0].get("pad")) > 8: continue
         padded = lambda: [{**row, "pad": random.randbytes(2500).hex()} for row in rows(begin, until, random.choice([60, 110, 400]))]
         span = lambda made: {"source": f"{site}-l{n}", "from": begin, "until": until, "last": True, "rows": made}
         order = random.sample(c.at[site], 3)
@@ -163,7 +163,7 @@ def check_raw(node, since, until):
         for row in entry["batch"]["rows"]:
             if not since <= row["ts"] // 1000 < until or row.get("x") == "many": continue
             want = [str(row["ts"]), str(row["k"]), row.get("source", entry["batch"]["source"]), entry["site"], str(row["ts"] // 1000 in receipt["late_windows"]).lower()]
-            if "pad" in row: want.append(hashlib.md5(row["pad"].encode()).hexdigest()[:6])
+            if row.get("pad"): want.append(hashlib.md5(row["pad"].encode()).hexdigest()[:6])
             if got.get(row["v"]) != want: bad("raw rows are as receipted", node, "asked", asked, (since, until), entry["habit"], "receipt", entry["answers"][0][2:], want, got.get(row["v"]), faults[-1:]); break
     questions["rows"] += len(got)
     return got
@@ -177,6 +177,8 @@ def asker():
 
 
 def check_all_raw(saved, first, last):
+    for site in c.at: c.call(c.nodes[0], f"/v1/sites/{site}/release", "")  # The probes have gone, and the last late rows arrive only with a seal.
+    time.sleep(3)
     for node in c.nodes[::len(c.at)]:
         for since in range(first, last, 100):
             got = eventually(lambda: check_raw(node, since, min(since + 100, last)), 40) or {}
@@ -237,6 +239,16 @@ def whole():
     return text.startswith("[200") and "ingest-history" not in text
 
 
+def damage(node):
+    """Flips a byte at five places in each large file. Nothing shows when all are mended, so let no disk be lost after it."""
+    for path in [os.path.join(folder, name) for folder, _, names in os.walk(node + "/data") for name in names]:
+        if (size := os.path.getsize(path)) < 300_000: continue
+        with open(path, "r+b", 0) as file:
+            for at in random.sample(range(size), 5): os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 16]), at)
+            os.fsync(file.fileno())
+        say("   damaged", path)
+
+
 def episode(kind, dice):
     kind, _, seconds = kind.partition(":")
     kind, *also = kind.split("+")
@@ -248,8 +260,9 @@ def episode(kind, dice):
         c.pause(node); shutil.copytree(node + "/data", "old"); c.pause(node, False); time.sleep(12)
     faults.append((now(), kind, victims))
     for job in also: threading.Timer(dice.random() * seconds, {"readers": add_readers, "replace": replace, "alter": lambda: sql("ALTER STREAM s ADD COLUMN x BIGINT")}[job]).start()
-    if "power" in kind or kind in ("wipe", "old"):
+    if "power" in kind or kind in ("wipe", "old", "damage"):
         c.lose_power(victims)
+        if kind == "damage": damage(node)
         if kind in ("wipe", "old"): shutil.rmtree(node + "/data")
         if kind == "old": shutil.move("old", node + "/data"); subprocess.run(["sync", "-f", node])
         time.sleep(seconds)
@@ -258,6 +271,8 @@ def episode(kind, dice):
         for n in victims: c.pause(n)
         time.sleep(seconds)
         for n in victims: c.pause(n, False)
+    elif kind == "full":
+        subprocess.run(f"fallocate -l 2G {node}/filler; cat /dev/zero >{node}/rest; sleep {seconds}; rm {node}/filler {node}/rest", shell=True, stderr=subprocess.DEVNULL)
     elif kind == "senders":
         c.nft("table ip cut { chain c { type filter hook input priority -400;\n" + f"tcp dport {c.ports[node]} drop\ntcp sport {c.ports[node]} drop\n" + "}\n}\n")
         time.sleep(seconds); c.heal()
@@ -298,7 +313,7 @@ def check_batches(first, last):
         if refused and (good or line or entry["habit"] != "rival" or refused[0][0] != 409): bad("a refusal saves nothing", entry, line)
         if len({(a[1]["saved"], tuple(a[1]["late_windows"])) for a in good}) > 1: bad("same receipt", entry)
         if not good: continue
-        if "pad" in batch["rows"][0]:
+        if batch["rows"][0].get("pad"):
             for row in batch["rows"]:
                 own, w = line_of.get(row["v"], {"rows": []}), row["ts"] // 1000
                 found = [(r["pad"], r.get("source", own["source"]), w in own["late_windows"]) for r in own["rows"] if r["v"] == row["v"]]
@@ -397,6 +412,7 @@ def scenario(c):
     going[0] = False
     check_windows(saved := check_batches(first, last), first, last)
     if RAW: check_all_raw(saved, first, last)
+    if RAW: say(subprocess.getoutput("find */data/history/rows -name '*.parquet' | wc -l"), "Parquet files")
     os.system("grep -hE 'ERROR|Exception' *-?.log | cut -c1-260 | head -20")
     for promise, cases in broken.items():
         say("BROKEN", promise, len(cases))
