@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Probes of several habits, backlogs, rival batches, one-offs and table writers, through faults. The checker shares no code with Braid.
     record.py SITES EPISODE,EPISODE,...      exits 1 if the record breaks a promise. Needs root, nftables, loop devices and cc.
-LARGE=1 adds batches of 0.3 to 2 MB, relays' too. RAW='1 d' or RAW=none gives the stream that retention, and asks about its rows all the time."""
-import asyncio, collections, hashlib, itertools, re
+LARGE=1 adds batches of 0.3 to 2 MB, relays' too. RAW='1 d' or RAW=none gives the stream that retention, and asks about its rows all the time.
+BUSY=1 loads a second stream in waves, so that nodes take on client loops and give them up."""
+import asyncio, collections, hashlib, itertools, multiprocessing, re
 from rig import *
 
 COUNT = "SELECT site, COUNT(*) AS n, SUM(v) AS s FROM s GROUP BY site"
@@ -16,11 +17,12 @@ TEXTS = {  # name: kind, lateness, text
     "keyed": ("keyed", 0, "SELECT k, v FROM rules"), "keyed_waits": ("keyed", 5, "SELECT k, v FROM rules")}
 LATER = ("newest", "newest_waits", "keyed", "keyed_waits", "looked_up")
 create = lambda name, late, text, how="": f"CREATE {how} QUERY {name} " + f"WITH (allowed_lateness = '{late} s') " * bool(late) + f"AS {text};\n"
-LARGE, RAW = os.environ.get("LARGE"), os.environ.get("RAW")
+LARGE, RAW, BUSY = map(os.environ.get, ("LARGE", "RAW", "BUSY"))
 SQL = f"""CREATE STREAM s (ts TIMESTAMP NOT NULL, k BIGINT, v BIGINT{", pad VARCHAR" * bool(LARGE)}){f" WITH (retention = '{RAW}')" * (RAW not in (None, "none"))};
 CREATE VIEW kv AS SELECT ts, k, v FROM s;
 CREATE TABLE rules (k BIGINT PRIMARY KEY, v BIGINT);
 """ + "".join(create(name, *rest[1:]) for name, rest in TEXTS.items())
+if BUSY: SQL += "CREATE STREAM bulk (ts TIMESTAMP NOT NULL); CREATE QUERY bulk_rows AS SELECT COUNT(*) AS n FROM bulk;"
 PATH, WRITERS = "/v1/streams/s/batches", 3
 broken, ids, sent, contests, tasks, idle = collections.defaultdict(list), itertools.count(1), [], [], set(), collections.defaultdict(list)
 changes, versions, faults, going = [[] for _ in range(WRITERS)], collections.defaultdict(list), [], [True]
@@ -184,6 +186,42 @@ def check_all_raw(saved, first, last):
             got = eventually(lambda: check_raw(node, since, min(since + 100, last)), 40) or {}
             if odd := set(got) ^ {row["v"] for _, row, _ in saved if since <= row["ts"] // 1000 < min(since + 100, last)}: bad("raw rows are as exported", node, since, len(odd), len(got))
     say("questions:", *(f"\n    {n} {what}" for what, n in questions.items()))
+
+
+def bulk_probes(over, results):
+    """In a process of its own: 36 sound probes at the first site, which send as fast as they are answered for 25 s in every 45."""
+    saved, late = collections.Counter(), []
+    spawn(lambda: (multiprocessing.parent_process().join(), os._exit(0)))
+
+    async def bulk_probe(index):
+        until = now()
+        while not over.is_set():
+            heavy = (now() - c.began) % 45_000 > 20_000
+            await asyncio.sleep(.002 if heavy else .25)
+            begin, until, n = until, now(), 1400 if heavy else 1
+            body = f'{{"source":"p{index}","from":{begin},"until":{until},"rows":[' + ",".join([f'{{"ts":{begin}}}'] * n) + "]}"
+            for turn in itertools.count(index):
+                if (answer := await post(c.nodes[turn % 3], "/v1/streams/bulk/batches", body, seconds=2))[0] == 200: break
+                await asyncio.sleep(.05)
+            if not answer[1]["late_windows"]: saved[begin // 1000] += n
+            elif begin > c.began + 12_000: late.append((index, begin, until, now(), turn - index))
+
+    async def together(): await asyncio.gather(*map(bulk_probe, range(36)))
+    asyncio.run(together()); results.put((saved, late))
+
+
+def count_loops(seen):
+    while going[0]:
+        seen.append("".join((re.findall(r"(?m)^braid_http_client_loops\S* (\d)", str(c.call(node, "/metrics", timeout=1)[1])) or "-")[0] for node in c.nodes[:3]))
+        time.sleep(2)
+
+
+def check_bulk(saved, late, loops, first, last):
+    for case in late: bad("sound probe is late", "bulk", case, [f for f in faults if f[0] < case[3]][-1:])
+    c.watch(c.nodes[0], "bulk_rows", first); time.sleep(5)
+    for event in need(c.seen.pop((c.nodes[0], "bulk_rows")), "no bulk windows"):
+        if event["window"] <= last and event["rows"] != [{"n": saved[event["window"]]}]: bad("exact bulk_rows", event, saved[event["window"]])
+    say(sum(saved.values()), "bulk rows, at most", max(saved.values()), "a second; client loops:", *(k for k, _ in itertools.groupby(loops)))
 
 
 async def writer(key):
@@ -400,6 +438,9 @@ def check_windows(saved, first, last):
 def scenario(c):
     seed = int(os.environ.get("SEED", random.randrange(10**6))); dice = random.Random(seed); say("seed", seed, c.work)
     c.began = now(); first = c.began // 1000 - 1
+    if BUSY:
+        multiprocessing.Process(target=bulk_probes, args=(over := multiprocessing.Event(), bulk := multiprocessing.Queue())).start()
+        spawn(count_loops, loops := [])
     spawn(asyncio.run, clients())
     for query in TEXTS:
         for node in random.sample(c.nodes, 2): c.watch(node, query, first)
@@ -410,6 +451,7 @@ def scenario(c):
         if "recovers" in broken: break
     time.sleep(11); last = now() // 1000 - 1; time.sleep(5)
     going[0] = False
+    if BUSY: over.set(); check_bulk(*bulk.get(), loops, first, last)
     check_windows(saved := check_batches(first, last), first, last)
     if RAW: check_all_raw(saved, first, last)
     if RAW: say(subprocess.getoutput("find */data/history/rows -name '*.parquet' | wc -l"), "Parquet files")
@@ -421,8 +463,9 @@ def scenario(c):
 
 
 own_network()
-c = Cluster({site: (3, {"streams": ["s"]}) for site in sys.argv[1].split(",")}, SQL)
+c = Cluster({site: (3, {"streams": ["s"] + ["bulk"] * bool(BUSY)}) for site in sys.argv[1].split(",")}, SQL)
 c.file["sql"] = ["q.sql"]; c.save()
+if BUSY: c.java = c.java.replace("Count=2", "Count=6").replace("384m", "1g")
 c.real_disks()
 if len(c.at) > 1: c.wide_area()
 c.run(scenario)

@@ -148,6 +148,17 @@ def quotas(read, analyst):
     if not eventually(lambda: c.request("ams-3", "/v1/queries/mine/windows", headers=bearer(read)).status == 200, 10): bad("quota", "not freed")
 
 
+def restore():
+    backup = c.braid("catalog", "backup").stdout
+    open("backup.json", "w").write(backup)
+    c.file["sql"] = [HOME + "/examples/lanternet.sql", "streams.sql"]; c.save()
+    open("streams.sql", "w").write("\n".join(re.findall("CREATE STREAM.*", SQL)))
+    for node in c.nodes: c.kill(node); shutil.rmtree(node)
+    for node in c.nodes: c.start(node)
+    need(c.ready(c.nodes) and c.command("catalog", "restore", "backup.json").returncode == 0, "not restored")
+    time.sleep(15)
+
+
 def scenario(c):
     read, analyst, sender = (c.braid("token", "--role", *words.split()).stdout.strip() for words in ("read --tenant c7", "analyst --tenant c7", "ingest --stream s"))
     spawn(send)
@@ -159,8 +170,11 @@ def scenario(c):
     if others() != before: bad("changes nothing of another's", before, others())
     got = [socket_to(sender, "s"), socket_to(sender, "zzstream"), socket_to(analyst, "s")] + [ask(sender, f"/v1/streams/{s}/batches", {"source": "p", "rows": [{}]})[0] for s in ("s", "zzstream", "loose")]
     if got != [101, 403, 403, 200, 403, 403]: bad("a stream's token", got)
-    say(ask(sender, "/v1/streams"), dict(counts))
-    time.sleep(int(os.environ.get("STAY_S", 0)))
+    restore()
+    if others() != before: bad("a restore brings the rows", before, others())
+    every_call(read, analyst)
+    for text in listed(QUESTIONS)[:20]: ask(read, "/v1/select", text)
+    say(dict(counts))
     raise Verdict(1 if broken else 0, str({promise: len(cases) for promise, cases in broken.items()}))
 
 
