@@ -2,8 +2,8 @@
 """Probes of several habits, backlogs, rival batches, one-offs and table writers, through faults. The checker shares no code with Braid.
     record.py SITES EPISODE,EPISODE,...      exits 1 if the record breaks a promise. Needs root, nftables, loop devices and cc.
 LARGE=1 adds batches of 0.3 to 2 MB, relays' too. RAW='1 d' or RAW=none gives the stream that retention, and asks about its rows all the time.
-BUSY=1 loads a second stream in waves, so that nodes take on client loops and give them up."""
-import asyncio, collections, hashlib, itertools, multiprocessing, re
+BUSY=1 loads a second stream in waves, so that nodes take on client loops and give them up. MORE_SQL=1 adds LAG, ASOF JOIN and SESSION."""
+import asyncio, collections, functools, hashlib, itertools, multiprocessing, re
 from rig import *
 
 COUNT = "SELECT site, COUNT(*) AS n, SUM(v) AS s FROM s GROUP BY site"
@@ -15,6 +15,11 @@ TEXTS = {  # name: kind, lateness, text
     "newest": ("latest", 0, f"SELECT k, v FROM {LATEST}"), "newest_waits": ("latest", 5, f"SELECT k, v FROM {LATEST}"),
     "looked_up": ("lookup", 0, f"SELECT COUNT(*) AS n, SUM(t.m) AS s FROM s JOIN (SELECT v % 7 AS g, MAX(v) AS m FROM {LATEST} WHERE v % 3 > 0 GROUP BY v % 7) t ON t.g = s.k % 7"),
     "keyed": ("keyed", 0, "SELECT k, v FROM rules"), "keyed_waits": ("keyed", 5, "SELECT k, v FROM rules")}
+MORE = {"lag": "SELECT COUNT(d) AS n, SUM(d * d) AS s FROM (SELECT ts - LAG(ts, 2) OVER (PARTITION BY k ORDER BY ts RANGE INTERVAL '4' SECOND PRECEDING) AS d FROM s)",
+        "asof": "SELECT COUNT(*) AS n, SUM(b.v) AS s FROM s a ASOF JOIN kv b ON a.k = b.k AND a.ts > b.ts",
+        "session": """SELECT k, window_start AS a, window_end AS b, COUNT(*) AS n, SUM(v) AS s
+            FROM SESSION(TABLE kv, DESCRIPTOR(ts), DESCRIPTOR(k), INTERVAL '2' SECOND, INTERVAL '8' SECOND) GROUP BY k, window_start, window_end"""}
+if os.environ.get("MORE_SQL"): TEXTS |= {kind + "_waits" * bool(late): (kind, late, text) for kind, text in MORE.items() for late in (0, 4)}
 LATER = ("newest", "newest_waits", "keyed", "keyed_waits", "looked_up")
 create = lambda name, late, text, how="": f"CREATE {how} QUERY {name} " + f"WITH (allowed_lateness = '{late} s') " * bool(late) + f"AS {text};\n"
 LARGE, RAW, BUSY = map(os.environ.get, ("LARGE", "RAW", "BUSY"))
@@ -389,6 +394,20 @@ def check_windows(saved, first, last):
                 for row in steps[x]: state[row["k"]] = max(state.get(row["k"], (0, 0)), (row["ts"], -row["v"]))
         return memo[late].get(w, {})
 
+    @functools.cache
+    def sessions(late):
+        whole, ending = [], collections.defaultdict(list)
+        for r in sorted((r for w in own for _, r in counted(w, late)), key=lambda r: (r["k"], r["ts"])):
+            if whole and whole[-1][-1]["k"] == r["k"] and r["ts"] < whole[-1][-1]["ts"] + 2000: whole[-1].append(r)
+            else: whole.append([r])
+        for g in whole:
+            a, end = g[0]["ts"], g[-1]["ts"] + 2000
+            b = min(end, a // 1000 * 1000 + 8000)
+            while a < end:
+                if part := [r["v"] for r in g if a <= r["ts"] < b]: ending[(b - 1) // 1000].append(dict(k=g[0]["k"], a=a, b=b, n=len(part), s=sum(part)))
+                a, b = b, min(end, b // 8000 * 8000 + 8000)
+        return ending
+
     def expected(kind, late, w, got):
         if kind == "count":
             return [dict(site=s, n=len(g), s=sum(g)) for s in sorted(c.at) if (g := [r["v"] for site, r in counted(w, late) if site == s])]
@@ -397,6 +416,17 @@ def check_windows(saved, first, last):
             g = [r["v"] for x in range(w - 19, w + 1) for _, r in counted(x, tag % 100 if tag else late)]
             return [dict(n=len(g), s=sum(g) or None, tag=tag)]
         if kind == "latest": return [dict(k=k, v=v) for k, v in sorted(table(w, late).items())]
+        if kind == "lag":
+            times = collections.defaultdict(list)
+            for r in sorted((r for x in range(w - 4, w + 1) for _, r in counted(x, late)), key=lambda r: r["ts"]): times[r["k"]].append(r["ts"])
+            g = [(b - a) ** 2 for t in times.values() for a, b in zip(t, t[2:]) if b // 1000 == w and b - a <= 4000]
+            return [dict(n=len(g), s=sum(g) or None)]
+        if kind == "asof":
+            known = collections.defaultdict(list, {k: [(0, -v)] for k, v in table(w, late).items()})
+            for _, r in counted(w, late): known[r["k"]].append((r["ts"], -r["v"]))
+            g = [-max(before)[1] for _, r in counted(w, late) if (before := [x for x in known[r["k"]] if x[0] < r["ts"]])]
+            return [dict(n=len(g), s=sum(g) or None)]
+        if kind == "session": return sessions(late).get(w, [])
         most = {v % 7: v for v in sorted(table(w, late).values()) if v % 3}
         g = [most[r["k"] % 7] for _, r in counted(w, late) if r["k"] % 7 in most]
         return [dict(n=len(g), s=sum(g) or None)]
