@@ -2,7 +2,8 @@
 """Probes of several habits, backlogs, rival batches, one-offs and table writers, through faults. The checker shares no code with Braid.
     record.py SITES EPISODE,EPISODE,...      exits 1 if the record breaks a promise. Needs root, nftables, loop devices and cc.
 LARGE=1 adds batches of 0.3 to 2 MB, relays' too. RAW='1 d' or RAW=none gives the stream that retention, and asks about its rows all the time.
-BUSY=1 loads a second stream in waves, so that nodes take on client loops and give them up. MORE_SQL=1 adds LAG, ASOF JOIN and SESSION."""
+BUSY=1 loads a second stream in waves, so that nodes take on client loops and give them up. MORE_SQL=1 adds LAG, ASOF JOIN and SESSION.
+The episodes `grow` and `shrink` give the sites a second trio and retire it, and `move:N` waits until N s before buckets move."""
 import asyncio, collections, functools, hashlib, itertools, multiprocessing, re
 from rig import *
 
@@ -28,10 +29,11 @@ CREATE VIEW kv AS SELECT ts, k, v FROM s;
 CREATE TABLE rules (k BIGINT PRIMARY KEY, v BIGINT);
 """ + "".join(create(name, *rest[1:]) for name, rest in TEXTS.items())
 if BUSY: SQL += "CREATE STREAM bulk (ts TIMESTAMP NOT NULL); CREATE QUERY bulk_rows AS SELECT COUNT(*) AS n FROM bulk;"
+GROWS = re.search("grow|shrink", sys.argv[2])
 PATH, WRITERS = "/v1/streams/s/batches", 3
 broken, ids, sent, contests, tasks, idle = collections.defaultdict(list), itertools.count(1), [], [], set(), collections.defaultdict(list)
 changes, versions, faults, going = [[] for _ in range(WRITERS)], collections.defaultdict(list), [], [True]
-questions = collections.Counter()
+questions, moves = collections.Counter(), set()
 bad = lambda promise, *what: broken[promise].append(what)
 rows = lambda a, b, n, keys=400: [{"ts": random.randrange(a, b), "k": random.randrange(keys), "v": next(ids)} for _ in range(n)]
 
@@ -97,7 +99,7 @@ async def deliver(site, habit, batch, order, patience, headers="", sockets=None,
     async def offer(node):
         entry["offers"].append((node, now()))
         status, reply = await (sockets[node].send(body) if sockets else post(node, PATH, body, headers))
-        if status not in (0, 429, 503): entry["answers"].append((status, reply, node, now())); done.set()
+        if status not in (0, 429, 503) and (status != 421 or node in c.at[site][:3]): entry["answers"].append((status, reply, node, now())); done.set()
 
     for turn, node in enumerate(itertools.cycle(order)):
         task(offer(node))
@@ -127,7 +129,7 @@ async def odd_senders(site):
     for n in itertools.count():
         if not going[0]: return
         if len(tasks) > 2500: await asyncio.sleep(.5); continue
-        order = lambda: random.sample(c.at[site], 3)
+        order = lambda: random.sample(c.at[site], len(c.at[site]))
         until = now() - random.choice([0, 0, random.randrange(1500), random.randrange(9000)]); begin = until - random.randrange(100, 2500)
         span = lambda source, shift=0: {"source": source, "from": begin - shift, "until": until - shift, "last": True, "rows": rows(begin - shift, until - shift, 3)}
         if begin > c.began:
@@ -148,7 +150,7 @@ async def large_senders(site):
         if begin <= c.began or sum(not e["answers"] for e in sent if e["batch"]["rows"][0].get("pad")) > 8: continue
         padded = lambda: [{**row, "pad": random.randbytes(2500).hex()} for row in rows(begin, until, random.choice([60, 110, 400]))]
         span = lambda made: {"source": f"{site}-l{n}", "from": begin, "until": until, "last": True, "rows": made}
-        order = random.sample(c.at[site], 3)
+        order = random.sample(c.at[site], len(c.at[site]))
         if n % 4 == 0: task(deliver(site, "backlog", span(padded()), order, 2, at_once=random.choice([1, 3])))
         if n % 4 == 1: task(deliver(site, "relay", span([{**row, "source": f"via-{row['v'] % 5}"} if row["v"] % 5 else row for row in padded()]), order, 2, at_once=random.choice([1, 3])))
         if n % 4 == 2: task(deliver(site, "one-off", {"source": "once", "rows": padded()}, order, 2, at_once=2))
@@ -168,7 +170,7 @@ def check_raw(node, since, until):
     if len(got) != len(lines): bad("raw rows come once", node, asked, len(lines) - len(got), faults[-1:])
     for entry, receipt in due:
         for row in entry["batch"]["rows"]:
-            if not since <= row["ts"] // 1000 < until or row.get("x") == "many": continue
+            if not since <= row["ts"] // 1000 < min(until, asked // 1000 + 1) or row.get("x") == "many": continue
             want = [str(row["ts"]), str(row["k"]), row.get("source", entry["batch"]["source"]), entry["site"], str(row["ts"] // 1000 in receipt["late_windows"]).lower()]
             if row.get("pad"): want.append(hashlib.md5(row["pad"].encode()).hexdigest()[:6])
             if got.get(row["v"]) != want: bad("raw rows are as receipted", node, "asked", asked, (since, until), entry["habit"], "receipt", entry["answers"][0][2:], want, got.get(row["v"]), faults[-1:]); break
@@ -193,15 +195,15 @@ def check_all_raw(saved, first, last):
     say("questions:", *(f"\n    {n} {what}" for what, n in questions.items()))
 
 
-def bulk_probes(over, results):
-    """In a process of its own: 36 sound probes at the first site, which send as fast as they are answered for 25 s in every 45."""
+def bulk_probes(home, over, results):
+    """In a process of its own: 36 sound probes of one node, which send as fast as they are answered for 30 s in every 45."""
     saved, late = collections.Counter(), []
     spawn(lambda: (multiprocessing.parent_process().join(), os._exit(0)))
 
     async def bulk_probe(index):
         until = now()
         while not over.is_set():
-            heavy = (now() - c.began) % 45_000 > 20_000
+            heavy = (now() - c.began) % 45_000 > 15_000
             await asyncio.sleep(.002 if heavy else .25)
             begin, until, n = until, now(), 1400 if heavy else 1
             body = f'{{"source":"p{index}","from":{begin},"until":{until},"rows":[' + ",".join([f'{{"ts":{begin}}}'] * n) + "]}"
@@ -211,7 +213,7 @@ def bulk_probes(over, results):
             if not answer[1]["late_windows"]: saved[begin // 1000] += n
             elif begin > c.began + 12_000: late.append((index, begin, until, now(), turn - index))
 
-    async def together(): await asyncio.gather(*map(bulk_probe, range(36)))
+    async def together(): await asyncio.gather(*map(bulk_probe, range(home, 108, 3)))
     asyncio.run(together()); results.put((saved, late))
 
 
@@ -221,12 +223,45 @@ def count_loops(seen):
         time.sleep(2)
 
 
-def check_bulk(saved, late, loops, first, last):
+def check_bulk(results, loops, first, last):
+    saved, late = sum((r[0] for r in results), collections.Counter()), [case for r in results for case in r[1]]
     for case in late: bad("sound probe is late", "bulk", case, [f for f in faults if f[0] < case[3]][-1:])
     c.watch(c.nodes[0], "bulk_rows", first); time.sleep(5)
     for event in need(c.seen.pop((c.nodes[0], "bulk_rows")), "no bulk windows"):
         if event["window"] <= last and event["rows"] != [{"n": saved[event["window"]]}]: bad("exact bulk_rows", event, saved[event["window"]])
     say(sum(saved.values()), "bulk rows, at most", max(saved.values()), "a second; client loops:", *(k for k, _ in itertools.groupby(loops)))
+
+
+def next_move():
+    status, reply = c.call(random.choice(c.nodes), "/v1/trios", timeout=1)
+    return status == 200 and min((t["next"]["window"] for t in reply["trios"] if t.get("next") and t["next"]["window"] > time.time()), default=None)
+
+
+async def straddlers(site):
+    """Rivals on either side of a move's time, which go to different trios. They are sent from 8 s before it until 8 s after."""
+    async def contest(source, at):
+        await asyncio.sleep(at / 1000 - time.time() + random.uniform(-8, 8) * random.choice([.1, 1]))
+        rivals = []
+        for begin, until in random.sample([(at - 300, at + 300), (at + random.choice([0, 299]), at + 500)], 2):
+            batch = {"source": source, "from": begin, "until": until, "last": True, "rows": rows(begin, until, 3)}
+            rivals.append(task(deliver(site, "rival", batch, random.sample(c.at[site], 6), 1, at_once=random.choice([1, 2]))))
+            await asyncio.sleep(random.choice([0, 0, .02, 2]))
+        contests.append(rivals)
+
+    while going[0]:
+        if (window := await asyncio.to_thread(next_move)) and (site, window) not in moves:
+            moves.add((site, window))
+            for n in range(80): task(contest(f"{site}-m{window}-{n}", window * 1000))
+        await asyncio.sleep(.5)
+
+
+def list_trios(count):
+    for site in c.file["sites"]: site["ingest"] = [c.at[site["name"]][3 * k:3 * k + 3] for k in range(count)]
+
+
+def change_trios(count):
+    list_trios(count); c.save()
+    for site in c.at: need(c.command("site", "add", site).returncode == 0, "the trios were not changed")
 
 
 async def writer(key):
@@ -244,10 +279,11 @@ async def writer(key):
 
 async def clients():
     for site in c.at:
-        sockets = {node: Socket(node) for node in c.at[site]}
+        sockets = {node: Socket(node) for node in c.at[site][:3]}
         for habit in ("sticky", "turns", "slow", "declares", "socket"):
             for index in range(int(os.environ.get("SOCKETS", 9)) if habit == "socket" else 3): task(probe(site, habit, index, sockets))
         task(odd_senders(site))
+        if GROWS: task(straddlers(site))
         if LARGE: task(large_senders(site))
     for key in range(WRITERS): task(writer(key))
     await asyncio.Event().wait()
@@ -296,8 +332,13 @@ def episode(kind, dice):
     kind, _, seconds = kind.partition(":")
     kind, *also = kind.split("+")
     seconds, site = float(seconds or 4), dice.choice(list(c.at))
+    if GROWS: say("  ", *(f"{t['name']} {t['buckets']} {''.join(m[-1] for m in t['members'])} {t.get('next') or ''}" for t in c.call(c.nodes[0], "/v1/trios")[1]["trios"]), "at", now() // 1000)
+    if kind in ("grow", "shrink"): return change_trios(1 + (kind == "grow"))
+    if kind == "move":
+        if not (window := eventually(next_move, 360)): c.command("status"); return bad("recovers", "no buckets move")  # A bucket stays for 5 minutes.
+        return time.sleep(max(0, window - seconds - time.time()))
     node = dice.choice([n["name"] for n in c.call(c.nodes[0], "/v1/nodes")[1]["nodes"] if "_tables" in n["trios"]] if dice.random() < .6 else c.nodes)
-    victims = c.at[site] if kind.startswith("site") else c.nodes if kind.startswith("all") else [node]
+    victims = c.at[site][3:] if kind.startswith("second") else c.at[site][:3] if kind.startswith("first") else c.at[site] if kind.startswith("site") else c.nodes if kind.startswith("all") else [node]
     say("==", kind, also, seconds, victims)
     if kind == "old":
         c.pause(node); shutil.copytree(node + "/data", "old"); c.pause(node, False); time.sleep(12)
@@ -319,7 +360,7 @@ def episode(kind, dice):
     elif kind == "senders":
         c.nft("table ip cut { chain c { type filter hook input priority -400;\n" + f"tcp dport {c.ports[node]} drop\ntcp sport {c.ports[node]} drop\n" + "}\n}\n")
         time.sleep(seconds); c.heal()
-    elif kind in ("cut", "sitecut", "mute", "link"):
+    elif kind in ("cut", "sitecut", "secondcut", "mute", "link"):
         c.cut(victims, [dice.choice([n for n in c.at[node[:3]] if n != node])] if kind == "link" else None, kind != "mute"); time.sleep(seconds); c.heal()
     else: time.sleep(seconds)
     healed = time.time()
@@ -336,7 +377,7 @@ def episode(kind, dice):
 def check_batches(first, last):
     """Returns the saved rows, each with its site and its window of arrival."""
     exports, saved = {}, []
-    for node in c.nodes:
+    for node in [node for nodes in c.at.values() for node in nodes[:3]]:
         text = eventually(lambda: (r := c.call(node, f"{PATH}?from={first}&to={last}&sealed=true"))[0] == 200 and r[1], 30)
         need(text or c.command("status") and None, f"no export from {node}")
         lines = sorted(text.splitlines())
@@ -374,7 +415,7 @@ def check_batches(first, last):
     odd = [e for e in answered if e["habit"] in ("backlog", "rival", "one-off")]
     for entry in random.sample(answered, 150) + random.sample(odd, min(350, len(odd))):
         (status, reply, *_), batch = entry["answers"][0], entry["batch"]
-        again = c.call(random.choice(c.at[entry["site"]]), PATH, {**batch, "rows": batch["rows"][::-1]})
+        again = c.call(random.choice(c.at[entry["site"]][:3]), PATH, {**batch, "rows": batch["rows"][::-1]})
         if again[0] != status or status == 200 and any(again[1][k] != reply[k] for k in ("saved", "late_windows")): bad("same receipt later", entry, again)
     say(len(answered), "batches,", sum(a != r["ts"] // 1000 for _, r, a in saved), "late rows; contests by winners:", dict(winners))
     return saved
@@ -404,7 +445,7 @@ def check_windows(saved, first, last):
             a, end = g[0]["ts"], g[-1]["ts"] + 2000
             b = min(end, a // 1000 * 1000 + 8000)
             while a < end:
-                if part := [r["v"] for r in g if a <= r["ts"] < b]: ending[(b - 1) // 1000].append(dict(k=g[0]["k"], a=a, b=b, n=len(part), s=sum(part)))
+                if part := [r for r in g if a <= r["ts"] < b]: ending[(b - 1) // 1000].append(dict(k=g[0]["k"], a=part[0]["ts"], b=b, n=len(part), s=sum(r["v"] for r in part)))
                 a, b = b, min(end, b // 8000 * 8000 + 8000)
         return ending
 
@@ -469,7 +510,8 @@ def scenario(c):
     seed = int(os.environ.get("SEED", random.randrange(10**6))); dice = random.Random(seed); say("seed", seed, c.work)
     c.began = now(); first = c.began // 1000 - 1
     if BUSY:
-        multiprocessing.Process(target=bulk_probes, args=(over := multiprocessing.Event(), bulk := multiprocessing.Queue())).start()
+        over, bulk = multiprocessing.Event(), multiprocessing.Queue()
+        for home in range(3): multiprocessing.Process(target=bulk_probes, args=(home, over, bulk)).start()
         spawn(count_loops, loops := [])
     spawn(asyncio.run, clients())
     for query in TEXTS:
@@ -481,7 +523,7 @@ def scenario(c):
         if "recovers" in broken: break
     time.sleep(11); last = now() // 1000 - 1; time.sleep(5)
     going[0] = False
-    if BUSY: over.set(); check_bulk(*bulk.get(), loops, first, last)
+    if BUSY: over.set(); check_bulk([bulk.get() for _ in range(3)], loops, first, last)
     check_windows(saved := check_batches(first, last), first, last)
     if RAW: check_all_raw(saved, first, last)
     if RAW: say(subprocess.getoutput("find */data/history/rows -name '*.parquet' | wc -l"), "Parquet files")
@@ -493,7 +535,8 @@ def scenario(c):
 
 
 own_network()
-c = Cluster({site: (3, {"streams": ["s"] + ["bulk"] * bool(BUSY)}) for site in sys.argv[1].split(",")}, SQL)
+c = Cluster({site: (6 if GROWS else 3, {"streams": ["s"] + ["bulk"] * bool(BUSY)}) for site in sys.argv[1].split(",")}, SQL)
+if GROWS and GROWS[0] == "shrink": list_trios(2)
 c.file["sql"] = ["q.sql"]; c.save()
 if BUSY: c.java = c.java.replace("Count=2", "Count=6").replace("384m", "1g")
 c.real_disks()
