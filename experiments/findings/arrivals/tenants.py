@@ -148,6 +148,22 @@ def quotas(read, analyst):
     if not eventually(lambda: c.request("ams-3", "/v1/queries/mine/windows", headers=bearer(read)).status == 200, 10): bad("quota", "not freed")
 
 
+def rivals():
+    tokens, pool = {name: c.braid("token", "--role", "analyst", "--tenant", name).stdout.strip() for name in ("c8", "c9")}, ThreadPoolExecutor(8)
+    begin = lambda name, node, path, body: pool.submit(c.call, node, path, body, 90, None, bearer(tokens[name]))
+    for k in range(50_000, 50_030):
+        tries = [begin(name, node, "/v1/sql", f"INSERT INTO loose VALUES ({k}, '{name}', 'x')") for name, node in zip(tokens, c.nodes)]
+        if [t.result()[0] for t in tries] == [200, 200]: bad("one tenant gets a key", k)
+    need(begin("c8", "ams-3", "/v1/tables/loose/rows", json.dumps([dict(k=60_000 + k, who="c8", note="a" * 60_000) for k in range(16)])).result()[0] == 200, "no long rows")
+    slow = begin("c8", "ams-2", "/v1/sql", "DELETE FROM loose WHERE " + " OR ".join(f"note LIKE '%{'a_' * 5000}b{k}%'" for k in range(5)))
+    time.sleep(1)
+    if c.call("ams-2", "/v1/sql", "INSERT INTO zztable VALUES ('zzk', 'zzv')", 5)[0] != 200: bad("slows nobody", "a DELETE")
+    say(slow.result())
+    say(statuses := [t.result()[0] for t in [begin("c9", "ams-1", "/v1/select", "SELECT sum(hash(i)) FROM range(10000000000000) t(i)") for _ in range(8)]])
+    if statuses.count(429) < 4: bad("quota", "work", statuses)
+    c.call("ams-3", "/v1/sql", "DELETE FROM loose WHERE k >= 50000")
+
+
 def restore():
     backup = c.braid("catalog", "backup").stdout
     open("backup.json", "w").write(backup)
@@ -166,7 +182,7 @@ def scenario(c):
         INSERT INTO holdings VALUES ('c7', '10.0.0.0/16'), ('zzc', '10.1.0.0/16'); INSERT INTO rules (customer, name, kind, prefix) VALUES ('zzc', 'zzrule', 'loss', '10.1.0.0/16'), ('c7', 'r', 'loss', '10.1.0.0/16')""")[0] == 200, "no rows")
     before = others()
     time.sleep(6)
-    every_call(read, analyst); replacements(read); questions(read, analyst); quotas(read, analyst)
+    every_call(read, analyst); replacements(read); questions(read, analyst); quotas(read, analyst); rivals()
     if others() != before: bad("changes nothing of another's", before, others())
     got = [socket_to(sender, "s"), socket_to(sender, "zzstream"), socket_to(analyst, "s")] + [ask(sender, f"/v1/streams/{s}/batches", {"source": "p", "rows": [{}]})[0] for s in ("s", "zzstream", "loose")]
     if got != [101, 403, 403, 200, 403, 403]: bad("a stream's token", got)
