@@ -2,7 +2,7 @@
 """Probes of several habits, backlogs, rival batches, one-offs and table writers, through faults. The checker shares no code with Braid.
     record.py SITES EPISODE,EPISODE,...      exits 1 if the record breaks a promise. Needs root, nftables, loop devices and cc.
 LARGE=1 adds batches of 0.3 to 2 MB, relays' too. RAW='1 d' or RAW=none gives the stream that retention, and asks about its rows all the time.
-BUSY=1 loads a second stream in waves, so that nodes take on client loops and give them up. MORE_SQL=1 adds LAG, ASOF JOIN and SESSION.
+BUSY=1 loads a second stream in waves, so that nodes take on client loops and give them up. MORE_SQL=1 adds LAG, ASOF JOIN and SESSION. NODES=4 gives each site a spare.
 The episodes `grow` and `shrink` give the sites a second trio and retire it, and `move:N` waits until N s before buckets move."""
 import asyncio, collections, functools, hashlib, itertools, multiprocessing, re
 from rig import *
@@ -535,7 +535,7 @@ def scenario(c):
 
 
 own_network()
-c = Cluster({site: (6 if GROWS else 3, {"streams": ["s"] + ["bulk"] * bool(BUSY)}) for site in sys.argv[1].split(",")}, SQL)
+c = Cluster({site: (6 if GROWS else int(os.environ.get("NODES", 3)), {"streams": ["s"] + ["bulk"] * bool(BUSY)}) for site in sys.argv[1].split(",")}, SQL)
 if GROWS and GROWS[0] == "shrink": list_trios(2)
 c.file["sql"] = ["q.sql"]; c.save()
 if BUSY: c.java = c.java.replace("Count=2", "Count=6").replace("384m", "1g")
