@@ -47,6 +47,49 @@ Each script passes with `--control`. All eight were run again at 509371e9.
 At c8b0e777, 72 of 75 scripts of earlier bugs held: all of `ingest`, `replicas` and `sql`, the rest of `held` and `history`, and seven of `gateway`. K7 and K10 are open. The outdated `full-disks-never-recover` failed,
 and its mended copy held at 7ad74fd9, as did three more mended copies and both scripts in `closing`.
 
+## Tenants, pieces, raw rows and trios
+
+A second tester (a model), which also wrote none of the code, checked what changed after d5562f62. It extended the record with batches of 0.3 to 2 MB (plain, relayed, one-off and rival), questions about raw rows that are compared with
+the receipts, rivals on either side of a move's time, waves of load that start client loops, and models of `LAG`, `ASOF JOIN` and `SESSION`. In most runs the table writers gave up after 1 s and tried again.
+
+| Commit | Seed | Nodes, and what was added | Faults | Batches | Late rows | Windows | Outcome |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| fb571a02 | 1 | 3; large, raw | 7: old and empty disks, power cuts, a pause, a cut | 10,679 | 7,210 | 1,908 | An answer lacked 406 late rows |
+| 836145ff | 2 | 3; large, raw | 11: full disks, three empty ones in turn, damaged files, power cuts, pauses | 20,710 | 15,233 | 4,007 | Held |
+| 836145ff | 3 | 6 at 2 sites; large, raw with no retention | 7: a site cut off, paused and without power; old, empty and damaged disks | 20,852 | 21,056 | 2,063 | One node couldn't fetch a large part |
+| 2c309b25 | 3 | The same | The same | 21,008 | 18,179 | 2,044 | Held |
+| f6369cc1 | 5 | 3; new SQL | 8 | 10,721 | 1,540 | 3,578 | Held |
+| f6369cc1 | 4, 7 | 3; waves | 9 each, mostly pauses | 25,978 | 3,946 | 4,806 | Held, but the nodes had too little CPU to keep client loops |
+| 4e20d841 | 10 | 3; waves of up to 3.4 million rows a second, 192 million in all | The same, with two client loops in each node | 13,144 | 1,926 | 2,448 | Held |
+| f6369cc1 | 8 | 6; a trio retired, large, raw | A pause across the move, an empty disk while seats move, a power cut | 9,586 | 10,504 | 1,774 | Held |
+| f6369cc1 | 9 | 6; a trio added, new SQL | All without power 1 s before the move, the new trio cut off, an old disk | 11,310 | 1,712 | 3,718 | Held |
+| 4e20d841 | 6 | 6; a trio added, retired and added, raw | 6, of which one at each move | 42,161 | 7,663 | 9,108 | Held |
+| 4cee588a | 11 | 4; large, raw | 4, in which a seat was twice lent and given back | 23,045 | 20,879 | 4,741 | Held |
+
+The late rows are those of backlogs. No sound probe had one.
+
+The tester's own mistakes, each mended before its seed was run again:
+
+- Seed 4: the shell that started the run ended while a node was paused, so the kernel hung the node up. Start runs with `setsid`. That may also be what ended the first tester's paused nodes.
+- Seed 5: the model began a session's later pieces at the cut. They begin at their first row.
+- Seed 6: the checker wanted rows whose second had not begun, and a second move within 150 s, where a bucket stays for 5 minutes.
+- Seed 1, not repeated: its one-offs had an unknown field and lacked a column, which is rightly refused as a misspelling.
+
+| Promise | How | Outcome |
+| --- | --- | --- |
+| A tenant sees nothing of another's | `tenants.py`: 871 requests to every call, by token, cookie, events and `psql`, through replacements and a restore | Broken, and fixed: one-off SQL filtered all of a query's past by its newest tenant column |
+| A tenant changes nothing of another's | The same | Broken, and fixed: two tenants that inserted one key at two nodes both got 200, 30 times of 30 |
+| No tenant can slow another | The same | Broken, and fixed: eight questions at once took 49 s of a quota of 10, and a `DELETE` with a long `LIKE` held up an admin's changes for 19 s |
+| | `many-rules.py`: 10,000 rules of one customer, all met | Held, at about 0.4 s a window. With heaps of 384 MB, no optimising compiler and shared cores, all customers' alerts fell 15 s behind. |
+| A token is limited to its streams | POST and WebSocket | Held. It can list the other streams' columns. |
+| An answer has every raw row that had its receipt | The record: over 550 answers with 6 million rows | Broken, and fixed: late rows at a site that had stopped sealing were silently missing |
+| Raw rows outlive the log | `expiry.py`: three empty disks, and a retired trio whose nodes were removed | Held |
+| A damaged file is fetched again | A bit flipped while the node runs | Broken: `damaged-parquet-is-believed` is fixed, and `rot-in-older-parquet-is-believed` is open |
+| A trio may send 256 MiB | `large-part.py`: 30 MB over a round trip of 80 ms | 23 to 33 s, and 16 to 21 s once chunks were fetched side by side. At that rate the time limit comes first. |
+| New SQL is right or refused | 26 queries at the edges, by `braid run` | Broken, and fixed: a `LAG` in the order of a grouped `DATE_TRUNC` was always null |
+| A Kafka record's rows count once, and reach typed tables once | `answers/topic-to-tables.py`: 433,170 rows, aborted transactions, and 24 kills or pauses of agent, sink, broker, database and nodes | Held |
+
 ## Not run
 
-Heavy load; a site with several trios; the Java client's and the agent's shared connection; large tables in several slices; history that has been packed as Parquet; the earlier scripts in `clients`, `operator`, `overlay` and the rest of `gateway`.
+Heavy load with faults at several sites; the Java client's and the agent's shared connection; large tables in several slices; results that have been packed as Parquet; two or three full disks with large batches;
+moves off a hot trio; a tenant's page in a browser; the earlier scripts in `clients`, `operator`, `overlay` and the rest of `gateway`.
