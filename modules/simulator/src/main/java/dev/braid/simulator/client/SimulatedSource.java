@@ -326,7 +326,7 @@ public final class SimulatedSource {
             if (busy[member]) return;
             busy[member] = true;
             long sentMillis = world.millis();
-            if (cluster.isCutFromClients(node(member))) unreached.add(node(member));
+            if (cluster.isCutFromClientsAlone(node(member))) unreached.add(node(member));
             send(sent, member, settled -> {
                 busy[member] = false;
                 long tookMillis = world.millis() - sentMillis;

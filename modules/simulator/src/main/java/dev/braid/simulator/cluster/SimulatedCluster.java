@@ -64,6 +64,7 @@ public final class SimulatedCluster {
     private final Map<String, Site> sitesByMachine = new HashMap<>();
     private final Map<NodeId, Running> latest = new HashMap<>();
     private final List<NodeId> shutOut = new ArrayList<>();
+    private final List<NodeId> shutOutAlone = new ArrayList<>();
     private final List<BriefCut> briefCuts = new ArrayList<>();
     private final Map<Long, List<?>> contents = new HashMap<>();
     private final Map<Long, Query> firstSeen = new HashMap<>();
@@ -207,8 +208,18 @@ public final class SimulatedCluster {
         };
     }
 
-    public boolean isCutFromClients(NodeId node) {
-        return shutOut.contains(node);
+    /** The same for a node whose other links hold. */
+    public Runnable cutFromClientsAlone(NodeId node) {
+        Runnable letClientsBack = shutClientsOut(List.of(node));
+        shutOutAlone.add(node);
+        return () -> {
+            shutOutAlone.remove(node);
+            letClientsBack.run();
+        };
+    }
+
+    public boolean isCutFromClientsAlone(NodeId node) {
+        return shutOutAlone.contains(node);
     }
 
     /**

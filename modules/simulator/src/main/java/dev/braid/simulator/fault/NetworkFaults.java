@@ -107,7 +107,7 @@ final class NetworkFaults {
     }
 
     Fault cutFromSenders(NodeId node) {
-        return new Fault("cut from clients alone", node.name(), cluster.shutClientsOut(List.of(node)));
+        return new Fault("cut from clients alone", node.name(), cluster.cutFromClientsAlone(node));
     }
 
     private Fault lose() {
