@@ -2,6 +2,46 @@
 
 A reviewer (a model) read each change against release 0.3, and asked what the old test would have caught that the new one lets pass.
 
+## Changed after d5562f62
+
+These judgements are model-labelled, by a model that wrote none of the changes. It read them up to c574b647, and ran only `MendTest` and the simulator.
+
+| Test | Change | Judgement |
+| --- | --- | --- |
+| `SimulatedSource.pardonIfChased` | Cuts from the senders overlap again, and a probe that they chase is pardoned | **Eased; narrowed.** It counted any node that clients couldn't reach, so it also pardoned a 10 s outage of a whole site, which is promised and was checked. It now counts only cuts from the senders alone, and the first 60 seeds pass. |
+| Its [proof](saturated-closing.md#cuts-at-one-node-after-another) | | **True of fewer runs than are pardoned.** The two runs look alike only if the later nodes have no other senders to miss. A node that has some sees its cut, so the site knows of a second failure, and could wait again. That it doesn't is a choice: waits don't add up. |
+| `ResultCheck`, `Deliveries` and `recomputed` | A waiting query's table also gets the rows of its first windows | As strict. No check reads the mark, so any two copies that differ still fail. **But the product was eased, and no test went there:** the simulator's seeds stop no query, and no test had a console ahead of the mend. When a query ends every node, two windows now come from both texts. That test is added, expected to fail, with one that they carry the mark. |
+| `ReferenceRun` | It takes the paths of late rows from the product's `LatePaths` | A blind spot: a wrong path would pass there. `LatenessTest` holds five shapes against a plain table. |
+| `MendTest`, restarts and a death | After it failed, the dead node was started again | **Eased; the first form is back,** expected to fail. The wait was already a known issue. |
+| `AftermathCheck` | A source also counts at the trio that it has moved to | As strict where no bucket moves. Beside a move, a silent source can excuse both trios. |
+| `NodeFaults`, `Prelude` | It spares a trio's future members, and pauses client loops. Trios come and go. | Harsher. Two lost disks in one trio were never drawn. |
+| `TableCustodyTest`, a burst | The filler differs by the second | Rightly outdated: equal pieces are now stored once, so the old burst filled no disk. Sizes, times and assertions are the same. |
+| `TableIdentityTest`, a filter on a region | 200 and every key, for 409 | Rightly outdated. The refusal of a filter that does change the table stays. |
+| `FpingTest` | The old cases read as from a running fping | As strict: that is the harder input. Both open cases are still expected to fail. No `@ExpectedToFail` came or went in any module. |
+| `experiments/sequences/cluster.py` | After it failed, its oracle took late routes, and it stopped demanding that no batch be late | The oracle was wrong, and is still exact. **Eased on lateness; that demand is back,** after the comparison. Not run since. |
+| `SaturatedSiteTest` | Its recovery also lifts the limit on connections | As strict on late rows. It doesn't show that a site recovers behind a pool that stays small. |
+| `ManyClientsTest`, `BacklogTest` | Deleted, and one thread for two | As strict: `ClientLoopsTest` has the three cases, and the marker across loops. |
+| `BatchQueueTest`, `PassPacerTest`, `OperationsTest`, `FiringAlertsTest`, `AccessTest`, `SharedConnectionTest` | A quota and a rest are gone, and limits, roles and a refusal changed | Rightly outdated, and exact about the new rules |
+| `KeepingTest`, `KeyedTableTest`, `EntryTableTest`, the two scripts of large batches | 1 s behind for 16, less patience, more fields, and a cap on TCP too | Stricter |
+| Ingest's `Faults`, `Races`, `Wires`, `TestSite` and `IdentityTest`, the lab's files, two planted bugs | Set-up and signatures | As strict. The patches plant the same bugs. |
+| `scenarios/lateness.yaml` (older) | A second query, after it failed its limit on the heap's growth | The test was wrong, since it compared an idle query with a working one. The larger first heap allows about 4 MiB more, where input that piled up would take gigabytes. |
+| `LatenessTest`, `TicksTest` (older) | Arrivals are read before they expire; new cases and formatting | As strict |
+| `InitCommandTest` (older) | Feeds are refused for a table over an aggregate, not a union | Rightly outdated, with the same assertion |
+
+### Lines that left the known issues
+
+| Issue | What became of it |
+| --- | --- |
+| A mend skips windows | **Exchanged for consoles that disagree; listed again as that.** One of the two is unavoidable. |
+| Cumulative `fping` | Fixed for files. **For a running fping it was only moved; listed again.** The bytes are ambiguous, but 0.4 chose not to guess. |
+| Late rows at a saturated site, and after cuts at one node after another | The first is fixed up to 10 s. **The rest was moved; listed again.** |
+| A `LATEST` over an aggregate or a join takes no late rows | Fixed where one row decides. **The rest was moved; listed again,** with the new limit of a week. |
+| Deleted keys stay in memory | Fixed for tables with shares. **The rest was dropped, with its test still expected to fail; listed again.** |
+| Two old disks | [Proved impossible](one-round-receipts.md#two-old-disks-at-once). The guarantees state it, and its test stays. |
+| An unanswered `INSERT` or `DELETE` | Fixed where it undid a later change. No system can say whether a request with no answer took effect. |
+| Empty second tables, fixed past times, both kinds of resend, a node that is behind, large loads that never land | Fixed, each with a test |
+| Large batches exhaust a small heap | Fixed. [Four budgets](pieces.md) can still add up to more than 384 MiB, which nobody has seen. |
+
 ## Changed after 0.4
 
 A reviewer (a model) who wrote none of these read the lines removed from 38dce010 to 7ad74fd9. It also ran the old forms of `AvailabilityTest`, `FallingBehindTest` and one case each of `SiteRepairTest` and `SiteRemovalTest` on the new code.
@@ -28,7 +68,7 @@ A reviewer (a model) who wrote none of these read the lines removed from 38dce01
 | `PlacerTest`, `PacingTest`, `LivenessTest`, `DataPath`, `ChangeTest`, `RetryStormTest`, `RoomTest`, `SiteMessengerTest`, `ManyClientsTest`, `PassPacerTest`, `LostSiteTest`, the lab's `Check`, three planted bugs | New thresholds, set-up or names | As strict. The forecast of a stage's growth went with its test. Read, not run. |
 | Tests of clusters with two releases | Deleted | Right: such clusters are refused. Resends of what 0.3 saved are still tested. |
 
-Not checked: the new `scenarios/lateness.yaml`, whose first minutes were changed after it failed, `LatenessTest` and `SyncPacerTest`'s successor. `OverlapModel`, `LiveSocketTest`, `AlertmanagerClientTest`, the lab's `Ramp` and the operators' `Reference` were only skimmed, or judged from their authors' notes.
+Not checked: `SyncPacerTest`'s successor. `OverlapModel`, `LiveSocketTest`, `AlertmanagerClientTest`, the lab's `Ramp` and the operators' `Reference` were only skimmed, or judged from their authors' notes.
 
 ## Changed after 0.3
 

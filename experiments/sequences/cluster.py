@@ -91,6 +91,7 @@ def scenario(c):
             raise Verdict(1, f"{reader} has {len(mistakes)} wrong windows of {name}: {mistakes[0]}")
         if numbers != list(range(numbers[0], numbers[-1] + 1)):
             raise Verdict(1, f"{reader} has a gap in {name}")
+    need(not any(reply["late_windows"] for *_, reply in c.receipts[12:]), "a batch was late")
     raise Verdict(0, f"{sum(map(len, seen.values()))} windows equal DuckDB's")
 
 

@@ -11,6 +11,8 @@ import dev.braid.operators.plan.UserFunction;
 import dev.braid.replica.Replicas;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.client.Console;
+import dev.braid.simulator.client.Deliveries;
+import dev.braid.simulator.cluster.Violation;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
@@ -19,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stopped query that is replaced goes on where it stopped, and that costs nothing else. */
 public class MendTest extends TableScenario {
@@ -111,7 +115,50 @@ public class MendTest extends TableScenario {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "No node remembers the last windows that it gave, so the new text gives them again",
+            withExceptions = Violation.class)
+    void consolesAgreeAfterTheMendOfAQueryThatEndedEveryNode() {
+        long first = endEveryNodeAndMend().firstWindow();
+        console = new Console(cluster, site("s0"), 0, "q", first, deliveries);
+        keysAfter(30);
+    }
+
+    @Test
+    void everyWindowThatSuchAMendGivesAgainSaysSo() {
+        long first = endEveryNodeAndMend().firstWindow();
+        var again = new Deliveries();
+        new Console(cluster, site("s0"), 0, "q", first, again);
+        long firstNew = console.nextWindow();
+        run(30);
+        assertThat(again.of("q")).containsKey(firstNew);
+        assertThat(again.of("q").headMap(firstNew).values()).allMatch(ResultWindow::recomputed);
+    }
+
+    private Query endEveryNodeAndMend() {
+        start("measurements");
+        feed("s0");
+        run(10);
+        long shown = console.nextWindow();
+        await(() -> console.nextWindow() > shown, 3);
+        world.machines().forEach(this::crashOutOfMemory);
+        await(() -> newest().stoppedBecause() != null, 60);
+        run(10);
+        return mend();
+    }
+
+    @Test
     void aMendSkipsNoWindowThoughTheConsoleNodesThatKnewHaveRestartedOrDied() {
+        mendAfterRestartsAndADeath(Machine::start);
+    }
+
+    @Test
+    @ExpectedToFail("Its trio waits for it, since another member restarted as it died")
+    void norDoesItWaitForTheOneThatDied() {
+        mendAfterRestartsAndADeath(_ -> {});
+    }
+
+    private void mendAfterRestartsAndADeath(Consumer<Machine> thenToTheDead) {
         start("measurements");
         feed("s0");
         run(5);
@@ -121,8 +168,7 @@ public class MendTest extends TableScenario {
         run(10);
         long next = console.nextWindow();
         assertThat(mend().firstWindow()).isEqualTo(next);
-        // Its trio waits for it, since another member restarted as it died.
-        cluster.machine(new NodeId("s1-3")).start();
+        thenToTheDead.accept(cluster.machine(new NodeId("s1-3")));
         console = new Console(cluster, site("s0"), 0, "q", next - 1, deliveries);
         keysAfter(30);
         assertThat(deliveries.of("q").get(next).recomputed()).isTrue();
