@@ -65,6 +65,7 @@ the receipts, rivals on either side of a move's time, waves of load that start c
 | f6369cc1 | 9 | 6; a trio added, new SQL | All without power 1 s before the move, the new trio cut off, an old disk | 11,310 | 1,712 | 3,718 | Held |
 | 4e20d841 | 6 | 6; a trio added, retired and added, raw | 6, of which one at each move | 42,161 | 7,663 | 9,108 | Held |
 | 4cee588a | 11 | 4; large, raw | 4, in which a seat was twice lent and given back | 23,045 | 20,879 | 4,741 | Held |
+| 4d4d113b | 12 | 3; large, raw, new SQL | A pause, an empty disk, all without power, a cut | 5,575 | 3,350 | 1,535 | Held |
 
 The late rows are those of backlogs. No sound probe had one.
 
