@@ -34,6 +34,16 @@ A tenant's `INSERT` must count its rows, and did so by fetching the whole table.
 
 With five changes a second on that busy machine, `from_window` began 2.2 s after sending at the median and 6.0 s at the 99th percentile, and 17 s under faults. With this change alone it was 1.1 s, 2.2 s and 4.6 s.
 
+## Against the targets
+
+[The figures](../docs/performance.md#customers) are of one run with rules, where three were planned.
+
+- **CPU:** the rules add 22 to 26%, so the target of a quarter is met only within the noise. On 15 nodes of an overloaded machine, three pairs gave 28, 22 and 17%. Their timing says nothing: some were late without rules too.
+  The likeliest gain left is sharing: the query scans and groups the same rows as `anomalies`, and runs alone only because it reads a table.
+- **Delay:** the slowest of 30 windows of `anomalies` rose by 28 to 46 ms. So few give no 99th percentile.
+- **`from_window`:** within 2 s while nothing fails, and up to 2.8 s under faults. I have not traced that; a read waits 0.5 s before it asks another member.
+- **Still open:** no quota counts the work that a tenant's rows cause in the query. Each open alert is a row in every window, so 2,000 of them are about 30 GB a day at each console node.
+
 ## Alertmanager
 
 Rows became alerts on the node's loop, with two sorted maps each, and at most 1,000 fired. They are now only recognised in each window, on a thread of their own, and built when they are posted.
