@@ -4,7 +4,7 @@ A reviewer (a model) read each change against release 0.3, and asked what the ol
 
 ## Changed after d5562f62
 
-These judgements are model-labelled, by a model that wrote none of the changes. It read them up to c574b647, and ran only `MendTest` and the simulator.
+These judgements are model-labelled, by a model that wrote none of the changes. It read them up to 275cc1e8, and ran only `MendTest` and the simulator.
 
 | Test | Change | Judgement |
 | --- | --- | --- |
@@ -24,6 +24,9 @@ These judgements are model-labelled, by a model that wrote none of the changes. 
 | `BatchQueueTest`, `PassPacerTest`, `OperationsTest`, `FiringAlertsTest`, `AccessTest`, `SharedConnectionTest` | A quota and a rest are gone, and limits, roles and a refusal changed | Rightly outdated, and exact about the new rules |
 | `KeepingTest`, `KeyedTableTest`, `EntryTableTest`, the two scripts of large batches | 1 s behind for 16, less patience, more fields, and a cap on TCP too | Stricter |
 | Ingest's `Faults`, `Races`, `Wires`, `TestSite` and `IdentityTest`, the lab's files, two planted bugs | Set-up and signatures | As strict. The patches plant the same bugs. |
+| The audit's `record.py` and `tenants.py` | New checks were corrected after they failed | The old checks are as strict. The corrections follow the manual, but for the start of a session's later pieces, where it was silent and now follows the product. |
+| Its `expiry.py` | After it failed, it damages files last | **Eased:** no disk is now lost, and no trio retired, after the damage. The first form was never committed. |
+| `planted-bugs/find-all` | Another class path | As strict |
 | `scenarios/lateness.yaml` (older) | A second query, after it failed its limit on the heap's growth | The test was wrong, since it compared an idle query with a working one. The larger first heap allows about 4 MiB more, where input that piled up would take gigabytes. |
 | `LatenessTest`, `TicksTest` (older) | Arrivals are read before they expire; new cases and formatting | As strict |
 | `InitCommandTest` (older) | Feeds are refused for a table over an aggregate, not a union | Rightly outdated, with the same assertion |
