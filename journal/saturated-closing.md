@@ -78,6 +78,8 @@ One run each, on 32 cores. *Withheld* is the time for which the machine waited f
   the long wait starts again at failures. We have not measured how much of that is the new rule's price. Backlogs yield only to their own node's queue, and should yield to a busy machine too.
 - **Twice capacity.** With the trio on one core, we raised `overload-blind.yaml`'s surge to 2.75 million rows a second. It saved 1.29 million, of about 1.4 that lighter loads extrapolate to. But its queries stood still meanwhile,
   and it then saved only 0.7 to 1.1 million. It was not on time 60 s later, where the target is 43 s. One run, with no late row for a sound probe.
-- **`busy-site-faults` has no valid run on this code.** It passed before, with `naive-probes`, on a machine that was 30% busy. Afterwards the machine had a load of about 70 on 32 cores. One run fell over 70 s behind, and we ended it.
+- **`busy-site-faults` fails on a busy machine.** It passed before, with `naive-probes`, on a machine that was 30% busy. Afterwards the machine had a load of about 70 on 32 cores. One run fell over 70 s behind, and we ended it.
   The next was invalid by the checker's own lag, and 96.7% on time, with its late windows at the restart. So a regression is not ruled out.
+  A valid run (seed 816688591) was 80% on time, with nothing wrong or lost. The machine was 77 to 92% busy during the 12 s pause, and one window waited 19 s, until 10 s after the pause's end. That looks like the long wait for a dead probe,
+  though the site kept saving all its load. Another (seed 565476210) was all on time, with a p99 of 1,181 ms under faults. It reported lost batches, but its nodes' data had been deleted by mistake while they were read back.
 - The package has grown to 3,080 lines, with the buckets' moves.

@@ -99,6 +99,8 @@ A third of `wide-keys` passed, with a worst window of 965 ms. `two-relays`, `bur
 Five runs of the small `crowded` fell far behind: three while other work filled the machine, and two when nodes and checker shared three cores. The checker runs nodes at a low priority. No answer was wrong, but two
 never caught up, and so could not export what they had saved. In the four that we profiled, nearly half of the loop's time was the kernel's.
 
+One whole run of `everyday`, with no run of 0.4 beside it, passed on 6.71 cores (seed 983608055). Its p99 under faults was 1,301 ms, and that of receipts 88.
+
 ## Next
 
 1. **Hedges.** `crowded` had 4.5 million replies for 3.4 million batches, and `everyday` 2.8 for 2.2, warm-up included. A tick's length allows for this member's lateness and sync, but not for its peers', nor for
