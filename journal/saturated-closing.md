@@ -81,5 +81,5 @@ One run each, on 32 cores. *Withheld* is the time for which the machine waited f
 - **`busy-site-faults` fails on a busy machine.** It passed before, with `naive-probes`, on a machine that was 30% busy. Afterwards the machine had a load of about 70 on 32 cores. One run fell over 70 s behind, and we ended it.
   The next was invalid by the checker's own lag, and 96.7% on time, with its late windows at the restart. So a regression is not ruled out.
   A valid run (seed 816688591) was 80% on time, with nothing wrong or lost. The machine was 77 to 92% busy during the 12 s pause, and one window waited 19 s, until 10 s after the pause's end. That looks like the long wait for a dead probe,
-  though the site kept saving all its load. Another (seed 565476210) was all on time, with a p99 of 1,181 ms under faults. It reported lost batches, but its nodes' data had been deleted by mistake while they were read back.
+  though the site kept saving all its load. Another (seed 565476210) was all on time, with a p99 of 1,181 ms under faults. It reported lost batches, but its nodes' data had been deleted by mistake while they were read back. On an idle machine that seed passed, at 1,186 ms.
 - The package has grown to 3,080 lines, with the buckets' moves.

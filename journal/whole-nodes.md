@@ -99,6 +99,13 @@ A third of `wide-keys` passed, with a worst window of 965 ms. `two-relays`, `bur
 Five runs of the small `crowded` fell far behind: three while other work filled the machine, and two when nodes and checker shared three cores. The checker runs nodes at a low priority. No answer was wrong, but two
 never caught up, and so could not export what they had saved. In the four that we profiled, nearly half of the loop's time was the kernel's.
 
+Three whole pairs of `crowded`, in turn on a quiet machine, all passed. The medians' ratio is 45%.
+
+| | Cores | p99, ms | Receipts' p99, ms | Mbit/s between regions, median |
+| --- | --- | --- | --- | --- |
+| 38dce010 | 10.05, 9.44, 9.57 | 856, 803, 827 | 91, 70, 67 | 3.57 |
+| 1d56d985 | 4.29, 4.23, 4.34 | 808, 731, 784 | 63, 60, 64 | 4.03 |
+
 One whole run of `everyday`, with no run of 0.4 beside it, passed on 6.71 cores (seed 983608055). Its p99 under faults was 1,301 ms, and that of receipts 88.
 
 ## Next
