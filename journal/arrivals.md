@@ -39,7 +39,7 @@ Sending the notice without waiting for the next commit changed nothing. Writing 
 and a notice that only its writer holds can still be sealed. Votes would have to check the old pages for rivals, on the live path. I left it for a quicker first round to pay for.
 [Receipts after one round](ticks.md) then made that site's test pass again.
 
-On three real nodes that share three cores of a busy machine, with 200 batches a second of 25 or 1,000 rows (`experiments/arrivals/cost.py`, the range of three runs of each size):
+On three real nodes that share three cores of a busy machine, with 200 batches a second of 25 or 1,000 rows (`benchmarks/arrivals/cost.py`, the range of three runs of each size):
 
 | | Median receipt, ms | CPU a batch, ms |
 | --- | --- | --- |
@@ -79,4 +79,4 @@ Each lateness in use needs one of those, so more than three different ones would
 | A reader doesn't look back; old pages aren't compared | 6; 5 of `RandomFaultsTest`'s 250 seeds. No simulator seed in 100 finds the first. |
 | A mention counts without its seal | Nothing, until `aNoticeThatNoSealHasIsNoArrival` was written |
 
-`experiments/arrivals/end-to-end.py` checks real nodes under faults against a model of its own, and against `braid run`.
+`benchmarks/arrivals/end-to-end.py` checks real nodes under faults against a model of its own, and against `braid run`.

@@ -2,7 +2,7 @@
 
 The auditor wrote none of the code, and used Braid as its clients and operators do. Two tools made the record. The *checker* is an outside
 program that knows only the HTTP interface, and is not in this repository. The *strikes* are the scripts in
-[experiments/audit/strikes](../experiments/audit/README.md#strikes-at-the-mechanisms-of-03). Both keep all that probes send and consoles
+[checks/audit/strikes](../checks/audit/README.md#strikes-at-the-mechanisms-of-03). Both keep all that probes send and consoles
 get, work out the right answers from the receipts, and compare. Every run is listed below, the failed ones too.
 
 ## What is promised, and how it was checked

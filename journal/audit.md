@@ -273,7 +273,7 @@ saturated the machine, and windows were up to 20 s late.
 
 ## The audit's own runs
 
-The files are in [experiments/audit](../experiments/audit/README.md). The first six scenarios have 12 nodes and 20,000 measurements a second, and
+The files are in [checks/audit](../checks/audit/README.md). The first six scenarios have 12 nodes and 20,000 measurements a second, and
 demand 99% of windows on time or more. The others have 7 to 9 nodes and 9,000 a second, and only note slowness. The share on time leaves out
 spans that a scenario excuses. Here *Busy* covers the whole run, start and checks too. Names not listed first are from [scenarios/](../scenarios).
 
@@ -366,12 +366,12 @@ No compared answer was wrong in any of these. They are on bb6e068, unless they s
 
 | Run | Cause | Outcome |
 | --- | --- | --- |
-| `probe-churn` 570412929: 83% on time, against 99% | **The product, on a machine that was 78% busy.** With no node down, one site held a window for 11.6 s for one silent probe, so ten windows were late. That is `failover_grace` in place of `grace`. Probably a member took its own strain for a failure, as [ingest](../docs/ingest.md#how-long-a-window-waits) describes. The logs don't say which rule applied. | [Guarantees](../docs/guarantees.md#time) now state the limit. A second run, 489770816, passed on a machine that was 27% busy. It does not cancel the first. |
+| `probe-churn` 570412929: 83% on time, against 99% | **The product, on a machine that was 78% busy.** With no node down, one site held a window for 11.6 s for one silent probe, so ten windows were late. That is `failover_grace` in place of `grace`. Probably a member took its own strain for a failure, as [ingest](../docs/internals/ingest.md#how-long-a-window-waits) describes. The logs don't say which rule applied. | [Guarantees](../docs/guarantees.md#time) now state the limit. A second run, 489770816, passed on a machine that was 27% busy. It does not cancel the first. |
 | `migration-faults` 1422680833: 97.3% on time, against 99% | Two windows missed the deadline when a node froze, the worst at 3.3 s. A tenth of the probes wait 3 s on one node, and their site waits for them. | A stated limit. `migration-hedging` has no such probes, and passed. |
 | `edges`, on both commits | The wait for a site's vanished sources was 1.4 s longer than `outage_grace`. One second is deliberate, and the rest was not traced. | The manual now states the second. The check is unchanged, and so still fails. For the stated wait, the same 700 ms of slack would be as strict. |
 | `full-relays` 1815465263 | No byte was refused, so the scenario lacked its evidence. Every window was on time. The load is too light: the busiest relay carried roughly 3.5 MB/s of its 4. | `fuller-relays` has half as much load again, and the same limits. |
-| `fuller-relays` 247255396 | **The product, on a quiet machine.** About 8 MB/s was cut, and three relays could carry 4 MB/s each. They refused 228 MB, and flows hopped between them: one made **37 route changes in a minute**. Six of twelve queries had late windows, one of them 35%, the worst at 5.7 s. `routes` gave a failed detour as every reason, so its step failed too. | Not fixed, and now [a stated limit](../docs/overlay.md#limits). No run shows refused flows settling elsewhere. |
-| `loss-or-jam` 1277395501 | The capped cable was offered 1.36 times its usual bytes, against 1.1. Its other limits held, and no window was late. | [A stated limit](../docs/overlay.md#limits) of short queues |
+| `fuller-relays` 247255396 | **The product, on a quiet machine.** About 8 MB/s was cut, and three relays could carry 4 MB/s each. They refused 228 MB, and flows hopped between them: one made **37 route changes in a minute**. Six of twelve queries had late windows, one of them 35%, the worst at 5.7 s. `routes` gave a failed detour as every reason, so its step failed too. | Not fixed, and now [a stated limit](../docs/internals/overlay.md#limits). No run shows refused flows settling elsewhere. |
+| `loss-or-jam` 1277395501 | The capped cable was offered 1.36 times its usual bytes, against 1.1. Its other limits held, and no window was late. | [A stated limit](../docs/internals/overlay.md#limits) of short queues |
 | Simulator seed 307827567: a node crashed | **The product.** A replica with a `LATEST` table was unassigned while its checkpoint was being synced. Its files were deleted, and `AtomicFile.publish` then renamed a draft that had gone. Added logging confirmed that order. By the code, a real node would stop itself. The removal must fall within that sync, which comes once a minute. Lanternet's three queries have no checkpoints. 79992af has the same code. | **Fixed in b8c8f47:** `publish` gives up if its draft has gone. The seed passes there, and [the fix](#the-fix) was read. |
 | Simulator seed 803648494, on 855abe1: `gave-up-wrongly` | **The check is wrong.** A silent source still held its `last` batch, which ended before its new site's first window. The site truthfully gave up on it there. The check wants a late receipt for that window, and the source had no batch in it. | Unchanged. As strict would be to count too a source whose `last` batch was first sent after the window had ended. |
 | `migration-faults`, `migration-hedging` and `trio-faults`, in every audit so far | **Our mistake: their faults never struck in mid-move.** The commands wait until the node is empty, and the next step waits for them. | The launcher `midmove` returns early. With it, the last two passed. |
@@ -384,7 +384,7 @@ These changed after 79992af, and were judged from their history. [The second rea
 | --- | --- |
 | JUnit tests, and the simulator's checks | **None is weaker.** The changes add cases, or follow a move of code. `SuspensionTest` now has a console at every node, ingest's model has one more rule and one more invariant, and `ArchitectureTest` forbids more. |
 | `NarrowCableTest` failed at 855abe1: a catch-up raised the worst delay by 32 ms, against 25 | **As strict.** The product was changed, and the seed and the limit were not. |
-| `andThatIsNoLuckOfTheSeed`, new, runs 15 more seeds of it | **It shows that the 25 ms is usual, not certain.** Four of the 15 may exceed it. **Stricter since b8c8f47:** none may exceed 150 ms, where any amount passed before. Two exceed 25, with rises of 38 and 60 ms, so the bound is loose. It holds for these seeds only: [the docs](../docs/overlay.md#limits) give up to 350 ms. |
+| `andThatIsNoLuckOfTheSeed`, new, runs 15 more seeds of it | **It shows that the 25 ms is usual, not certain.** Four of the 15 may exceed it. **Stricter since b8c8f47:** none may exceed 150 ms, where any amount passed before. Two exceed 25, with rises of 38 and 60 ms, so the bound is loose. It holds for these seeds only: [the docs](../docs/internals/overlay.md#limits) give up to 350 ms. |
 | `itsFilesMayBeDeletedAtAnyMomentOfAWrite`, new in b8c8f47 | **Sound.** With bb6e068's `AtomicFile` it fails, with the simulator's exception. It demands that both writes are answered and that no older value is left. It doesn't demand that a write which was given up answers false, and it covers only the virtual disk. |
 | `HeadwayTest`, `UrgencyTest`, `ShortQueueTest` and the test of `clock-wrong` in `OperationsTest` | **New, and sound.** The last checks both that a delayed report raises nothing and that a wrong clock still does. |
 | `crash` lost its freeze, which became `pause` | **Stricter in one way, narrower in another.** All three nodes now freeze and every window is demanded, but no probe is naive. The case that failed is a stated limit, and `migration-faults` still covers it. |

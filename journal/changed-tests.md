@@ -18,7 +18,7 @@ These judgements are model-labelled, by a model that wrote none of the changes. 
 | `TableCustodyTest`, a burst | The filler differs by the second | Rightly outdated: equal pieces are now stored once, so the old burst filled no disk. Sizes, times and assertions are the same. |
 | `TableIdentityTest`, a filter on a region | 200 and every key, for 409 | Rightly outdated. The refusal of a filter that does change the table stays. |
 | `FpingTest` | The old cases read as from a running fping | As strict: that is the harder input. Both open cases are still expected to fail. No `@ExpectedToFail` came or went in any module. |
-| `experiments/sequences/cluster.py` | After it failed, its oracle took late routes, and it stopped demanding that no batch be late | The oracle was wrong, and is still exact. **Eased on lateness; that demand is back,** after the comparison. Not run since. |
+| `checks/sequences/cluster.py` | After it failed, its oracle took late routes, and it stopped demanding that no batch be late | The oracle was wrong, and is still exact. **Eased on lateness; that demand is back,** after the comparison. Not run since. |
 | `SaturatedSiteTest` | Its recovery also lifts the limit on connections | As strict on late rows. It doesn't show that a site recovers behind a pool that stays small. |
 | `ManyClientsTest`, `BacklogTest` | Deleted, and one thread for two | As strict: `ClientLoopsTest` has the three cases, and the marker across loops. |
 | `BatchQueueTest`, `PassPacerTest`, `OperationsTest`, `FiringAlertsTest`, `AccessTest`, `SharedConnectionTest` | A quota and a rest are gone, and limits, roles and a refusal changed | Rightly outdated, and exact about the new rules |
@@ -107,7 +107,7 @@ Not checked: `SyncPacerTest`'s successor. `OverlapModel`, `LiveSocketTest`, `Ale
 
 After the restoring, all of `TableTest` passed.
 
-These scripts of the testers were mended. The copies are in `experiments/findings`.
+These scripts of the testers were mended. The copies are in `checks/regressions`.
 
 | Script | Change | Judgement |
 | --- | --- | --- |

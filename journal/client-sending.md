@@ -24,7 +24,7 @@ Considered on paper, and not built:
 
 ## Overload
 
-`experiments/client-overload` offers batches of 2,000 rows through `BatchSender`. Three nodes shared one core of a busy machine,
+`benchmarks/client-overload` offers batches of 2,000 rows through `BatchSender`. Three nodes shared one core of a busy machine,
 with only the first compiler tier, and ran Lanternet's queries. The client had another core.
 
 Saved rows a second, in three runs each, on the same nodes' code:

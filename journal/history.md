@@ -52,7 +52,7 @@ What a script can't give is refused: a second table, or reading one's own change
 
 ## Figures
 
-[experiments/history](../experiments/history) generates 30 days of `anomalies`, skewed over 100,000 prefixes. Formats, in DuckDB alone on three cores of a busy machine, medians of six, in ms:
+[benchmarks/history](../benchmarks/history) generates 30 days of `anomalies`, skewed over 100,000 prefixes. Formats, in DuckDB alone on three cores of a busy machine, medians of six, in ms:
 
 | Rows in a group | Compression, encodings | MB | One prefix | Top 20 rows | Top 20 prefixes |
 | --- | --- | --- | --- | --- | --- |

@@ -21,7 +21,7 @@ everything after the last known sync again. The virtual disk can fail a sync in 
 
 ## A quick start
 
-At peak load a restarted trio took 8 to 14 s to merge. `experiments/trio-restart/RestartCost.java` restarts a virtual trio with 2,000 probes and 8,000 batches a second, and counts the real CPU time. The figures are
+At peak load a restarted trio took 8 to 14 s to merge. `benchmarks/trio-restart/RestartCost.java` restarts a virtual trio with 2,000 probes and 8,000 batches a second, and counts the real CPU time. The figures are
 for all members together, in the second and third rounds of one JVM, on a machine with a load near 100, so they are good to about a third.
 
 | All three were off | Opening the logs, ms | Merge, ms | Sent, kB |

@@ -55,7 +55,7 @@ Three nodes on one shared machine, one run, through `curl` and the command line:
 | `braid table load` of 30,000 rows; of 300,000, with the command's start | 1.9 s; 3.6 s |
 
 76 variants of a CSV file, as people and spreadsheets save them, gave no silent misreading: each loaded as meant, or was refused with its line and cause.
-`experiments/tables/changes-under-faults.py` checks every window against the replies while the trio's members are killed, paused and emptied. On nine nodes at three sites, with no delay between them and 30,000 rows,
+`checks/tables/changes-under-faults.py` checks every window against the replies while the trio's members are killed, paused and emptied. On nine nodes at three sites, with no delay between them and 30,000 rows,
 1,095 changes gave no wrong or missing window. An `INSERT` took 36 ms at the median and a `DELETE` 164 ms. `from_window` began 0.6 s after sending at the median, 2.2 s at the 99th percentile, and 12.7 s at worst.
 A later run had 8.9 s at the 99th percentile. I expected the cause in how batches are stamped, but it was the read before: a node always asked the trio's first member, and waited 6 s for it, or 15 s for a page.
 Now it asks the next after 0.3 s. That alone gave 1.9 s, and 8.1 s at worst, in one run. Those times include requests sent to the node that was paused for 8 s.

@@ -17,7 +17,7 @@ wrote none of Braid's code. **It passed.** An earlier run, on 855abe1, [failed b
 
 | | |
 | --- | --- |
-| Scenario | [experiments/machines-audit/scenario.yaml](../experiments/machines-audit/scenario.yaml), committed before the run, with the fresh seed 669827852: 40 s of warm-up and then 780 s |
+| Scenario | [checks/machines-audit/scenario.yaml](../checks/machines-audit/scenario.yaml), committed before the run, with the fresh seed 669827852: 40 s of warm-up and then 780 s |
 | Nodes | 36, each on a machine with one AMD EPYC core and 4 GiB. Temurin 25.0.3, 384 MiB heaps, the ahead-of-time cache. |
 | Sites | `ams`, `lon`, `fra`; `nyc`, `sfo`, `chi`; `sin`, `tyo`; `sao`, `scl`; `syd`, `akl` |
 | Input | 1,000 probes sending JSON four times a second, over 120,000 prefixes. Five feeds with 500 routing changes a second, and bursts of 7,500. |
@@ -84,7 +84,7 @@ excused, 93.6 to 93.7% were.
 
 ## What was checked
 
-The record was made by `lab load` and `lab watch`, and checked by [`lab check`](../docs/lab.md#many-machines) in 46 parts. All exited with 0.
+The record was made by `lab load` and `lab watch`, and checked by [`lab check`](../docs/internals/lab.md#many-machines) in 46 parts. All exited with 0.
 
     bin/braid lab check --plan plan records --seconds=-40:780 --part I --parts 46 \
       --fault 250:282 --fault 370:391 --fault 430:437 --fault 520:551 --fault 620:674
@@ -179,7 +179,7 @@ Two runs of commit **2f30eb77**, each made once, by another auditor (a model) th
 
 ### The first run
 
-[experiments/machines-audit/mechanisms.yaml](../experiments/machines-audit/mechanisms.yaml) was committed before the run. It had 24 nodes at eight sites, each on a
+[checks/machines-audit/mechanisms.yaml](../checks/machines-audit/mechanisms.yaml) was committed before the run. It had 24 nodes at eight sites, each on a
 one-core machine, 400 probes with 40,000 rows/s, and 24 consoles. Lanternet's three queries ran beside four that share a job, and two more, `steady` and
 `changing`, were created during the run. Packets had at most 1,500 bytes, and the round trips were those above, without South America. Europe's link to North America lost 1% from 62 s on.
 
@@ -269,7 +269,7 @@ This is from reading the differences and the reasons given for them. No test was
 | Test | Change | Was the old one wrong? | Is the new one as strict? |
 | --- | --- | --- | --- |
 | `full-relays` | Asks for one refused claim, not one refused byte | For this design, yes: a relay lowers shares before it drops. | **No.** Nothing in it shows any more that a relay ever has to drop. `fuller-relays` has narrower relays, and inherits the same demand. |
-| `WaitCheck` | The 10 s rule runs from 0.5 s after a member last held the probe's request | Yes. [Idle time](../docs/ingest.md) stands still meanwhile. | **Looser**, by the hold and a new 0.5 s. A member that holds a request for too long now lengthens its own limit. The two short rules are unchanged, it draws two more faults, and `AftermathCheck` is new. |
+| `WaitCheck` | The 10 s rule runs from 0.5 s after a member last held the probe's request | Yes. [Idle time](../docs/internals/ingest.md) stands still meanwhile. | **Looser**, by the hold and a new 0.5 s. A member that holds a request for too long now lengthens its own limit. The two short rules are unchanged, it draws two more faults, and `AftermathCheck` is new. |
 | The simulator's `Churn` | No probe dies at a trio that has not begun | Yes, if that probe is half of the trio's sources, which is a stated outage | **Looser than needed.** It drops every such death, not only those. |
 | The simulator's `NodeFaults` | Once input has expired, a storm spares the second disk of a checkpointed table | Yes: that loss is a stated limit, and `TableTest` covers it. | Nearly. It also spares a second disk where a third replica, or a checkpoint that the harm missed, would have kept the table. |
 | `NarrowCableTest` | Its 16 seeds may use detours. Four more have no relays. "Still behind" is checked at 4 s, not 10. | Only that check, which a faster catch-up fails | Stricter in time: 90 and 240 s for 300, and 5 s more are counted. The 25 ms stays. But only four seeds force the narrow cable. Seed 10 once failed by 133 ms when a message grew by a byte, and passed when the byte was saved, so **that spike is not mended**. |
@@ -290,7 +290,7 @@ One run of **4ab7408c** on 28 machines, by another auditor (a model) that wrote 
 was lost, no query stopped, and every window that is promised the deadline met it. Three replicas took 15.5 to 17.7 s to replace while their site was stalled,
 against the promised 15 s. One check of the auditor's own script failed, [by the script's fault](#a-drop-that-was-asked-for-twice).
 
-[changes.yaml](../experiments/machines-audit/changes.yaml) was committed before the run, with the fresh seed 856328733. It has the layout, load and round trips of
+[changes.yaml](../checks/machines-audit/changes.yaml) was committed before the run, with the fresh seed 856328733. It has the layout, load and round trips of
 `mechanisms.yaml`: 24 nodes on one-core machines, 400 probes that come and go, 40,000 rows/s, and packets of 1,500 bytes. Four two-core machines played the clients.
 Traffic uses the machines' own cores, and their speeds can differ by a factor of two. The nodes had been idle for 14 minutes when the load began.
 
@@ -298,9 +298,9 @@ Traffic uses the machines' own cores, and their speeds can differ by a factor of
 
 | The last run's fault | Now |
 | --- | --- |
-| Each wait for a log line delayed the later faults, past their excused spans. | Every power loss has a fixed time, and came within 1 s of it. Up to 4 s before, [freeze.py](../experiments/machines-audit/freeze.py) stops the node at the log line, which took it at most 3 ms. |
+| Each wait for a log line delayed the later faults, past their excused spans. | Every power loss has a fixed time, and came within 1 s of it. Up to 4 s before, [freeze.py](../checks/machines-audit/freeze.py) stops the node at the log line, which took it at most 3 ms. |
 | Consoles asked for a window before the query's first. | A query is created with `from`, so its first window is known beforehand. |
-| The lab records no refusal and no end of a stream, and its oracle knows no table. | [witness.py](../experiments/machines-audit/witness.py) follows the run-time queries at all 24 nodes, and works out a checkpointed table from the export. |
+| The lab records no refusal and no end of a stream, and its oracle knows no table. | [witness.py](../checks/machines-audit/witness.py) follows the run-time queries at all 24 nodes, and works out a checkpointed table from the export. |
 
 The limit is still 99% on time. The excused spans are 173 to 201, 208 to 257 and 273 to 299 s: 103 s of 315, where the last plan had 171 of 410. Each ends 20 s after the nodes' start.
 
@@ -332,7 +332,7 @@ The three slow repairs were slices of North America's `anomalies`, one of them o
 
     bin/braid lab check --plan plan records --seconds=-40:315 --part I --parts 3 --fault 44:66 --fault 70:92 --fault 96:114 \
       --fault 120:138 --fault 148:163 --fault 177:181 --fault 199:237 --fault 275:279
-    experiments/machines-audit/witness.py judge records/*/witness-*.json.gz
+    checks/machines-audit/witness.py judge records/*/witness-*.json.gz
 
 | Promise | Evidence | Result |
 | --- | --- | --- |

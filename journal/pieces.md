@@ -5,7 +5,7 @@
 Nodes with 384 MiB of heap died of batches near the limit of 30 MiB, and removing three copies one by one had not stopped it. And a 12 MB change to a table never landed at 100 Mbit/s: each try was a whole new
 copy, which missed its window too, so five requests wrote 529 MB.
 
-`LimitsTest` would not fail on demand: it passed four times, three of them beside two spinning processes. So we wrote `experiments/large-batches/flood.py`, which killed a node in one of two runs. Its heap dump had eight arrays of 28 MiB:
+`LimitsTest` would not fail on demand: it passed four times, three of them beside two spinning processes. So we wrote `checks/large-batches/flood.py`, which killed a node in one of two runs. Its heap dump had eight arrays of 28 MiB:
 
 | Holder | Arrays |
 | --- | --- |
@@ -49,7 +49,7 @@ One run each, on a busy machine. The cap covers all of the loopback, so the uplo
 | The same two at 15 Mbit/s, each at its first request | | 22 s and 24 s |
 | The flood: 48 batches of 29 MiB, two queries, three exports, a pause and an empty disk | A node died | All saved, and each on-time one counted once. At most 96 MiB survived a full collection. |
 
-A notice also no longer waits for a tick, or lengthens it. With `experiments/arrivals/cost.py`, a late batch's median receipt took 13 ms for 25 rows and 20 ms for 1,000, where it had taken 29. Release 0.4 took 15 and 14 a minute later.
+A notice also no longer waits for a tick, or lengthens it. With `benchmarks/arrivals/cost.py`, a late batch's median receipt took 13 ms for 25 rows and 20 ms for 1,000, where it had taken 29. Release 0.4 took 15 and 14 a minute later.
 
 ## What is left
 

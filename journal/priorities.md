@@ -79,7 +79,7 @@ read, which also bounds the memory.
 
 ## Result
 
-`scenarios/neighbours/` and `experiments/neighbours/`, one run each, with the nodes on two cores.
+`scenarios/neighbours/` and `checks/neighbours/`, one run each, with the nodes on two cores.
 
 | Neighbour | `anomalies` on time | Worst window | The neighbour |
 | --- | --- | --- | --- |

@@ -6,7 +6,7 @@ The targets were 8 bytes a copy, and a tenth of the main job's CPU. [History](hi
 ## Writing
 
 **The node writes the Parquet itself.** For results DuckDB does, but at 400,000 rows a second a tenth of the main job is 280 ns a row, for all copies together.
-These are four million [generated measurements](../experiments/history/Measurements.java) of 66 probes, on one thread of a busy machine. DuckDB's times start from a table that is already loaded.
+These are four million [generated measurements](../benchmarks/history/Measurements.java) of 66 probes, on one thread of a busy machine. DuckDB's times start from a table that is already loaded.
 
 | Writer | ns a row | Bytes a row |
 | --- | --- | --- |
@@ -39,7 +39,7 @@ Parts travel as DuckDB's own files: through Parquet a 128-bit sum came back as a
 ## Wrong guesses
 
 - That a rewriting which binds is right. A `WHERE` that was left behind in a subquery found its column in the outer `SELECT`, and gave 3,615 for 140,384. Names that the part lacks now rule it out.
-  [Random questions](../experiments/history/Divisions.java) then found one more: in `HAVING`, DuckDB may take a name for an alias although it is a column.
+  [Random questions](../benchmarks/history/Divisions.java) then found one more: in `HAVING`, DuckDB may take a name for an alias although it is a column.
 - That right answers show that sums run at the sites. At first every such rewriting failed, and the fallback hid it. `DividerTest` looks at the parts.
 - That a site which seals nothing can answer about earlier times. It can give receipts for late rows meanwhile, and 406 such rows were missing. It now looks for notices that are not sealed.
 - That one chunk at a time would do for a part. 30 MB over 80 ms took 23 to 33 s, and one late chunk lost all. With up to eight at once it takes 10 to 14 s, and a silent round is asked again.
@@ -54,12 +54,12 @@ All are from a machine of 32 cores with a load of 30 to 55 from other work.
 | Cluster | History's threads, cores | The rest | Share | Bytes a row |
 | --- | --- | --- | --- | --- |
 | 15 nodes, 33,000 rows a second, as light as Lanternet's | 0.032 | 0.74 | 4.3%; 5.7% of the rest without the compilers | 7.3 to 7.6 |
-| [One trio](../experiments/history/heavy.yaml), 400,000 rows a second in JSON batches of 25 | 0.137 | 1.10 | **12%** | 7.4 |
+| [One trio](../benchmarks/history/heavy.yaml), 400,000 rows a second in JSON batches of 25 | 0.137 | 1.10 | **12%** | 7.4 |
 
 Each is one run. Writing starts no process. Its share of compiling and collecting is not counted. Larger or binary batches make the main job cheaper, and the writer hardly, so the share is then higher.
 The next step for that is one writer, with the second keeper fetching over the site's TCP connections.
 
-[Questions](../experiments/history/RawSpeed.java) at one trio, on three threads, with every answer compared. Medians of three, in seconds, without the wait for the seal. ClickHouse is Debian's 18.16, with plain `String` columns, at 19 bytes a row.
+[Questions](../benchmarks/history/RawSpeed.java) at one trio, on three threads, with every answer compared. Medians of three, in seconds, without the wait for the seal. ClickHouse is Debian's 18.16, with plain `String` columns, at 19 bytes a row.
 Loading the whole hour outran its merges, so it has five minutes.
 
 | Rows | Question | Braid | DuckDB alone | ClickHouse |
@@ -69,10 +69,10 @@ Loading the whole hour outran its merges, so it has five minutes.
 | Five minutes: 120 million | Sums by source | 1.0; the first took 2.7 | 0.7 | 1.7 |
 | | The 20 targets with most loss | 2.8 | 2.2 | 0.7 |
 
-At the heavy trio, [50 heavy questions and one that ran out of memory](../experiments/history/crowd.py) got 30 answers, twenty 429s and a 422. The worst window took 588 ms, and 596 ms in a run with no questions.
+At the heavy trio, [50 heavy questions and one that ran out of memory](../benchmarks/history/crowd.py) got 30 answers, twenty 429s and a 422. The worst window took 588 ms, and 596 ms in a run with no questions.
 With no retention, a first question there copied 108 s of the log in 21 s, and the worst window took **1,779 ms**, probably since old pages of the index are read on the loop. With rests between reads it took 20 s, and the worst window 471 ms; one run each.
 
-[Six nodes under faults](../experiments/history/faults.py), with logs that keep a minute: in two runs of ten minutes there were 6 kills, 5 power cuts as files were being finished,
+[Six nodes under faults](../benchmarks/history/faults.py), with logs that keep a minute: in two runs of ten minutes there were 6 kills, 5 power cuts as files were being finished,
 16 lost disks, each with a kill as soon as its first file was back, and 5 nearly full disks. All 549 answers about raw rows equalled the receipts, and all 529 about results a console's record. Nodes without room refused 19.
 Answers also stayed whole through `nodes replace`, and through adding a trio and retiring it, after the logs had expired.
 PyArrow 25 and Polars 1.44 read a node's 50 million raw rows with the same sums as DuckDB. Spark and Trino were not tried.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-HTTP and sockets were 19 to 37% of a node's CPU. `experiments/node-cost` gives six nodes the checker's kind of load, with probes that send together and hedge blindly, and reads each
+HTTP and sockets were 19 to 37% of a node's CPU. `benchmarks/node-cost` gives six nodes the checker's kind of load, with probes that send together and hedge blindly, and reads each
 thread's time and stacks. Everything here is from three cores of a virtual machine whose other 29 were busy. The same run there cost 188 and 289 ms/s within an hour, so we trusted shares of a profile more than totals.
 
 With 900 batches a second at each node, in % of its CPU:
@@ -105,7 +105,7 @@ One trio on three cores got 300,000 rows/s from 3,000 probes that add a node eve
 made that 22 s, and it stayed there for the remaining 27 s, on 2.75 cores. Statuses, `stale` and every answer stayed right. That is one run, with the lab itself up to 364 ms late, and we did not run 0.4 beside it.
 
 Once receipts are slow, each batch comes three times, and each copy still costs its system calls and a parse. Next we would profile this state, and recognise a small copy by its source and span before parsing it.
-To repeat it, run `experiments/node-cost/restart.yaml` with no `steps`, that count and rate, `spread_ms: 250` and such a surge.
+To repeat it, run `benchmarks/node-cost/restart.yaml` with no `steps`, that count and rate, `spread_ms: 250` and such a surge.
 
 ## `lab cost` at its saturated step
 

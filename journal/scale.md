@@ -96,7 +96,7 @@ were due had not come when we stopped, and probes were given up on 29 times whil
 
 ### The simulator at 1,000 nodes with 50 queries
 
-By [experiments/cluster-size](../experiments/cluster-size/README.md), seed 2, with next to no rows, through an ocean cut. Both runs kept every promise. The p99 was 323 ms, healthy and in the cut.
+By [benchmarks/cluster-size](../benchmarks/cluster-size/README.md), seed 2, with next to no rows, through an ocean cut. Both runs kept every promise. The p99 was 323 ms, healthy and in the cut.
 
 | Mean packets a second to other sites | Before | With a job's final replicas kept together |
 | --- | --- | --- |
@@ -327,7 +327,7 @@ batch through power loss of all nine. A delay of 2.4 s that we first blamed on i
 
 ## The simulator, up to 1,000 nodes
 
-These runs are older than all but the last section above. By [experiments/cluster-size](../experiments/cluster-size/README.md), one seed each. With Lanternet's three queries and
+These runs are older than all but the last section above. By [benchmarks/cluster-size](../benchmarks/cluster-size/README.md), one seed each. With Lanternet's three queries and
 next to no rows (541ce9c), traffic is almost all overhead. Each run went through an ocean cut and kept every promise.
 
 | Sites | 15 | 60 | 250 (1,000 nodes) |

@@ -36,7 +36,7 @@ The syntax is DuckDB's, as in one-off SQL. Calcite's parser wants `MATCH_CONDITI
 
 ## Figures
 
-CPU time of a window through all stages, with 400,000 pings and 40,000 route changes over 200,000 skewed prefixes. The range of three rounds on a busy machine, by `experiments/sequences/Speed.java`. 0.4 has none of these to compare with.
+CPU time of a window through all stages, with 400,000 pings and 40,000 route changes over 200,000 skewed prefixes. The range of three rounds on a busy machine, by `checks/sequences/Speed.java`. 0.4 has none of these to compare with.
 
 | Query | ms |
 | --- | --- |

@@ -23,7 +23,7 @@ We then hoped that the fourth would reach the target once filing was cheaper. It
 
 ## What each step gave
 
-`experiments/cores/measure` on a quiet 32-core virtual machine, with `anomalies`, skewed keys, and 4% of the probes dying, dropping out or joining. So nearly every window waits for a dead probe. A figure is the last of steps 15 or 20% apart
+`benchmarks/cores/measure` on a quiet 32-core virtual machine, with `anomalies`, skewed keys, and 4% of the probes dying, dropping out or joining. So nearly every window waits for a dead probe. A figure is the last of steps 15 or 20% apart
 at which every window was on time, in millions of rows a second. Answers of that step equal DuckDB's. Each is one run.
 
 | | JSON of 25 | The same on shared connections | Binary, 1,000 |
@@ -57,7 +57,7 @@ Limits on memory stay the node's. At first each loop had its own places for larg
 as under way until the next loop has read the socket, and a marker that overlaps one waits for it and goes round again. A loop that takes over a second to answer makes the node count as stopped. Hearing and outages are judged where they were, over the whole node.
 
 The simulator gives each start of a node up to two client loops, with the shipped inlets, and pauses one alone. It doesn't run their HTTP. A marker that skipped the client loops passed 150 seeds, probably because
-the drawn probes try other nodes. `PausedClientLoopTest` has some that don't, and fails on it. On real processes, `experiments/cores/faults.yaml` kept every promise through a pause, a kill and an empty disk, with
+the drawn probes try other nodes. `PausedClientLoopTest` has some that don't, and fails on it. On real processes, `benchmarks/cores/faults.yaml` kept every promise through a pause, a kill and an empty disk, with
 plain requests at 2.4 million rows/s, shared connections at 3.6 and binary batches at 3. The loops came and went meanwhile.
 
 They cost CPU where they run: shared connections at 1.5 million rows/s took 2.58 cores with them and 2.48 without. A light node has none. Side by side on a starved machine, one took 152 ms/s and 174 wakings, against 160 and 219 with the second thread.

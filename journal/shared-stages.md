@@ -6,7 +6,7 @@ different aggregates. The targets were 2 µs, 30 Mbit/s, and few packets from id
 
 ## What it gave
 
-`experiments/shared-stages/measure.py`: 51 nodes on one quiet 32-core machine, 2 million prefixes, 480,000 rows/s and probes coming and going.
+`benchmarks/shared-stages/measure.py`: 51 nodes on one quiet 32-core machine, 2 million prefixes, 480,000 rows/s and probes coming and going.
 The two builds ran alternately. The stages' CPU is sampled inside the nodes for 15 s, and counts every copy. All 600 compared answers equalled DuckDB's.
 
 | | f953a8a, unshared | Shared | Target |

@@ -2,7 +2,7 @@
 
 ## The account
 
-A healthy window took 96 ms more than the floor, and nobody knew where. [A trace](../experiments/window-trace/README.md) of 45
+A healthy window took 96 ms more than the floor, and nobody knew where. [A trace](../benchmarks/window-trace/README.md) of 45
 processes at 1efb5bc, on a busy machine, followed the critical path of `anomalies` through 29 windows. The floor was 146 ms.
 
 | Step, ms | Median | Mean of the slowest tenth |

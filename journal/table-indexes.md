@@ -46,7 +46,7 @@ The first version divided nothing, and gave right answers: the planner passed ov
 A change costs 0.7 to 0.9 µs. It waits for memory about twelve times: the key, the old row, two indexes and their links, and the prefix's other routes. Sorting changes by address would not help, as rows are numbered by arrival.
 That work is done while the window is still open, because a table's changes come a second early. Four slices hold 29% each, and not 25, since hash tables grow by doubling.
 
-`experiments/full-table/run.py`, three real nodes with default settings: the table loaded at 100,000 routes a second, then three bursts of 300,000 changes in one second. The worst window took 0.11 s during the
+`benchmarks/full-table/run.py`, three real nodes with default settings: the table loaded at 100,000 routes a second, then three bursts of 300,000 changes in one second. The worst window took 0.11 s during the
 load and 0.03 s in the bursts, and all 99 were right. Each replica held 228 MB. On six nodes with two slices they held 112 and 116 MB, the worst window took 0.14 s, and again all were right.
 
 The price: snapshots are no longer sorted, and take 37 MiB in place of 27. Sorting needed a second copy of the table, unpacked.

@@ -33,4 +33,4 @@ probes keep their batches and retry, so it costs a minute of delay and no rows.
   module would have to promise to write nothing before.
 - The version is a constant, not read from the manifest: it is in every detailed report, and a seed must replay alike from classes and from jars.
 
-`experiments/released-data/full-stop.py` runs all of this on real processes.
+`checks/released-data/full-stop.py` runs all of this on real processes.

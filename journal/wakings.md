@@ -3,7 +3,7 @@
 ## The problem
 
 Most nodes of the main job are nearly idle, and the profile of 0.4 gave the overlay and its timers the largest share of an idle node. It did not
-say which packets and timers those were. [The census](../experiments/census/README.md) counts them on real processes. All CPU figures here are
+say which packets and timers those were. [The census](../benchmarks/census/README.md) counts them on real processes. All CPU figures here are
 single runs on a shared machine, so trust the counts more.
 
 A pass of the loop costs 80 to 95 µs before it does anything, and 200 to 300 with one small datagram, since the code is cold. Sending in a pass
@@ -76,7 +76,7 @@ New timing also drew new cases from old seeds, and these were faults of 0.4:
 
 ## Delay
 
-[The trace](../experiments/window-trace/README.md) at 5059f6a0, with the outside checker on 22 cores of a quiet machine, once each. The runs were cut to 45 s, and `crash`
+[The trace](../benchmarks/window-trace/README.md) at 5059f6a0, with the outside checker on 22 cores of a quiet machine, once each. The runs were cut to 45 s, and `crash`
 to its three single kills. The floor is 146 ms.
 
 | ms | `healthy` | `lossy` | `crash` |

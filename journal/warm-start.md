@@ -6,7 +6,7 @@
 
 A new node took 10 to 11 CPU-seconds to get ready, against a target of 5. In its first minute of light load the compilers still took a fifth of its CPU. A site that restarted under load was late for half a minute.
 
-Figures are for one node, from `experiments/node-cost` on three cores of a busy virtual machine, one run each. Rows of one table ran at the same moment unless it says otherwise.
+Figures are for one node, from `benchmarks/node-cost` on three cores of a busy virtual machine, one run each. Rows of one table ran at the same moment unless it says otherwise.
 
 ## What was being compiled
 

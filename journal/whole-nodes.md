@@ -4,7 +4,7 @@
 
 After the work on syncs, requests and the overlay, the outside checker's `crowded` still took 73% of 0.4's CPU, against a target of 40. Each part had been profiled alone, under the lab, and none under the checker.
 
-`experiments/node-cost/profile` samples cores with perf, and names each compiled method's tier. Figures here are in ms/s for a node, from a virtual machine that other work kept about full, one run each.
+`benchmarks/node-cost/profile` samples cores with perf, and names each compiled method's tier. Figures here are in ms/s for a node, from a virtual machine that other work kept about full, one run each.
 Rows of one table ran at the same moment on the same cores. Two like clusters then differ by about 3%, and the same one by 20% between tables.
 
 | At d5562f62, under the checker | A sixth of `everyday` | A fifth of `crowded` |
@@ -61,7 +61,7 @@ everything that starts through the launcher runs the rewritten code. Each new cl
 | Change | What it gained by itself |
 | --- | --- |
 | Two thirds of the heap stay free. A busy node had 90 MB alive in 158, of 768 allowed, and marked it all every 8 s. | The collector took 4.5 ms/s, against 11.3. The largest node of `crowded` has 678 MiB, against 549 before. |
-| A member's timer is cancelled when its cause has gone, and deferred tasks get 1 ms. [The census](../experiments/census/README.md) had shown 5 wakings and 12 passes a second that those might save. | Nothing that we could measure: 53.0 against 50.0, on a machine with three times too much work. The ticker needs no timer of its own now. |
+| A member's timer is cancelled when its cause has gone, and deferred tasks get 1 ms. [The census](../benchmarks/census/README.md) had shown 5 wakings and 12 passes a second that those might save. | Nothing that we could measure: 53.0 against 50.0, on a machine with three times too much work. The ticker needs no timer of its own now. |
 | Training with more rows and keys | 49.1 in that run, together with the first row and a lower age of tenure, and with more batches than we kept. That is within the noise too. |
 
 ## At full size

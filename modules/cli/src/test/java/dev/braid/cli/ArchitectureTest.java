@@ -32,7 +32,7 @@ class ArchitectureTest {
 
     private static List<String> layersInTheManual() {
         String page =
-                contentOf(Installation.ROOT.resolve("docs/architecture.md").toFile());
+                contentOf(Installation.ROOT.resolve("docs/internals/architecture.md").toFile());
         return page.substring(page.indexOf("## Modules"))
                 .lines()
                 .filter(line -> line.startsWith("| `"))

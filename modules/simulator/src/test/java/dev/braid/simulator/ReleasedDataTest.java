@@ -48,7 +48,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Today's nodes start on the disks of earlier releases' nodes, which were killed under load. The world is virtual so
- * that its clocks can be set to that moment. experiments/released-data made the recordings.
+ * that its clocks can be set to that moment. checks/released-data made the recordings.
  */
 class ReleasedDataTest {
     private static final List<String> STREAMS = List.of("measurements", "route_changes");
