@@ -80,3 +80,11 @@ Each lateness in use needs one of those, so more than three different ones would
 | A mention counts without its seal | Nothing, until `aNoticeThatNoSealHasIsNoArrival` was written |
 
 `benchmarks/arrivals/end-to-end.py` checks real nodes under faults against a model of its own, and against `braid run`.
+
+## The rules, as built
+
+A late batch is saved once more, in a *notice*: a record that is stamped with the present, and copied and sealed like a one-off. The batch *arrives* in the first window whose seal has a notice of it.
+Its receipt waits until one is on time, so a batch with a receipt always arrives. Its rows are then kept and read with that window, even if their own has expired.
+
+Each notice leaves a *mention* in the index of the batch's own time. Resends, exports and queries that wait for late rows find the arrival by that.
+A notice shares the batch's bytes in the log, and costs its receipt one more round of syncs. A member takes 32 MiB of late batches for each window, and then answers 429.

@@ -84,3 +84,17 @@ These had a quiet machine:
 - `flood` does not pass reliably. A frozen node's peers and stand-ins overflow the cable for some seconds, and trains use only about 85% of it.
 - The overlay has 7,057 lines, where it had 7,420, and 6,675 in release 0.2.
 - Small frames are never paced, so a link that narrows under them costs two timeouts.
+
+## The rules, as built
+
+A link counts as *narrow* for five minutes after it was last full, or until a burst that is sent all at once meets no queue.
+Nobody waits for catch-up, so it leaves a narrow direct link to the live traffic, and takes detours through other regions that have room.
+
+Where it must share a link, backing off on delay is not enough, because small frames have met the queue before a sender hears of it. So catch-up goes in one *train* a
+second, which starts after the sender's live bulk and stops in time for its queue to drain. Each train tries a higher rate than its allowance needs, and so ends early.
+If its last packets met no queue, the next allowance is larger by that much: up to three times on a link that has shown no limit, and by a few percent on one that has.
+
+Trains fill a link to about 85%. Under a cap of 1.3 times the traffic and with no detour, a replica whose input is half of that traffic would need about four seconds for each window that it is behind.
+So one with a short history starts over from live input instead.
+
+For a second after a node has stood still for 3 s, all that it asks for travels as catch-up.

@@ -98,7 +98,7 @@ Not checked: `SyncPacerTest`'s successor. `OverlapModel`, `LiveSocketTest`, `Ale
 | `TableIdentityTest`, an added column | Four scripts, and the answer must be 409 | Stricter. |
 | `ConnectionTest`, a change is not sent twice | It counts changes, not requests | As strict: a second change at either node still fails it. |
 | The open bug of a former member's log | Moved to `MembershipTest`, with 100 s of retention for 60 | Stricter: the log must also stay until then. |
-| `ClientTest`, a silent node behind a proxy | Replaced by a test of `SendSchedule` | **Looser, by design.** A batch that is alone in flight is no longer [hedged to a single address](bugs/one-address-stays-behind-on-narrow-link.md), so it waits out its timeout at a silent node. The new test is exact about the new rule, but uses no HTTP. |
+| `ClientTest`, a silent node behind a proxy | Replaced by a test of `SendSchedule` | **Looser, by design.** A batch that is alone in flight is no longer [hedged to a single address](bugs/agent-stays-behind-on-narrow-link.md), so it waits out its timeout at a silent node. The new test is exact about the new rule, but uses no HTTP. |
 | `AvailabilityTest`, a source that dies long after its member | It passed, and is now expected to fail, with its body unchanged | **Looser, and rightly.** It demands the shortcut that made a moving probe's rows late, and both can't hold. But it now bounds nothing; the simulator's `WaitCheck` still holds such a wait to `failover_grace`. Read before it was merged. The change was [undone](bugs/probe-that-changes-node-is-late.md) later, and the test passes again. |
 | `CallMarksTest`, and the open bug of an expired window | Functions are suspected, not versions; moved to `RetentionTest` | As strict: the same cases, and one more. Read before they were merged. |
 | `SinkTest`'s kept sites, and `SiteRepairTest`'s gained stream | A further column, and two more queries | Stricter. |

@@ -63,3 +63,28 @@ after a last batch only if that batch arrived first, and the new run's first bat
 | Now | 2.3 s, 2.1 s, 2.2 s |
 
 What is left is the second itself and the start of the agent's JVM, on two cores that it shared with three nodes.
+
+## The rules in 0.5
+
+A client must get past a failed node quickly, and must not add to the load of a busy one. The agent and the Java client do this:
+
+- **One node first.** Each source picks one of the three at random, and stays with whichever answers. It sends its first
+  node a spare copy now and then, and returns when that is answered.
+- **Hedge when a receipt is unusually slow.** A hedge offers the same batch to a second node. It waits for longer than this
+  source's recent receipts took, and only about one batch in ten may be hedged early.
+- **Declare a failover time, and keep it.** `Braid-Failover-Ms: 500` promises that a second node gets any batch that has no
+  receipt by then. In return, a source that dies together with a node holds up its site only briefly.
+- **Give a busy site longer.** After a receipt that took over 400 ms, or once every node has failed, the source declares 2.5 s, so that its backlog isn't sent twice.
+  It keeps to the shorter time until a batch that declared only the longer one has its receipt. Meanwhile each batch goes to the node that owes it the fewest answers.
+  Sixteen quick receipts end this.
+- **Take a timeout for congestion.** A request has 3 s, its upload included. Once one has run out of that, a large batch gets twice as long at each try, and the source keeps only
+  what its link carries in 2 s in flight. A batch larger than that goes alone, with no hedge, and no newer one passes it. A long request leaves a node that has fallen silent while another answers.
+  This ends when the source has caught up.
+- **Obey `Retry-After`, and send the oldest batch first.** After a 429 a source has one batch in flight, and works back up to four. While receipts take over 750 ms and nothing is refused, it has up to 16 small ones.
+- **Let a backlog that is late anyway yield.** A receipt whose `open_from` is past its batch shows that the site has stopped waiting. Batches from then on go first. The earlier ones go two at a time, while
+  the live ones don't queue or after every eighth of those, and a 429 for one of them slows only the backlog.
+- **Send `last` only after the batches around it.** A site that gets `last` stops waiting, unless it has a later batch of that source. So it goes once the earlier
+  batches that can be on time have their receipts, and the first of the next run too, if there is one.
+- **Share a connection.** Once a node has saved 16 small batches of one `BatchSender` within a second, its batches of up to 32 KiB go there on one WebSocket. So give all of a
+  program's writers the same sender. With a single address, or a proxy that passes on no WebSocket, each batch stays a request.
+- **Use your own trio.** A receipt's `ingest` names it. The client moves there if it can reach those nodes, and moves back if they all fail.

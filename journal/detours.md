@@ -129,3 +129,34 @@ is dropped while a single relay works, and the test holds.
   The count is of the route that a flow relies on. While that is silent its packets do take other paths, which `braid routes` shows.
 - Asking every standby after 1.5 s without a frame had been put off to 2.5 s, for fear of the storm, which made a stall of both
   racers a second longer. Now one standby is asked after 1.5 s and the rest after 2.5 s, and the test has its limit of 1,200 ms again.
+
+## Paths, as built
+
+A path is a way there and a way back, each direct or through one or two relays. So a cut in one direction moves only
+that direction. Only acknowledged packets prove a path, and only packets as large as those it has lost, which catches an MTU black hole.
+
+| State | Entered when | Then |
+| --- | --- | --- |
+| Untried | A relay is nominated | It is probed. |
+| Up | A packet is acknowledged | It carries traffic, or stands by. |
+| Suspect | A packet is unanswered for about a round trip, or a beat or cursor for 1.2 s more | Standbys take over, and the flow tries relays in other regions. Inside a site it tries the third node. |
+| Down | Three silences come in a row | The flow changes its route, if the peer answers on another path. |
+
+An answer that comes after its timeout shows a busy peer, not a cut, so timeouts to that peer grow, and detours inside a region are dropped.
+When no single relay works, the flow tries random routes through two.
+
+Route changes are damped. A flow returns to the direct path once that has been steady for 8 s, doubling to 128 s with each relapse. It leaves a working
+path only for one that stays a third faster. After four changes in a minute it keeps even a silent route, and other paths stand in for it.
+
+## Relays, as built
+
+Each node visits its share of the other sites, one every 3 s, to measure the delay for the placer and to swap *route reports*. A report gives the node's spare
+capacity, and the state of its way to each region, so neither its size nor the rate grows with the cluster. Reports only nominate relays. Flows draw them at
+random, weighted by shortness and spare capacity, so that a cut doesn't send them all to the same one. A light flow with small frames draws among the quickest.
+Bulk is split over all detours of similar length.
+
+A relay offers half of its spare CPU, which is 40 MB/s when it is idle and at least 0.4 MB/s. `relay_mbit` in the cluster file sets a lower
+limit, for machines whose traffic is metered. Its links need no setting, since senders see their queues as those of any bottleneck.
+
+When senders want more than that, the relay tells each its max-min fair share. A sender keeps the path, holds its bulk to that share, and adds another relay.
+When all relays together are too few, small frames and the frames of protected queries still pass, and the other queries fall behind together.

@@ -102,3 +102,21 @@ The doubling did not recur at 79992af, so its cause is not known. That run still
 
 The twin's 82 MiB was probably measured while it made its snapshot, and nothing has changed there, so **the scenario can
 still fail** when a measurement falls in that half second.
+
+## What a placed replica holds
+
+A replica gives window W only when it has every input that it needs for W and all the history that W depends on. No timeout closes a
+window. It keeps computing while its consumers are stalled, and writes each frame to its *spool*, a file in `replica/`.
+
+| It holds | Bound |
+| --- | --- |
+| Input ahead of the current window, on time | 2 to 5 windows |
+| The same, while another input is missing | 2 to 64 windows, within 4 MiB for the node |
+| The same, while catching up | 2 to 64 windows, within 48 MiB for the node, and 4 MiB if nobody waits for it |
+| The same, while its snapshot travels | 24 MiB, or as much as the snapshot weighs |
+| Output in memory | The newest 3 frames |
+| Output on disk | About 128 MiB or two hours |
+
+Input is allowed by the size of earlier windows. If frames outgrow that, a replica takes the allowance back once it holds 36 MiB at most.
+
+Replicas send each other nothing while they are on time.

@@ -176,3 +176,11 @@ on paper that the only copy of a seal could then be lost while the votes behind 
   and failed; it now takes 3 s.
 - `storage` had a second record log, which served only `AtomicFile`. It is gone, and that file's bytes are unchanged.
 - A member with a full disk kept pulling batches that it could not store.
+
+## How a seal is decided in 0.5
+
+| Case | How the seal is decided | Syncs in a row |
+| --- | --- | --- |
+| All three close with the same batches | At once: no other union exists. Not in a window that gives up on a source, nor in a member's first 12 s. | 1 |
+| Any two have closed, and the third is late or differs | One round of Paxos. Closing doubles as a promise to the first of the members that have judged the window, so a slow or dead one is passed over. It votes, and then one other does. | 3 |
+| That member fails meanwhile | The next one proposes, after 15 ms and two syncs and round trips | 5 |

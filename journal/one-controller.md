@@ -109,3 +109,47 @@ then also split the trios, and the sites waited for sources.
 - The overlay is larger than before, by about a tenth. The estimates for bursts and trains, the allowance and a relay's share are four things that set a rate, though behind one pacer.
 - Links that all narrow at once still make a window or two late. Small frames are lost in the first burst, and a timeout with both queues allowed for takes most of a second.
 - One random network in 32 has a large frame of 5.8 s, where the old code's worst there was 2.7 s. We have not found why.
+
+## The rules, as built
+
+A node keeps one rate estimate for each *bottleneck*: the way straight to a region, or the way there through one relay. All its flows
+that go that way pool their feedback and share that rate. The signal is one-way queueing delay, which each acknowledgement reports,
+less any time that the receiver's process was stalled. Loss counts as congestion only beside a queue.
+
+One pacer serves them, in this order:
+
+| Lane | Holds | Sent |
+| --- | --- | --- |
+| Urgent | Control, small messages and small frames | At once |
+| Bulk | Large messages, then large frames: protected queries first, then the oldest window | At the burst rate. On a link with a queue, it first lets small frames pass, for up to 200 ms. |
+| Spare | The rest of a frame with which another sender is late | As bulk while the link has room, and otherwise as catch-up |
+| Catch-up | Snapshots, and frames that the receiver's twin has passed | On detours, or in the time that the others leave |
+
+A burst is over before its first acknowledgement returns, so a congestion window can't shape it. Each burst learns from the one before.
+If all senders spread theirs over 300 ms, and the link needs 500 ms for them, the last packets wait 200 ms. Every sender sees that, and adds it to
+its spread, less the 20 to 45 ms of queue that it aims at. The rate is what waits, divided by the spread. So nodes that know nothing of each other
+settle within a second or two, each with a share in proportion to its demand. On a wide link the spread is zero.
+A packet that would still be in the queue when the next second's small frames are ready waits at its sender until they have passed.
+
+A node that sends only small frames meets no queue, yet it may have to take over a neighbour's bulk at any moment. So a node that finds a link full tells the others at its site, every 3 s.
+For a minute after such news, a first burst is spread over the whole second.
+
+| State of a bottleneck | Sign | What changes |
+| --- | --- | --- |
+| Clear | | |
+| Queueing | 100 ms of queue | Nothing is sent for safety's sake: no repair symbols, no doubles, and no copies on detours that are full too. Timeouts allow for the queue. |
+| Overflowing | That, and loss | A silence is no longer taken for a cut while the link delivers anything, because a detour would load two more links. |
+
+In every state, a path whose peer has stopped answering has at most four packets of bulk under way. So a frozen receiver doesn't keep a link full.
+
+A state ends 4 s after its last sign. If a link needs more than a second for a second's traffic, or goes on dropping packets however they are spread, bulk also takes detours that have room, until 6 s after its last queue.
+
+Nothing is paced inside a site. Inside a region, or between machines that stall, delay counts as a queue only after packets have been lost in one.
+
+## Lesser limits
+
+- In 32 simulated networks with random caps, loss and a cut, the slowest large frame took 2.8 s.
+- Small frames are never paced. If they alone overflow a link's queue, they pay a timeout or take their detour.
+- A queue that holds under about 30 ms overflows unseen. That passes for random loss, and draws repair symbols.
+- Repair symbols go on for about a minute after random loss has ended.
+- Catch-up between regions starts at 8 kB a second, and takes about 5 s to reach 1 MB a second.

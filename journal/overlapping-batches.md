@@ -92,3 +92,20 @@ any one of its eight rules. It leaves the Paxos round to the model of sealing, a
 
 On real nodes, 804 pairs raced to two members through four rounds of kills, each with a wiped disk and two of them of the whole trio. Every pair got one 200 and one 409, and each member exported
 exactly the winners. Earlier, 100 pairs with the same rows in opposite orders got two 200s each, and counted once.
+
+## The rules since receipts take one round
+
+Of two different batches of one source that overlap, at most one is saved and counts. The other gets 409. The same rows in
+another order are the same batch, and get its receipt.
+
+A member refuses a batch that overlaps one that it holds, and *claims* a batch that comes before all its rivals in its log. A receipt needs
+one of two proofs that no rival can win. Most one-offs have no rivals, and need neither.
+
+| Proof | When |
+| --- | --- |
+| All three members claim the batch | Normally |
+| Two members have written an *endorsement*: a record that two have held it with no rival. A vote for a seal says the same of its batches. | The third is away, or 10 ms behind |
+
+If two batches reach different members at once, they meet when they are copied. A member that holds both confirms, endorses and
+votes for neither. Two members then settle it by one round of Paxos. They keep the batch that may have such a proof, or else the one with the
+lower digest. Only if each claims another batch, and both have restarted since, do they wait for the third.

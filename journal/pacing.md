@@ -14,7 +14,7 @@ destination was: its idea of load was the sum of the replicas' weights, which le
 
 | Rule | Why |
 | --- | --- |
-| Catch-ups take turns, and [the less needed, the fewer](../docs/operations.md#what-the-placer-does) | A lost twin can't wait, and a split can. |
+| Catch-ups take turns, and [the less needed, the fewer](../docs/internals/replicas.md#placement) | A lost twin can't wait, and a split can. |
 | A move that can be done without goes only to a node that stays under 65% busy, and a node sheds work only above 80% | The gap keeps a replica from coming back. With no room anywhere nothing moves, which is right: the cure is more nodes. |
 | A high load is no longer limping | It is a cost like any other, so a node sheds only as much as it must, and is not shunned for ten minutes. |
 | Memory is hot at a quarter of the node's own heap | The four splits were for 118 to 140 MiB of state, against a fixed 96 MB, on half-idle machines with 4 GiB. They were not needed at all. |

@@ -58,3 +58,10 @@ A notice also no longer waits for a tick, or lengthens it. With `benchmarks/arri
 - A piece that rots in the moment between its check and its decoding fails that export, or that stage's task.
 - A table's request gives up after 20 s. Its retry has other numbers in a few columns, so it should find most of its pieces, but that was not run.
 - A forwarded batch crosses to its trio again at each try.
+
+## The rules, as built
+
+A batch of over 256 KiB lies in the log as *pieces* of 64 KiB. A peer fetches those that it lacks, as fast as its disk and the link allow, while other batches pass. The request and its source's window wait meanwhile.
+Rows that the trio stamps, and a table's changes, may miss their window in that time. Their next try shares the pieces, and so takes no longer than a small batch.
+
+A large batch is whole in memory only to be parsed or decoded. Requests and exports take turns at that, and a query counts it against its memory.

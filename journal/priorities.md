@@ -93,3 +93,24 @@ read, which also bounds the memory.
 
 **Still open.** After the 197 were admitted and paused, three exports timed out: they queue in the background behind the catch-up of resumed queries. Letting only one such task for each core
 wait there made a replica's catch-up across an ocean two seconds slower in the virtual world, and was taken back.
+
+## The rules, as built
+
+A query is `low`, `normal` or `protected`. Those of the cluster file begin as protected, the rest as normal, and an admin changes that with
+`braid query priority`. When a node runs short, it **pauses** the least important work: the lowest priority, and within that the newest query,
+since the others did fit without it. A paused query loses nothing. It goes on from the window where it paused, and its consoles are told
+`paused_because` meanwhile. Each node decides for itself, so a twin that has room keeps the query on time.
+
+**Memory.** All queries on a node share half of its heap, and runners report what they hold as they grow. When the sum passes the limit, a stage drops
+its state and waits. The placer splits it over more nodes, unless the query is under ten minutes old and so never fitted. A stage that inherits a table doesn't count as new. If it can be split no further, it moves to a node with room.
+Otherwise the node tries it again when there is room, with a growing backoff.
+
+**CPU.** Protected queries get the cores first. Among the others, a stage that needs over 50 ms a window gives way to cheaper ones. It runs in the background while it is far behind, for its first window, and if it needs over half a second. If the machine is full
+and live work is slow all the same, the node pauses half of the unprotected work each second, and lets it back step by step when all is calm.
+
+**A protected query is never stopped for its size.** The engine's fixed limits don't bind it, and every other query
+gives way before it does. If it still doesn't fit, its stage is split, into more slices than the nodes can hold at once if need be. Those take turns,
+the one that is furthest behind first. Each turn replays the stage's history, so windows are very late until the load has passed.
+If a node runs out of memory all the same, it blames a query that calls a Java function, or one that was at work with over an eighth of the heap and isn't protected.
+
+Replays to consoles share a quarter of a node's loop, however many there are. Nothing that is live waits for them.

@@ -93,3 +93,10 @@ On nine real nodes sharing two busy cores, the checker found no wrong window whi
 
 When the ranking needs most of the aggregates and none is bulky, as in the lab's generated queries, the rewrite would save under half of the bytes and is not made. A threshold algorithm, in which regions send their
 own best first, would be sparse for any sum, but needs a third round.
+
+## When the planner chooses it
+
+A top N over groups that span regions, such as `worst_prefixes`, may be **ranked first**. The regions send only the aggregates that decide the ranking, learn the winners, and
+send the other columns for those alone. That takes a further round trip between regions, and a fraction of the bytes. The planner chooses it when the order is settled by the
+ranking's aggregates and the keys, and either the ranking counts only nulls (`lost`, with `HAVING lost > 0`) or it can do without a distinct count or a percentile.
+Where the most nulls win, as there, a region with at most 12,000 groups in a second sends them all at once. So only large inputs pay for the round trip.

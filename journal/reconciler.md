@@ -37,3 +37,37 @@ become one. It now goes straight to the number that the last half minute needed,
 A trio seat counted as 5% of a node whatever its load, and load mattered only above 80%. So a stage stayed beside ingest until the node was nearly full. Now a member's measured load, less
 its replicas', counts as crowding, in steps of 20% so that noise moves nothing. The first placement has no measurements and is the one that a short run keeps, so a site with several trios is taken
 to be 40% busy.
+
+## The rules in 0.5
+
+Each region or global stage has two replicas, on different sites unless only one is left, and a region's stay in it if it has two sites. The final stage has one at
+every console site and one at a neighbour, unless another console site is about as near. While such a site is down, the nearest site that has none runs its replica. With more than 16 console sites
+it has two in each region. Queries that share their stages keep their final replicas on the same nodes. Among those choices the placer seeks the least delay at the worst console, healthy and with one replica lost. The loss of a site that a query doesn't read must leave one final replica all its inputs. The placer keeps
+stages off nodes that are busy with ingest or have failed lately. Until delays have been measured, it goes by the sites' `location`.
+
+The placer compares the placement with what it should be, and closes the gap with **moves**. A move adds a replica, waits until that is level with those that serve and has given the
+same digest as a twin, and only then retires the old one.
+
+| Reason for a move | When |
+| --- | --- |
+| Repair | A node's neighbours have missed it for 4 s, or its whole site is silent. If a region or several sites are silent, that is taken for a cut, and the replicas there stay if their query reads one of those sites. |
+| Emptying | A node is drained, or has been slower than its twins for half a minute. Being over 80% busy is an excuse, unless nearly all nodes that are as busy keep up. |
+| Split | A slice would have no room for twice its load: it needs over 100 ms of CPU a window, a sixth of its node's heap, or 40% of a limit. Or an operator has asked for slices. Only that slice's keys move. |
+| Merge | Neighbouring slices have together had under 40% of that for five minutes. A stage keeps the slices that an operator has asked for. |
+| Gain | Another place is clearly and lastingly better, for its delay or because the present node is overloaded. Nothing may have broken or healed at either site for half a minute. |
+
+A replica that looks back has to fetch its history, which loads its node and those that feed it. So moves share one **budget**, and the less a move is needed,
+the fewer others it may run beside.
+
+| Need | At once | Goes to |
+| --- | --- | --- |
+| Results wait for it: no twin is left, or a stage has outgrown its nodes or can't keep up | All | The best node that is up |
+| It brings back a lost twin | Two on each new node | The same |
+| Any other split | One in each region, and one more for every 250 nodes | Only a node with room, unless an operator ordered it. A split for memory needs only heap. |
+| Any other | The same, counting every move in the region | Only a node with room, or one that is no busier than a limping node that it relieves |
+
+A node has room if it would stay under 65% busy, and the states on it under 30% of its heap. Old slices count until the new ones have taken over.
+
+A large cluster always has a fault somewhere, so a split goes on whatever else fails. It takes over once each new slice has one replica that has caught up,
+and is given up only if a slice loses both. A stage is not split for its work while its input is late, since more slices would load its producers further. Nor is a slice split again if its last split gained nothing, as when one key has most of the rows, until its load has doubled. A merge or a move for a gain is called off by a cut. When a third of the nodes stall, or a tenth fail together, they probably share a cause that moves would feed,
+so only repairs begin, in turns if any node stalls, and the splits that an operator has ordered, that results wait for or that are for memory.

@@ -100,3 +100,52 @@ Not by its clock. A replica whose clock was a day ahead would want windows a day
 there. It starts where a twin is, or else at the lowest window that live consumers want, or else where its spool ends, and
 with none of these it waits. Old wants go to a second, temporary run, so that rebuilding an hour for one console doesn't
 stop the live windows.
+
+## The rules in 0.5
+
+A run of a stage is a starting state, and then the frames since. A replica that is new, restarted or behind asks its twins where they are, and looks at which windows its
+consumers still want. It then starts from whichever state moves the fewest bytes:
+
+| State | Chosen when |
+| --- | --- |
+| The one that it has | It is only a little behind, or a consumer wants the next window |
+| A *snapshot* of a running replica's | The state weighs less than the input that would rebuild it, or the stage is being split or merged |
+| Its own checkpoint, or a baseline | The history is unbounded, and no twin is a shorter way |
+| The empty state, as far back as the stage's history | The history is short, or nobody can give a snapshot |
+
+A twin that lacks input can give no snapshot. A restarted replica then waits up to 30 s for it, since a replay would end at the same gap and slow the trios meanwhile.
+Any replica waits as long if its own node is full and its twin is late.
+
+A slice is a range of the hash of the stage's keys, its *key range*. A new slice asks each serving slice that overlaps it for their common keys, all as of one
+window. So a split or a merge replays nothing at the trios. The replica that gives a snapshot only copies its keys between two windows. It encodes
+the state on another thread, at a lower priority than its live work.
+
+From the moment that it asks for a snapshot, a replica takes in its input as live traffic, in step with the donors, and holds it. So when the state has come, the
+windows since are already there, and it needs only CPU to reach the front. An input that falls six windows behind the donors goes on as catch-up.
+
+Recovery is urgent only if a console is waiting for it. While a twin is ahead, it travels as catch-up traffic and at a lower
+priority, at the replica and at the trios that feed it. Snapshots and tables that have not come after 3 s travel as live traffic.
+
+A narrow link may leave too little room for a backlog. If a replica's backlog would take longer than its stage's history, judged over 10 s, the replica *starts over*. It drops its state,
+reads only live input, and is right again one history later: a minute for `anomalies`. That takes no more bytes than it did when it was on time. It is shown as `behind` meanwhile, and
+replays at once if consumers come to need it. A backlog of up to six windows comes as live traffic instead.
+
+Only a stage with a history of up to two minutes and no tables starts over, and over a narrow link such a stage gets no snapshot. A longer history's snapshot can delay other large frames there.
+
+A consumer can ask for any old window. It comes from a spool if a replica has it. A replica takes it from its twin for a consumer that can't read that twin. If none has, a replica computes it
+again beside its live work, and asks upstream in the same way, down to the ingest logs. So every replica can lose its
+disk, or the whole cluster its power, without a gap.
+
+## Lesser limits
+
+- A site's own rows reach its consoles by way of another site. That is hidden behind the farthest site's rows, unless the
+  round trip to the nearest site is longer still. A final replica then depends on one node for those rows. The placer sees to it that no node is
+  needed by all of a query's final replicas, even at a cost in delay. After a repair, that can take a second move. If such a query has only two sites to run at, as when one of three is drained,
+  a crash can hold its windows until a repair, which may use a drained node.
+- A planned change ends a version in the future, and doesn't wait for console nodes that are down. It then needs two members of one
+  of the query's trios, which keep those nodes from passing the end.
+- A query that is dropped while nodes are in doubt ends at the present.
+- A dropped query that still waits for a suspended site ends at the last window that it gave.
+- No node's heap grows with a replica's lag. When a node wakes after minutes, those of its site mates and its twin grow by up to
+  a third for some seconds (`scenarios/memory.yaml`).
+- Queries and their snapshots may take two thirds of the heap together. If a snapshot has no room, the new replica replays its history. The snapshots and checkpoints of a table with a baseline may go beyond that.

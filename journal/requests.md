@@ -112,3 +112,13 @@ To repeat it, run `benchmarks/node-cost/restart.yaml` with no `steps`, that coun
 It printed thousands of stack traces, and 9,223,372,036,854,775,807 rows per CPU-second. We first suspected its shutdown, and could not reproduce it so. Both had one cause. With slow receipts, the probes opened connections until the
 process had no descriptor left. Each further attempt logged a trace, and the meter, which could no longer read `/proc`, counted no CPU. `ulimit -n 2000` gave 2.7 million lines. The probes now share half of the descriptors, and a step
 that did not hold gets no figure.
+
+## Limits that a client seldom meets
+
+| What | Limit | Beyond it |
+| --- | --- | --- |
+| Batches that await an answer and take more room than their bodies | 8 MiB more, and one batch beyond that | 429 for large bodies |
+| Unread replies of over 4 KiB | As much again as the bodies | 503 |
+| Unread windows of over 16 KiB | A sixteenth of the heap. Consoles share one copy of each. | History of such queries waits, and consoles that take nothing for 3 s are reset. At twice the limit, so are those with the oldest copy. |
+| Reads of over 256 KiB of windows from disk | One at a time on a node | The others wait, each until its console can take more. A read that takes over 1 s holds up no other. |
+| Large batches waiting for the disk | 24 MiB | 429 |

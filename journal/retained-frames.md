@@ -51,3 +51,17 @@ comparison: only 0.2 had its ahead-of-time cache, and the machine was quieter. W
 | And with an outgrown stage split 3 s sooner (06b48320) | 16.2 s | 81% |
 
 Every answer was right. With 224 MB heaps only about eight large frames fit, so most of the history is computed again, and retention gains nothing here.
+
+## Site stages, as built
+
+A site stage has no state and is not placed. A member of the trio computes a window from its sealed log when a consumer
+wants it. All consumers ask the same two members, and stages take turns at which member rests. The third stands in when
+one of the two is silent or behind. It compiles the stage and computes one window in advance, so that it starts warm.
+A member reads each window once for all the stages that want it. However far they fall behind the seals, it holds the batches of
+a few windows only.
+
+A stage whose scan takes over 100 ms divides each window's batches among the node's cores, and merges what they give. Its frames are the same for any number of cores.
+
+A member keeps as many of a stage's frames in memory as the next stage has history, if that is five minutes or less. A replica that has nobody to copy its state from replays
+those, which costs the trio no second pass over its rows. Retained frames take an eighth of the heap at most. What isn't
+retained, as after a restart, is computed from the log, which `braid_site_windows_replayed_total` counts.

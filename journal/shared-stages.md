@@ -84,3 +84,36 @@ on size, to save a scan of 15 ns each. So different keys share only if they are 
 `SharedPlanTest` compares every section with the unshared frame, whole and in three slices, with staggered first windows, and a third of the queries with DuckDB.
 A longer search of 108 sets of six and 1,080 other random queries found nothing. The simulator's clusters have two families from the start, and its operator makes more.
 Of 290 seeds, none failed on results; three failed on a late source at ingest.
+
+## Jobs, as built
+
+A family of queries runs as one job, which is placed, repaired, split and paused like any query, and has a name such as
+`shared-12` in logs and warnings. Each member keeps only its final stage. The job's last frames have a section for each member, with the bytes that the
+member's own stage would send, and its nodes offer that section as the member's stream. So members can switch to another job at any moment, and need not
+agree on when. A job goes on past the end of a member, but gives those frames only to nodes that know of that end.
+If a job fails, its members get stages of their own again, and are late while those start and replay their history.
+
+## What a family shares
+
+Queries share their work without being asked to. Those that read the same sites, group by the same keys, have the same stages and have the
+same priority are a *family*. Keys that take few values at a site, such as `source`, `site`, `region`, an address's family or a boolean, all count as the same.
+A cluster runs each family as one *shared job*. Only the final stages stay each query's own.
+
+| These queries of a family | Share |
+| --- | --- |
+| All | One scan of the rows, the conditions that they all have, and one frame from each site and region |
+| With the same keys and `WHERE` | One table of keys, one key column on the wire, and every sum, count or extreme that they have in common |
+| With the same keys and any `WHERE`, if the keys take few values | The same |
+| With the same window, if they were created together | The past seconds that it keeps |
+
+So a view with the common filter, and `FILTER (WHERE …)` for what differs, shares the most. Queries with assorted keys and filters save very little,
+and different families each scan the rows again. A query that uses `LATEST`, `LAG`, `SESSION`, `ASOF JOIN` or a Java function runs alone.
+
+Sharing never changes a result. A new query first runs alone. Once it keeps up, a new job for its whole family starts beside the old one, and takes
+over when it is on time, which takes as long as the family's longest window. The same happens after a query is dropped or replaced.
+Queries from one script share from their first window.
+
+The members of a job do wait for each other's work in each window, and are paused or split together. If the job passes a limit that no split
+cures, its members go back to stages of their own, and only the one at fault stops. To keep a query apart from the others, give it another priority.
+
+`bin/braid query explain` names the queries that one shares with, and the tables, columns and windows that it adds to their work.

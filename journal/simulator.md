@@ -255,7 +255,7 @@ The other three were the simulator's own:
 | Seed | What | Now |
 | --- | --- | --- |
 | 10034 | A probe died at a site that had yet to begin, and the run ended. A site whose only source is missing rightly waits for minutes. | Probes die only once their trio has begun |
-| 500022 | One storm wiped both replicas of a checkpointed table whose input had expired, which [loses it](../docs/internals/replicas.md#checkpointed-tables) | A storm harms at most one of those disks |
+| 500022 | One storm wiped both replicas of a checkpointed table whose input had expired, which [loses it](../docs/internals/replicas.md#baselines) | A storm harms at most one of those disks |
 | 700472 | A deaf member held a dead probe's request for 930 ms. That stops its idle time, so `failover_grace` ended 257 ms later than the check allowed. | That wait is timed from the receipt |
 
 ## 19,126 small seeds of 2f30eb7

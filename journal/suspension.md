@@ -153,3 +153,28 @@ would be stalled anyway. Beside a mate of an older release a node doesn't wait, 
 A node that fails in the first 5 or 6 s of the stall, before its ceilings have come down, still holds the suspension up. So do two mates that both restart.
 
 The new tests also met a 503. A request that came just as a catalog member was replaced, with another one dead, waited 4 s for a placer that needs up to 6. It now waits 8.
+
+## The proof, as built
+
+Here the cut lies in the past, and the site's own consoles can't be asked. Three rules keep them from having seen a window that the
+rest will never get.
+
+- **No site finishes a window alone.** A final replica reads only replicas at other sites. If the final stage reads site stages
+  directly, console nodes read only final replicas at other sites. So whatever a site has shown, nodes outside it can give too.
+  The rule is off for a query that reads fewer than two other sites.
+- **Only a node that has run since before the window speaks for it.** One that is silent, or has restarted, is *in doubt*,
+  unless it fell silent over a minute before the window, or its site mates vouch for it.
+- **A node's mates know how far it can have come.** It pledges to them a ceiling for each stage that it passes on, and goes higher only once
+  one of them has noted a new pledge. Ceilings stay five windows ahead, so flowing windows never wait. After 5 s of a stall they come down to
+  what the node has given. From then on it may die or lose its disk, and its mates vouch for it if all of them keep running.
+
+Each query is judged by itself, and so is one that leaves a site out by its own option.
+
+| Nodes in doubt | The query |
+| --- | --- |
+| None of them is at a console site | Goes ahead |
+| All are at one site, and the query reads two others or more | Goes ahead |
+| Any other case, such as a whole region with consoles, or a console node elsewhere that fails in the first 6 s of the stall, or along with a mate | Waits, unless an operator forces it |
+
+Pledges apply at a site that the query reads, with two other members of a trio on the spot, if the query reads two more sites. There a node whose
+mates are all down passes on nothing new. Mates vouch for an hour after a restart.

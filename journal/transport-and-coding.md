@@ -69,3 +69,24 @@ only its query.
 A link was at first kept for two minutes and a key until a cache filled. Since every node visits other sites in turn,
 1,000 idle nodes then overran a 2 GiB heap. Links now go after 30 s of silence, and keys every 20 s. An idle node sends
 178 bytes a second among 120 nodes and 259 among 1,000; the difference is a handshake per visit.
+
+## Frames, as built
+
+A receiver subscribes to the two best replicas upstream, and tells them its cursor, which is all the state that removing
+duplicates needs. It asks further replicas when one of the two is unreachable or three windows behind, or when nothing has come for 1.5 s.
+
+| Frame | What each sender sends |
+| --- | --- |
+| Small | All of it, at once. Between regions one copy also takes a detour, so a cut costs no timeout. A node that sees random loss sends each twice. |
+| Large, from the receiver's region | All of it, the two starting from opposite ends. |
+| Large, from another region | Half, or only its digest if a sender in the receiver's region has it. If the other is late, the rest follows as a *spare*. |
+
+On a path that loses packets at random, senders add Reed-Solomon repair symbols, and any sufficient mix rebuilds the frame.
+Both senders always send the frame's digest. If two differ, the query stops.
+
+A node holds about 32 MiB of frames for all its subscribers. Beyond that, each gets only its next two windows, however many it allows.
+Stored windows that console nodes give each other are bounded likewise, and a question that finds no room is asked again.
+
+Streams between the same two nodes share packets. After four in quick succession, one that isn't full waits up to 8 ms for more. One packet
+back acknowledges a window's small frames and moves their cursors, and the next window's frames acknowledge that.
+The beats that a site's nodes send each other every second likewise acknowledge each other.
