@@ -1,7 +1,7 @@
 # An audit of what 0.5 changed
 
 An independent tester (a model), which wrote none of the code, checked the changes since 0.4 on real processes, on one busy machine. The scripts, reports and
-[leads](../checks/regressions/arrivals/leads.md) are in `checks/regressions/arrivals`.
+[leads](../checks/leads/arrivals.md) are in `checks/regressions/arrivals`.
 
 `record.py` runs probes of five habits (one of them on shared WebSockets), backlogs, hedged copies, rival batches, one-offs and table writers. Its nodes have file systems of their own, which lose
 what was not synced. It keeps every answer and window, and checks them with a model that shares no code with Braid. The load is light: about 100 batches a second at each site.
@@ -88,7 +88,7 @@ The tester's own mistakes, each mended before its seed was run again:
 | A damaged file is fetched again | A bit flipped while the node runs | Broken: `damaged-parquet-is-believed` is fixed, and `rot-in-older-parquet-is-believed` is open |
 | A trio may send 256 MiB | `large-part.py`: 30 MB over a round trip of 80 ms | 23 to 33 s, and 16 to 21 s once chunks were fetched side by side. At that rate the time limit comes first. |
 | New SQL is right or refused | 26 queries at the edges, by `braid run` | Broken, and fixed: a `LAG` in the order of a grouped `DATE_TRUNC` was always null |
-| A Kafka record's rows count once, and reach typed tables once | `answers/topic-to-tables.py`: 433,170 rows, aborted transactions, and 24 kills or pauses of agent, sink, broker, database and nodes | Held |
+| A Kafka record's rows count once, and reach typed tables once | `outputs/topic-to-tables.py`: 433,170 rows, aborted transactions, and 24 kills or pauses of agent, sink, broker, database and nodes | Held |
 
 ## Not run
 

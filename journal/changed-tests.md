@@ -202,3 +202,13 @@ The check of tables first demanded two copies at once. Default seed 93 failed th
 Of 455 small seeds from 29000000, one then failed, and it was [a bug](bugs/source-dropped-without-a-word.md). No other check failed, and no naive source needed its excuse.
 With that fixed, the 320 seeds of CI ran once, some commits before these checks were merged. None failed another of these checks; seed 233 failed an older one, as `invented-window`.
 The scenarios and the other tests of the table above are as they were.
+
+## One rig
+
+The scripts on real nodes had 24 copies of a rig, in seven dialects. They now share `checks/rig`, and are grouped by promise. A program rewrote their calls from the syntax tree, so that each kept its sites, regions, heap,
+compiler and timeout for a call. No threshold or verdict was edited. These things did change:
+
+- `eventually` waits 60 s by default, where two dialects waited 90 and 120, and `request` 5 s, where two waited 6 and 10. A cluster gets 240 s to form.
+- Five scripts had a probe that sent every 200 ms and waited 2 s for a node. They use the common one, with 250 ms and 3 s.
+- `windows` reconnects where one dialect gave "unclear". Commands lose their heap limit of 256 MiB.
+- `restore-reorders-old-query` upgrades by a full stop. Two campaigns and one trial script for mixed releases are gone, as are such modes of seven others, since 0.5 refuses those clusters.

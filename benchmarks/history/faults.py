@@ -2,7 +2,6 @@
 """Six nodes whose logs keep a minute, under kills, power cuts, lost disks and a full one. Every answer about raw rows is held against the
 receipts, and every answer about results against a console's record. Needs root. Arguments: seconds of faults, and a seed."""
 import collections, glob, os, sys
-sys.path.insert(0, os.path.dirname(os.path.abspath(__file__)) + "/../../checks/regressions/arrivals")
 from rig import *
 
 own_network()
@@ -91,17 +90,17 @@ def scenario(c):
         faults[fault](node)
         time.sleep(dice.choice([0, 0, 5, 25]))
         c.start(node)
-        need(c.ready([node]), node + " did not come back")
+        need(c.ready(node), node + " did not come back")
         mate = next(n for n in c.at[node[:3]] if n != node)
         need(eventually(lambda: c.braid("ok-to-stop", mate).returncode == 0, 200), node + " did not settle")
     whole = all(eventually(lambda: ask(c, node) == (200, 200), 60) for node in c.nodes)
     say(dict(outcomes))
     first = c.seen[STEADY, "q"][0]["window"]
     need(c.call(STEADY, f"/v1/streams/measurements/batches?from={first}&to={first}")[0] == 410, "the logs have not begun to expire")
-    raise Verdict(int(bool(wrong) or not whole), f"{len(wrong)} wrong answers {wrong[:2]}; every node answers in the end: {whole}")
+    verdict(int(bool(wrong) or not whole), f"{len(wrong)} wrong answers {wrong[:2]}; every node answers in the end: {whole}")
 
 
-cluster = Cluster({"ams": 3, "nyc": 3}, """ALTER STREAM measurements SET (retention = '1 h');
-    CREATE QUERY q WITH (retention = '1 h') AS SELECT site, COUNT(*) AS n FROM measurements GROUP BY site ORDER BY site;""", retention="60s")
+cluster = Cluster({"ams": 3, "nyc": 3}, LANTERNET + """ALTER STREAM measurements SET (retention = '1 h');
+    CREATE QUERY q WITH (retention = '1 h') AS SELECT site, COUNT(*) AS n FROM measurements GROUP BY site ORDER BY site;""", places=PLACES, retention="60s")
 cluster.real_disks()
 cluster.run(scenario)

@@ -3,7 +3,6 @@
 them. One node is paused, and another comes back on an empty disk. No node may die, and each acknowledged batch must count once, or be late.
 Run it from a checkout's root. JAVA adds options for the nodes."""
 import collections, os, sys
-sys.path.insert(0, os.path.dirname(os.path.abspath(__file__)) + "/../regressions/arrivals")
 from rig import *
 
 own_network()
@@ -53,14 +52,15 @@ def scenario(c):
     died += [node for node in c.nodes if c.processes[node].poll() is not None]
     say(dict(refusals))
     if died:
-        raise Verdict(1, f"{sorted(set(died))} died, after {len(receipts)} receipts")
+        verdict(1, f"{sorted(set(died))} died, after {len(receipts)} receipts")
     c.flowing(60)
     windows = c.seen["ams-1", "counts"]
     counted = [(row["source"], row["n"]) for window in windows for row in window["rows"] if row["source"] in receipts]
     expected = [(source, ROWS) for source, receipt in receipts.items() if not receipt["late_windows"]]
-    raise Verdict(int(sorted(counted) != sorted(expected)),
+    verdict(int(sorted(counted) != sorted(expected)),
                   f"{len(receipts)} receipts, {len(expected)} on time, {len(counted)} counted; {exports.count(200)} of {len(exports)} exports")
 
 
-Cluster.java = "-Xmx384m -XX:ActiveProcessorCount=2 " + os.environ.get("JAVA", "")
-Cluster({"ams": (3, {"streams": ["wide"]})}, SQL).run(scenario)
+cluster = Cluster({"ams": {"nodes": 3, "streams": ["wide"]}}, LANTERNET + SQL)
+cluster.java = "-Xmx384m -XX:ActiveProcessorCount=2 " + os.environ.get("JAVA", "")
+cluster.run(scenario)

@@ -2,7 +2,6 @@
 """Runs queries.py on six real nodes through kills, an empty disk, replacements and splits. Every window of two consoles, and of
 `braid run` over the same batches, must equal DuckDB's. Run it from a checkout's root, with the package duckdb."""
 import os, sys
-sys.path.append(os.path.join(os.path.dirname(__file__), "../regressions/arrivals"))
 import duckdb
 from queries import *
 from rig import *
@@ -31,7 +30,7 @@ def restart(c, nodes, empty=False):
     time.sleep(4)
     for node in nodes:
         c.start(node)
-    need(c.ready(nodes), f"{nodes} are not back")
+    need(c.ready(*nodes), f"{nodes} are not back")
     time.sleep(8)
 
 
@@ -88,11 +87,11 @@ def scenario(c):
     for (reader, name), events in seen.items():
         numbers = [event["window"] for event in need(events, f"{reader} has no {name}")]
         if mistakes := wrong(events, expected(duck, name)):
-            raise Verdict(1, f"{reader} has {len(mistakes)} wrong windows of {name}: {mistakes[0]}")
+            verdict(1, f"{reader} has {len(mistakes)} wrong windows of {name}: {mistakes[0]}")
         if numbers != list(range(numbers[0], numbers[-1] + 1)):
-            raise Verdict(1, f"{reader} has a gap in {name}")
+            verdict(1, f"{reader} has a gap in {name}")
     need(not any(reply["late_windows"] for *_, reply in c.receipts[12:]), "a batch was late")
-    raise Verdict(0, f"{sum(map(len, seen.values()))} windows equal DuckDB's")
+    verdict(0, f"{sum(map(len, seen.values()))} windows equal DuckDB's")
 
 
-Cluster({"ams": 3, "nyc": 3}, SCRIPT).run(scenario)
+Cluster({"ams": 3, "nyc": 3}, LANTERNET + SCRIPT, places=PLACES).run(scenario)

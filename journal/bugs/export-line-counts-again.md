@@ -10,4 +10,4 @@ From reading, a relayed source's line fares the same, since what is stored is th
 and no digest leads from a relayed part to its relay's batch. Refusing every line with `one_off` would break copying an export to another cluster.
 The line could carry its timing, which would settle the stamped case and not the relayed one.
 
-**Test.** `checks/regressions/disks/export-line-counts-again.py` is expected to fail. Its control passes.
+**Test.** `checks/regressions/saving/export-line-counts-again.py` is expected to fail. Its control passes.

@@ -14,4 +14,4 @@ That is case (b). In case (a) the probe is alive, and its batch lies in a frozen
 was then on time, and a live probe that took all of its declared time got three late windows (`DeclaredFailoverTest.aSourceThatTakesAllOfItsFailoverTimeIsNeverLate`), so we undid that. The site can do nothing. The client could
 declare less, but [then it uploads every batch twice](../busy-site.md#a-longer-failover-time) just when the site is slowest. We didn't try a time between the two.
 
-**Tests.** `checks/regressions/history/known-k7-silent-probe.py`, and `OpenBugsTest.aProbeOfASlowSiteThatDiesWithANodeMakesNoWindowLate` in `ingest`. Both are expected to fail.
+**Tests.** `checks/regressions/late-rows/known-k7-silent-probe.py`, and `OpenBugsTest.aProbeOfASlowSiteThatDiesWithANodeMakesNoWindowLate` in `ingest`. Both are expected to fail.

@@ -10,6 +10,6 @@ Its journal named that as a cost, but a wrong answer is worse than the wait that
 
 **Tests.** `RetiredSiteTest.aSiteThatIsOnlyCutOffKeepsItsFeedBesideANewSite`, which failed before. `itsRegionsFeedKeepsANewSiteShutUntilItsConsolesAreGivenUp` replaces a test that demanded the unsafe opening.
 
-**Cost.** An operator who switched a console site off without first setting `consoles: false` needs one more command before a new site in its region opens. The script `ledger/retired-region-keeps-new-site-shut` shows that wait again.
+**Cost.** An operator who switched a console site off without first setting `consoles: false` needs one more command before a new site in its region opens. The script `sites/retired-region-keeps-new-site-shut` shows that wait again.
 
 **Rerun.** The tester's script passed once on real processes. The new site stayed shut during the cut.

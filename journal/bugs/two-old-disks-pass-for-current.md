@@ -14,7 +14,7 @@ My first version took every old disk for unfilled. A volume that had failed to m
 
 **Tests.** `LostDisksTest.disksFromBeforeTheThirdLeftNeverPassForAnEmptySecond` and `anOldSecondDiskLeavesTheDoubt`.
 
-On real processes, `checks/regressions/disks/two-old-disks.py` passed once, in a cluster that was upgraded from 0.3, with one node going back to 0.3 on the way.
+On real processes, `checks/regressions/saving/two-old-disks.py` passed once, in a cluster that was upgraded from 0.3, with one node going back to 0.3 on the way.
 
 **Cost.** A small message and a record every 10 s, once all nodes are upgraded. Restoring two members' snapshots now needs an operator even if the third was current, as two empty disks do.
 

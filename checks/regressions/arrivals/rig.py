@@ -1,1 +1,0 @@
-../saving/rig.py
