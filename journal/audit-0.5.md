@@ -1,7 +1,7 @@
 # An audit of what 0.5 changed
 
 An independent tester (a model), which wrote none of the code, checked the changes since 0.4 on real processes, on one busy machine. The scripts, reports and
-[leads](../checks/leads/arrivals.md) are in `checks/regressions/arrivals`.
+[leads](../checks/leads/arrivals.md) are in `checks/`.
 
 `record.py` runs probes of five habits (one of them on shared WebSockets), backlogs, hedged copies, rival batches, one-offs and table writers. Its nodes have file systems of their own, which lose
 what was not synced. It keeps every answer and window, and checks them with a model that shares no code with Braid. The load is light: about 100 batches a second at each site.

@@ -71,3 +71,14 @@ The figures are the growth of one member's log, less the zeros at its end, in by
 | --- | --- | --- |
 | IPv4 | 14.9 | 9.3 |
 | A quarter IPv6 | 17.7 | 12.3 |
+
+## Files as people save them, in 0.5
+
+We rewrote a cluster file, a secret, a script, and rows in JSON and CSV in 156 ways, each one step from the clean file. None was misread in silence. Two kinds had a poor refusal.
+A `NaN` or a comment in a JSON file got the parser's advice about a Java option, which had been mended only for requests; one class now words all such errors.
+A no-break space in the cluster file got "expected a mapping", and now reads as a space.
+
+## A shorter manual
+
+The manual had grown to 48,000 words, and operators had to read the pages on internals for priorities, stops and warnings. Those moved to their own pages. The internals kept each mechanism and its reason, and
+gained a worked example. Their tuned constants and rare branches went to the entries here that chose them, under headings such as "The rules, as built". The glossary kept only the terms that a user meets.

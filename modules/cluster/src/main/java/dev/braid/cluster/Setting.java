@@ -16,10 +16,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A YAML value that knows where it stands, so that every complaint can name the line. Scalars stay text. */
 final class Setting {
+    /** Text that is copied from a web page has no-break spaces in its layout, which YAML would take for letters. */
+    private static final Pattern PASTED_SPACES = Pattern.compile("(?m)(?<=^|[:,-])[ \\u00A0]+");
+
     private final String file;
     private final int line;
     private final String name;
@@ -35,7 +39,10 @@ final class Setting {
 
     /** Uses the streaming parser alone, since an object mapper would add a third of a second to a node's start. */
     static Setting parse(Path file) throws IOException {
-        try (YAMLParser parser = new YAMLFactory().createParser(textOf(file))) {
+        String text = PASTED_SPACES
+                .matcher(textOf(file))
+                .replaceAll(spaces -> " ".repeat(spaces.group().length()));
+        try (YAMLParser parser = new YAMLFactory().createParser(text)) {
             if (parser.nextToken() == null)
                 throw new MalformedException(file + " is empty; `braid init` writes a cluster file");
             return parse(file.toString(), parser, "the file");

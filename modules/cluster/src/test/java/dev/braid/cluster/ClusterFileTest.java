@@ -53,6 +53,12 @@ class ClusterFileTest {
     }
 
     @Test
+    void noBreakSpacesFromAWebPageChangeNothing() throws IOException {
+        assertThat(read(GOOD.replace(' ', '\u00A0')).topology().sites())
+                .isEqualTo(read(GOOD).topology().sites());
+    }
+
+    @Test
     void readsEverySetting() throws IOException {
         ClusterFile file = read(GOOD);
         assertThat(file.keepWindows()).isEqualTo(7200);

@@ -195,8 +195,10 @@ public final class BatchParser {
             if (json.nextToken() != null)
                 throw new MalformedException("more follows the batch; send one in each request");
         } catch (IOException e) {
-            throw new MalformedException("not valid JSON: "
-                    + (e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.getMessage()));
+            throw new MalformedException(
+                    e instanceof JsonProcessingException syntax
+                            ? JsonSyntax.problem(syntax)
+                            : "not valid JSON: " + e.getMessage());
         }
         return header;
     }

@@ -55,7 +55,7 @@ public final class JsonRows {
             if (json.nextToken() != null) throw new MalformedException("something follows the rows");
             return rows;
         } catch (JsonProcessingException e) {
-            throw new MalformedException("the rows are not JSON: " + e.getOriginalMessage());
+            throw new MalformedException("the rows are " + JsonSyntax.problem(e));
         } catch (IOException e) {
             throw new MalformedException("the rows are not JSON in UTF-8");
         }

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.client.ExactJson;
+import dev.braid.frame.JsonSyntax;
 import dev.braid.wire.MalformedException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -58,7 +59,7 @@ public final class Records {
                 long line = lines != null
                         ? lines.firstLineOfRecord()
                         : e.getLocation() == null ? 1 : e.getLocation().getLineNr();
-                sink.bad(new MalformedException("line " + line + ": not valid JSON: " + e.getOriginalMessage()));
+                sink.bad(new MalformedException("line " + line + ": " + JsonSyntax.problem(e)));
                 if (lines == null) return;
                 lines.skipRecord(next -> next.startsWith("{") || next.startsWith("["));
             }
