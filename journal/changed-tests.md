@@ -212,3 +212,6 @@ compiler and timeout for a call. No threshold or verdict was edited. These thing
 - Five scripts had a probe that sent every 200 ms and waited 2 s for a node. They use the common one, with 250 ms and 3 s.
 - `windows` reconnects where one dialect gave "unclear". Commands lose their heap limit of 256 MiB.
 - `restore-reorders-old-query` upgrades by a full stop. Two campaigns and one trial script for mixed releases are gone, as are such modes of seven others, since 0.5 refuses those clusters.
+
+`FoundBugsTest` was divided by promise, with no body changed, into `BoundedWaitsTest`, `BlamelessSourcesTest` and `ClosingAcrossRestartsTest`. The five classes of open bugs are now `CatalogAfterPowerLossTest`,
+`CoincidingFaultsTest`, `StandInDeadlineTest`, `OnlySourceTest` and `LastResortsTest`.

@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Each test asserts the right behaviour, and is reported once it passes. */
-class OpenResultsBugsTest extends TableScenario {
+/** Results and logs after a forced override, or once a table has outgrown the heap. */
+class LastResortsTest extends TableScenario {
     @Test
     @ExpectedToFail("Only the lost site could give that window again, and the force is an order to go on without it")
     void consolesAgreeAfterAForcedSuspension() {

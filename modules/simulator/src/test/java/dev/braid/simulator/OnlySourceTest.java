@@ -10,8 +10,8 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Each test asserts the right behaviour, and is reported once it passes. */
-class OpenBugsTest extends TableScenario {
+/** A site's only source may die without holding up the others' results. */
+class OnlySourceTest extends TableScenario {
     @Test
     @ExpectedToFail("The site takes the silence for an outage of its own, and waits for outage_grace")
     void theDeathOfASitesOnlySourceDoesNotHoldUpAGlobalQueryForMinutes() {

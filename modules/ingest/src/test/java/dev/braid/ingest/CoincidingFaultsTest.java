@@ -13,8 +13,8 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Each test asserts the right behaviour, and is reported once it passes. */
-class OpenBugsTest {
+/** Receipts and deadlines, when two things go wrong at once. */
+class CoincidingFaultsTest {
     private final TestSite site = new TestSite(1).start().run(3000);
 
     @Test

@@ -9,8 +9,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Each test asserts the right behaviour, and is reported once it passes. */
-class OpenBugsTest {
+/** What the catalog can vouch for when all of some nodes have restarted. */
+class CatalogAfterPowerLossTest {
     @Test
     @ExpectedToFail("A member that has restarted can't tell its disk from an old one, and so waits for the third")
     void twoOfThreeMembersThatReturnAfterAPowerLossTakeChanges() {

@@ -7,8 +7,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Each test asserts the right behaviour, and is reported once it passes. */
-class OpenBugsTest {
+/** Windows stay on time when both replicas of a stage die. */
+class StandInDeadlineTest {
     private final Rig rig = new Rig(1);
 
     @Test

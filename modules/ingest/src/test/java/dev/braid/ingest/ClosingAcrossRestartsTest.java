@@ -1,0 +1,90 @@
+package dev.braid.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.frame.Batch;
+import dev.braid.wire.Windows;
+import dev.braid.world.Machine;
+import org.junit.jupiter.api.Test;
+
+/** What a trio has promised its sources outlives restarts and lost disks. */
+class ClosingAcrossRestartsTest {
+    private final TestSite site = new TestSite(1).start();
+
+    @Test
+    void aWindowClosedOnADiskThatIsThenLostStaysOpenForItsSources() {
+        site.addProbes(6, false);
+        site.run(3000).runToPhase(980).isolate(0);
+        site.machine(2).kill();
+        site.machine(0).kill();
+        site.run(200).machine(0).start();
+        site.heal();
+        site.run(600).machine(1).kill();
+        site.machine(1).disk().wipe();
+        site.run(1500).machine(2).start();
+        site.run(500).machine(1).start();
+        Promises.check(site.run(8000));
+    }
+
+    @Test
+    void aPeerThatIsStillEmptyBringsNobodyUpToDate() {
+        for (int seed = 0; seed < 20; seed++) {
+            var other = new TestSite(seed).start();
+            other.addProbes(6, false);
+            other.run(3000).isolate(0);
+            other.run(3000).machine(1).kill();
+            other.machine(1).disk().wipe();
+            other.run(1000).machine(2).kill();
+            other.run(1000).machine(2).start();
+            other.run(1000).machine(1).start();
+            other.run(1000 + 37 * seed).heal();
+            other.wires.cut(other.ids.get(2), other.ids.get(0));
+            other.run(2000).heal();
+            Promises.check(other.run(3000));
+        }
+    }
+
+    @Test
+    void aSourceThatIsAwaitedOnlyFromItsResendIsStillAwaitedAfterAPowerCut() {
+        site.addProbes(6, false);
+        site.run(3000).isolate(0);
+        Batch first = TestSite.batch("a", site.run(100).world.millis() - 250, site.world.millis(), false, 0);
+        site.save(0, first);
+        site.run(2000).heal();
+        var receipt = (SaveOutcome.Saved) site.run(1000).runToPhase(300).save(1, first);
+        site.world.machines().forEach(Machine::losePower);
+        site.world.machines().forEach(Machine::start);
+        Batch backlog = TestSite.batch("a", first.until(), site.run(3000).world.millis(), true, 9);
+        assertThat(SavingTest.late(site.save(1, backlog)))
+                .allMatch(window -> Windows.startMillis(window) < receipt.openFromMillis());
+    }
+
+    @Test
+    void aCloseThatOutlivesItsBatchesMakesNoSourceLate() {
+        for (int run = 0; run < 120; run++) {
+            var other = new TestSite(run).start();
+            other.wires.delayNanos = 4_000_000;
+            other.addProbes(6, false);
+            other.run(3000).machine(0).kill();
+            other.run(2000).machine(1).disk().syncNanos = 80_000_000;
+            other.runToPhase(5 + run % 4 * 10).machine(1).losePower();
+            other.machine(1).disk().syncNanos = 1_000_000;
+            other.run(10).world.machines().forEach(Machine::start);
+            // The two may have inherited its close by now, and not yet its batches.
+            other.run(run / 4).machine(2).kill();
+            other.machine(2).disk().wipe();
+            other.run(200).machine(2).start();
+            Promises.check(other.run(5000));
+        }
+    }
+
+    @Test
+    void aRecordThatReplacedAnotherBeforeARestartIsNotDamage() {
+        RandomFaultsTest.race(10_527);
+    }
+
+    @Test
+    void aMemberThatIsBehindRemembersWhichWindowANewSourceWasPromised() {
+        RandomFaultsTest.run(204_449);
+    }
+}
