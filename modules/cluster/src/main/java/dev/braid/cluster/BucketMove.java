@@ -5,7 +5,7 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * Gives some buckets to another trio of their site, for the batches that begin in a window or later.
+ * Gives some buckets to another shard of their site, for the batches that begin in a window or later.
  *
  * @param window it also names the move, since each of a site's moves has a later one than the last
  * @param buckets in order
@@ -28,7 +28,11 @@ public record BucketMove(long window, String oldTrio, String newTrio, List<Integ
         return Collections.binarySearch(buckets, bucket) >= 0;
     }
 
-    public boolean involves(String trio) {
-        return oldTrio.equals(trio) || newTrio.equals(trio);
+    public boolean involves(String shard) {
+        return oldTrio.equals(shard) || newTrio.equals(shard);
+    }
+
+    public boolean involvesAShardOf(String trio) {
+        return Shard.trioOf(oldTrio).equals(trio) || Shard.trioOf(newTrio).equals(trio);
     }
 }

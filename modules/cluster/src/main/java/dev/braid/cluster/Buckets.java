@@ -8,14 +8,17 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says which of a site's trios keeps a batch. A source hashes to a bucket for good, and a bucket has one trio for each stretch of time.
+ * Says which {@link Shard} of a site's trios keeps a batch. A source hashes to a bucket for good, and a bucket has one shard for each
+ * stretch of time.
  *
  * @param founders the trios that the site began with. They take the buckets in turn, so a source begins at its hash modulo their number.
- * @param owners each bucket's trio before the moves
+ * @param owners each bucket's shard before the moves
  * @param moves oldest first. Only the last can be one that is not agreed yet.
  * @param newestPlan the window of the last move that was ever planned, or 0
+ * @param added the shards besides each trio's first, in the order of their numbers
  */
-public record Buckets(List<String> founders, List<String> owners, List<BucketMove> moves, long newestPlan) {
+public record Buckets(
+        List<String> founders, List<String> owners, List<BucketMove> moves, long newestPlan, List<Shard> added) {
     /** A bucket stays for longer than a batch can span, so no batch reaches across two of its moves. */
     public static final int REST_WINDOWS = 301;
 
@@ -26,14 +29,39 @@ public record Buckets(List<String> founders, List<String> owners, List<BucketMov
         List<String> owners = IntStream.range(0, count)
                 .mapToObj(bucket -> founders.get(bucket % founders.size()))
                 .toList();
-        return new Buckets(founders, owners, List.of(), 0);
+        return new Buckets(founders, owners, List.of(), 0, List.of());
     }
 
     public int count() {
         return owners.size();
     }
 
-    /** Whether one trio has always had every bucket, so that nobody need hash a source. */
+    public List<Shard> addedTo(String trio) {
+        return added.stream().filter(shard -> shard.trio().equals(trio)).toList();
+    }
+
+    /** The names of all of a trio's shards. */
+    public List<String> shardsOf(String trio) {
+        return Stream.concat(Stream.of(trio), addedTo(trio).stream().map(Shard::name))
+                .toList();
+    }
+
+    /** With as many new shards as a trio lacks of a number. They have no buckets yet. */
+    public Buckets withShards(String trio, int count, long firstWindow) {
+        var shards = new ArrayList<>(added);
+        for (int number = shardsOf(trio).size() + 1; number <= count; number++)
+            shards.add(new Shard(trio, number, firstWindow, Shard.UNUSED));
+        return new Buckets(founders, owners, moves, newestPlan, List.copyOf(shards));
+    }
+
+    /** The first window in which a shard may have rows, or {@link Shard#UNUSED}. The site may have agreed to a move that is only planned here. */
+    public long mayHaveRowsFrom(Shard shard) {
+        return planned() instanceof BucketMove plan && plan.newTrio().equals(shard.name())
+                ? Math.min(shard.usedFromWindow(), plan.window())
+                : shard.usedFromWindow();
+    }
+
+    /** Whether one shard has always had every bucket, so that nobody need hash a source. */
     public boolean isUndivided() {
         return founders.size() == 1 && newestPlan == 0;
     }
@@ -47,17 +75,17 @@ public record Buckets(List<String> founders, List<String> owners, List<BucketMov
         return founders.get(bucket % founders.size());
     }
 
-    /** The trio for a batch that begins at this time. */
+    /** The shard for a batch that begins at this time. */
     public String ownerAt(int bucket, long millis) {
         return lastMoveBy(bucket, millis) instanceof BucketMove move ? move.newTrio() : owners.get(bucket);
     }
 
-    /** The trio that has a bucket once all agreed moves have happened. */
+    /** The shard that has a bucket once all agreed moves have happened. */
     public String finalOwner(int bucket) {
         return ownerAt(bucket, Long.MAX_VALUE);
     }
 
-    /** The buckets that a trio has once all agreed moves have happened. */
+    /** The buckets that a shard has once all agreed moves have happened. */
     public IntStream ownedBy(String trio) {
         return IntStream.range(0, count()).filter(bucket -> finalOwner(bucket).equals(trio));
     }
@@ -96,7 +124,7 @@ public record Buckets(List<String> founders, List<String> owners, List<BucketMov
         var move = new BucketMove(
                 window, oldTrio, newTrio, buckets.stream().sorted().toList(), false);
         return new Buckets(
-                founders, owners, Stream.concat(moves.stream(), Stream.of(move)).toList(), window);
+                founders, owners, Stream.concat(moves.stream(), Stream.of(move)).toList(), window, added);
     }
 
     /** With the planned move agreed, or else cancelled. */
@@ -104,7 +132,10 @@ public record Buckets(List<String> founders, List<String> owners, List<BucketMov
         var decided = new ArrayList<>(moves);
         BucketMove plan = decided.removeLast();
         if (agreed) decided.add(new BucketMove(plan.window(), plan.oldTrio(), plan.newTrio(), plan.buckets(), true));
-        return new Buckets(founders, owners, List.copyOf(decided), newestPlan);
+        List<Shard> shards = added.stream()
+                .map(shard -> agreed && shard.name().equals(plan.newTrio()) ? shard.usedFrom(plan.window()) : shard)
+                .toList();
+        return new Buckets(founders, owners, List.copyOf(decided), newestPlan, shards);
     }
 
     /** As if the oldest move had always held, for when no earlier batch is taken any more. */
@@ -112,6 +143,7 @@ public record Buckets(List<String> founders, List<String> owners, List<BucketMov
         var later = new ArrayList<>(owners);
         for (int bucket : moves.getFirst().buckets())
             later.set(bucket, moves.getFirst().newTrio());
-        return new Buckets(founders, List.copyOf(later), List.copyOf(moves.subList(1, moves.size())), newestPlan);
+        return new Buckets(
+                founders, List.copyOf(later), List.copyOf(moves.subList(1, moves.size())), newestPlan, added);
     }
 }

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,8 +74,16 @@ public record Site(
     /** Whether its trios and buckets are as its first `ingest` list made them, but for replaced members. */
     public boolean isAsFounded() {
         return buckets.newestPlan() == 0
+                && buckets.added().isEmpty()
                 && buckets.founders().size() == trios.size()
                 && trios.stream().allMatch(trio -> trio.equals(new Trio(trio.name(), name, trio.members())));
+    }
+
+    /** The names of all its trios' shards. */
+    public List<String> shards() {
+        return Stream.concat(
+                        trios.stream().map(Trio::name), buckets.added().stream().map(Shard::name))
+                .toList();
     }
 
     /** The trios that are not retired. */

@@ -12,7 +12,7 @@ import java.util.List;
 /** Starts and stops the loops that read, parse and answer batches for a busy node. It belongs to the node's own loop. */
 final class ClientLoops implements AutoCloseable {
     private final class Running {
-        final NettyLoop loop = own.startClientLoop();
+        final NettyLoop loop = own.startAnother("clients");
         final ClientGateway gateway = gateways.open(loop);
         final HttpLoop http = server.add(loop.eventLoop(), loop, gateway);
         final Meter meter = new Meter(loop);

@@ -24,6 +24,7 @@ import dev.braid.node.shell.DataDirectory;
 import dev.braid.node.shell.HostPort;
 import dev.braid.node.shell.NettyLoop;
 import dev.braid.node.shell.Niceness;
+import dev.braid.node.shell.RealHost;
 import dev.braid.node.shell.Sockets;
 import dev.braid.node.shell.UdpNetwork;
 import dev.braid.node.shell.WarmUp;
@@ -68,6 +69,7 @@ public final class RunningNode implements AutoCloseable {
     private final @Nullable PostgresServer postgres;
     private final NettyLoop loop;
     private final DataDirectory disk;
+    private final RealHost host;
     private final List<FileWatch<?>> watches = new ArrayList<>();
     private List<byte[]> secretsInUse;
     private @Nullable Alerts alerts;
@@ -94,9 +96,11 @@ public final class RunningNode implements AutoCloseable {
         try {
             disk = new DataDirectory(data, self, loop, metrics);
             var network = new UdpNetwork(loop, metrics);
+            host = new RealHost(loop, network.connections(), disk, metrics);
             var server = new HttpServer(loop.eventLoop(), loop, shell.limits(), certificate, metrics);
             listen(peerAddress, () -> network.bind(peerAddress));
-            loop.execute(() -> start(boot.apply(new Platform(loop, network, disk, metrics)), server, certificate));
+            loop.execute(
+                    () -> start(boot.apply(new Platform(loop, network, disk, metrics, host)), server, certificate));
             loop.clientsUse(httpAddress.getPort());
             // Only now, since a probe that is refused moves on sooner than one that is kept waiting.
             listen(httpAddress, () -> server.bind(shell.sockets().serverChannels(), httpAddress));
@@ -126,6 +130,7 @@ public final class RunningNode implements AutoCloseable {
     @Override
     public void close() throws IOException {
         loop.close();
+        host.close();
         if (clientLoops instanceof ClientLoops open) open.close();
         if (postgres != null) postgres.close();
         if (history instanceof History open) open.close();

@@ -77,7 +77,7 @@ final class Globe {
 
     private void boot(NodeId id, Platform real) {
         var overlay = new Overlay(
-                new Platform(real.loop(), real.network(), real.disk(), new Counting()),
+                new Platform(real.loop(), real.network(), real.disk(), new Counting(), real.host()),
                 id,
                 topology,
                 List.of(SECRET),

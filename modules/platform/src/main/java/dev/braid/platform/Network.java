@@ -19,4 +19,17 @@ public interface Network {
     void send(String address, byte[] buffer, int offset, int length);
 
     Connections connections();
+
+    /** For a loop other than the node's own, which has the socket. */
+    record WithoutDatagrams(Connections connections) implements Network {
+        @Override
+        public void listen(Receiver receiver) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void send(String address, byte[] buffer, int offset, int length) {
+            throw new UnsupportedOperationException();
+        }
+    }
 }

@@ -1,8 +1,10 @@
 package dev.braid.world;
 
+import dev.braid.platform.Hardware;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -35,6 +37,9 @@ public final class Machine {
     /** What its loop is charged. Unless that is nothing, the machine has one core, which the loop and offloaded work share. */
     public CpuCosts costs = CpuCosts.FREE;
 
+    /** What its program is told. More cores let that start more loops, and make nothing faster. */
+    public Hardware hardware;
+
     /** What {@link Loop#load()} says, beyond what was charged. */
     public double load = 0.05;
 
@@ -42,6 +47,7 @@ public final class Machine {
         this.world = world;
         this.name = name;
         this.index = index;
+        hardware = new Hardware(index, 1, 1);
         this.random = random;
         this.boot = boot;
         disk = new VirtualDisk(world, random.split());
@@ -69,7 +75,7 @@ public final class Machine {
         var started = new VirtualProcess(world, this, random.split());
         process = started;
         world.label(name);
-        boot.accept(new Platform(started, started, disk.mount(started), Metrics.NONE));
+        boot.accept(new Platform(started, started, disk.mount(started), Metrics.NONE, started.host));
         return this;
     }
 
@@ -91,6 +97,11 @@ public final class Machine {
 
     public void resume() {
         if (process != null) process.resume();
+    }
+
+    /** Those that the running program has started besides its own. */
+    public List<PausableLoop> furtherLoops() {
+        return process == null ? List.of() : List.copyOf(process.host.loops);
     }
 
     /** Runs a task on the program's loop: soon, after a pause, or never if this start of it ends first. */

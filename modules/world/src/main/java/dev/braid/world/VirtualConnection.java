@@ -15,6 +15,7 @@ final class VirtualConnection implements Connections.Connection {
     private record Segment(byte @Nullable [] record, long arrivalNanos) {}
 
     private final World world;
+    private final VirtualConnections owner;
     private final VirtualProcess process;
     private final @Nullable VirtualPath path;
     private final ArrayDeque<Segment> inFlight = new ArrayDeque<>();
@@ -24,9 +25,13 @@ final class VirtualConnection implements Connections.Connection {
 
     /** The path is null if no machine has the address. */
     VirtualConnection(
-            World world, VirtualProcess process, @Nullable VirtualPath path, Connections.@Nullable Listener listener) {
+            World world,
+            VirtualConnections owner,
+            @Nullable VirtualPath path,
+            Connections.@Nullable Listener listener) {
         this.world = world;
-        this.process = process;
+        this.owner = owner;
+        process = owner.process;
         this.path = path;
         this.listener = listener;
     }
@@ -71,17 +76,19 @@ final class VirtualConnection implements Connections.Connection {
     }
 
     private @Nullable VirtualConnection acceptAt(Machine machine) {
-        VirtualProcess acceptor = machine.process();
+        VirtualConnections acceptor = machine.process() instanceof VirtualProcess running
+                ? running.connectionsByLoop.get(owner.number)
+                : null;
         if (acceptor == null || acceptor.acceptor == null || path == null) return null;
         var end = new VirtualConnection(world, acceptor, world.network().path(machine, path.from), null);
         end.other = this;
         var accept = acceptor.acceptor;
-        acceptor.schedule(0, () -> end.listener = accept.apply(end));
+        acceptor.loop.schedule(0, () -> end.listener = accept.apply(end));
         return end;
     }
 
     private void receive(byte @Nullable [] record) {
-        process.schedule(0, () -> {
+        owner.loop.schedule(0, () -> {
             Connections.Listener current = listener;
             if (current == null) {
                 if (record != null) transmit(null);

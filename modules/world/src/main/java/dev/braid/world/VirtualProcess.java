@@ -7,17 +7,18 @@ import dev.braid.platform.RunQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One start of a machine's program: its loop and its socket. */
-final class VirtualProcess implements Loop, Network, Connections {
+final class VirtualProcess implements Loop, Network {
     /** What a socket's buffer holds while the process is paused or busy. */
     private static final int BUFFERED_DATAGRAMS = 2000;
 
@@ -47,8 +48,8 @@ final class VirtualProcess implements Loop, Network, Connections {
     private boolean paused;
     private boolean ended;
 
-    @Nullable
-    Function<Connection, Listener> acceptor;
+    final Map<Integer, VirtualConnections> connectionsByLoop = new HashMap<>();
+    final VirtualHost host;
 
     private record Work(long nanos, Runnable finish) {}
 
@@ -56,6 +57,7 @@ final class VirtualProcess implements Loop, Network, Connections {
         this.world = world;
         this.machine = machine;
         this.random = random;
+        host = new VirtualHost(machine, this);
         programRandom = random.split();
         nanosOrigin = random.nextLong(1L << 40, 1L << 50);
         runQueue = new RunQueue<>(1, world.nanos());
@@ -216,17 +218,12 @@ final class VirtualProcess implements Loop, Network, Connections {
 
     @Override
     public Connections connections() {
-        return this;
+        return connectionsFor(this, 1);
     }
 
-    @Override
-    public void accept(Function<Connection, Listener> newAcceptor) {
-        acceptor = newAcceptor;
-    }
-
-    @Override
-    public Connection connect(String address, Listener listener) {
-        return new VirtualConnection(world, this, world.network().pathTo(machine, address), listener);
+    Connections connectionsFor(Loop loop, int number) {
+        return connectionsByLoop.computeIfAbsent(
+                number, _ -> new VirtualConnections(world, machine, this, loop, number));
     }
 
     void receive(byte[] datagram) {

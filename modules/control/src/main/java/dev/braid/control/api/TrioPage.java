@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.cluster.BucketMove;
 import dev.braid.cluster.Buckets;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Shard;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import java.util.stream.IntStream;
@@ -29,12 +30,18 @@ final class TrioPage {
         line.put(
                 "buckets",
                 IntStream.range(0, buckets.count())
-                        .filter(bucket -> buckets.ownerAt(bucket, now).equals(trio.name()))
+                        .filter(bucket ->
+                                Shard.trioOf(buckets.ownerAt(bucket, now)).equals(trio.name()))
                         .count());
+        line.put("shards", buckets.shardsOf(trio.name()).size());
         for (BucketMove move : buckets.moves())
-            if (move.agreed() && move.involves(trio.name()) && move.startMillis() > now)
+            if (move.agreed() && move.involvesAShardOf(trio.name()) && move.startMillis() > now)
                 line.putObject("next")
                         .put("window", move.window())
-                        .put("buckets", buckets.ownedBy(trio.name()).count());
+                        .put(
+                                "buckets",
+                                buckets.shardsOf(trio.name()).stream()
+                                        .flatMapToInt(buckets::ownedBy)
+                                        .count());
     }
 }

@@ -5,6 +5,7 @@ import dev.braid.cluster.Buckets;
 import dev.braid.cluster.Location;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Shard;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
@@ -16,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Encodes sites, nodes and trios. */
 final class TopologyCodec {
@@ -87,8 +89,14 @@ final class TopologyCodec {
     private static void writeChanges(WireWriter out, Site site) {
         for (Trio trio : site.trios())
             out.list(trio.listed(), Fields::writeNode).bool(trio.retired()).list(trio.before(), Fields::writeNode);
-        List<String> names = site.trios().stream().map(Trio::name).toList();
+        List<String> names = site.shards();
         Buckets buckets = site.buckets();
+        out.list(
+                buckets.added(),
+                (_, shard) -> out.text(shard.trio())
+                        .varint(shard.number())
+                        .varint(shard.firstWindow())
+                        .varint(shard.usedFromWindow()));
         out.varint(buckets.founders().size()).list(buckets.owners(), (_, owner) -> out.varint(names.indexOf(owner)));
         out.list(
                 buckets.moves(),
@@ -109,7 +117,11 @@ final class TopologyCodec {
                 Fields.readList(in, Fields::readNode),
                 in.bool(),
                 Fields.readList(in, Fields::readNode)));
-        String[] names = trios.stream().map(Trio::name).toArray(String[]::new);
+        List<Shard> added =
+                Fields.readList(in, _ -> new Shard(in.text(), Fields.readInt(in), in.varint(), in.varint()));
+        String[] names = Stream.concat(
+                        trios.stream().map(Trio::name), added.stream().map(Shard::name))
+                .toArray(String[]::new);
         return site.withTrios(trios)
                 .withBuckets(new Buckets(
                         List.of(names).subList(0, in.bounded(names.length)),
@@ -122,6 +134,7 @@ final class TopologyCodec {
                                         names[in.bounded(names.length - 1)],
                                         Fields.readList(in, Fields::readInt),
                                         in.bool())),
-                        in.varint()));
+                        in.varint(),
+                        added));
     }
 }

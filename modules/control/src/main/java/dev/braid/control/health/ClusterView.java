@@ -176,6 +176,13 @@ public final class ClusterView {
                 : seen.said;
     }
 
+    /** Equal for nodes that share a machine. One that has not reported in this term counts as having its own. */
+    public long machineOf(NodeId node) {
+        return nodes.get(node) instanceof Seen seen && seen.report != null
+                ? seen.report.hardware().machine()
+                : ~(long) node.code();
+    }
+
     public boolean isUp(NodeId node) {
         return health(node) == Health.UP;
     }

@@ -5,6 +5,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.control.witness.Testimony;
 import dev.braid.ingest.TrioState;
 import dev.braid.overlay.Routes;
+import dev.braid.platform.Hardware;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas;
 import dev.braid.results.Results;
@@ -55,7 +56,8 @@ public record NodeReport(
         SortedMap<String, Long> keptFrom,
         List<String> settledTrios,
         String release,
-        SortedMap<String, BucketNews> buckets) {
+        SortedMap<String, BucketNews> buckets,
+        Hardware hardware) {
 
     /** No version has this id. Its standing is for all that have no replicas, and is there only if the node lacks some of their windows. */
     public static final long ENDED_VERSIONS = 0;

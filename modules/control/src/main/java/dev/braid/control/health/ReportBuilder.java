@@ -173,7 +173,8 @@ public final class ReportBuilder {
                 keptFrom,
                 settled ? List.of() : settledTrios,
                 Release.VERSION,
-                buckets);
+                buckets,
+                platform.host().hardware());
     }
 
     private NodeReport.Details details() {

@@ -5,6 +5,7 @@ import dev.braid.control.catalog.Fields;
 import dev.braid.control.witness.Testimony;
 import dev.braid.ingest.TrioState;
 import dev.braid.overlay.Routes;
+import dev.braid.platform.Hardware;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Failure;
 import dev.braid.replica.Replicas;
@@ -61,6 +62,9 @@ final class ReportCodec {
         out.list(report.settledTrios(), WireWriter::text);
         out.text(report.release());
         out.list(report.buckets().entrySet(), (_, trio) -> writeBuckets(out.text(trio.getKey()), trio.getValue()));
+        out.i64(report.hardware().machine())
+                .varint(report.hardware().cores())
+                .varint(report.hardware().machineCores());
         return out.toBytes();
     }
 
@@ -115,7 +119,8 @@ final class ReportCodec {
                 keptFrom,
                 settledTrios,
                 release,
-                buckets);
+                buckets,
+                new Hardware(in.i64(), Fields.readInt(in), Fields.readInt(in)));
     }
 
     private static void writeBuckets(WireWriter out, NodeReport.BucketNews news) {

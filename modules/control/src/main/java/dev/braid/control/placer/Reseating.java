@@ -42,7 +42,8 @@ final class Reseating {
                         return;
                     }
                     // A change of members would cancel the move.
-                    if (site.buckets().planned() instanceof BucketMove plan && plan.involves(trio.name())) continue;
+                    if (site.buckets().planned() instanceof BucketMove plan && plan.involvesAShardOf(trio.name()))
+                        continue;
                     if (draft.isOpened(trio.name()) && !canDoWithout(state, trio, leaver, view)) continue;
                     if (!(heir(state, site, trio, view) instanceof NodeId heir)) continue;
                     LOG.info("{} takes the seat of {} in {}", heir, leaver, trio.name());

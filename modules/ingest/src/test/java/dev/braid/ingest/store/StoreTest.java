@@ -279,7 +279,7 @@ class StoreTest {
                 Disk.class,
                 platform.disk(),
                 (_, result) -> result instanceof DiskFile file ? spy(DiskFile.class, file, this::count) : result);
-        return new Platform(platform.loop(), platform.network(), disk, platform.metrics());
+        return new Platform(platform.loop(), platform.network(), disk, platform.metrics(), platform.host());
     }
 
     private Object count(String method, Object result) {

@@ -11,17 +11,21 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The real disk: a directory that belongs to one node, and to one process at a time. */
@@ -42,6 +46,7 @@ public final class DataDirectory implements Disk, AutoCloseable {
     private final WorkerPool syncThreads = new WorkerPool("sync", SYNC_THREADS);
     private final Metrics.Timing syncTiming;
     private final Set<SyncedFile> openFiles = new LinkedHashSet<>();
+    private final List<DataDirectory> views = new CopyOnWriteArrayList<>();
 
     public DataDirectory(Path directory, NodeId owner, NettyLoop loop, Metrics metrics) throws IOException {
         root = Files.createDirectories(directory).toRealPath();
@@ -56,6 +61,20 @@ public final class DataDirectory implements Disk, AutoCloseable {
             lock.close();
             throw refusal;
         }
+    }
+
+    private DataDirectory(DataDirectory owned, NettyLoop loop) {
+        root = owned.root;
+        lock = owned.lock;
+        syncTiming = owned.syncTiming;
+        this.loop = loop;
+    }
+
+    /** The same directory for another loop, with threads of its own to sync. No two loops may write one file. */
+    Disk forLoop(NettyLoop other) {
+        var view = new DataDirectory(this, other);
+        views.add(view);
+        return view;
     }
 
     @Override
@@ -94,14 +113,28 @@ public final class DataDirectory implements Disk, AutoCloseable {
     public List<String> list(String directory) {
         Path start = root.resolve(directory);
         if (!Files.isDirectory(start)) return List.of();
-        try (Stream<Path> found =
-                Files.find(start, Integer.MAX_VALUE, (_, file) -> file.isRegularFile(), FileVisitOption.FOLLOW_LINKS)) {
-            return found.map(path -> root.relativize(path).toString().replace(File.separatorChar, '/'))
-                    .sorted()
-                    .toList();
+        var names = new ArrayList<String>();
+        var collector = new SimpleFileVisitor<Path>() {
+            @Override
+            public FileVisitResult visitFile(Path path, BasicFileAttributes file) {
+                if (file.isRegularFile())
+                    names.add(root.relativize(path).toString().replace(File.separatorChar, '/'));
+                return FileVisitResult.CONTINUE;
+            }
+
+            /** Another thread may have deleted it meanwhile. */
+            @Override
+            public FileVisitResult visitFileFailed(Path path, IOException cause) throws IOException {
+                if (cause instanceof NoSuchFileException) return FileVisitResult.CONTINUE;
+                throw cause;
+            }
+        };
+        try {
+            Files.walkFileTree(start, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, collector);
         } catch (IOException cause) {
             throw new UncheckedIOException(cause);
         }
+        return names.stream().sorted().toList();
     }
 
     @Override
@@ -143,6 +176,7 @@ public final class DataDirectory implements Disk, AutoCloseable {
     @Override
     public void close() throws IOException {
         syncThreads.close();
+        for (DataDirectory view : views) view.syncThreads.close();
         lock.close();
     }
 

@@ -76,9 +76,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
         thread.start();
     }
 
-    /** Starts a loop for clients' sockets, which shares this one's workers. */
-    public NettyLoop startClientLoop() {
-        return new NettyLoop("clients", sockets, fatal, this);
+    /** Starts a loop that shares this one's workers. */
+    public NettyLoop startAnother(String name) {
+        return new NettyLoop(name, sockets, fatal, this);
     }
 
     public EventLoop eventLoop() {

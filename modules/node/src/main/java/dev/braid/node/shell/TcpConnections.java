@@ -2,10 +2,12 @@ package dev.braid.node.shell;
 
 import dev.braid.gateway.http.ReusedReceiveBuffer;
 import dev.braid.platform.Connections;
+import dev.braid.platform.Loop;
 import dev.braid.wire.WireReader;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -16,14 +18,20 @@ import io.netty.channel.ChannelOption;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The real connections between nodes. A record is its length in four bytes, and then its content. */
+/**
+ * One loop's real connections to other nodes. A connection's first byte is the number of the loop that it is for. A record is its length in
+ * four bytes, and then its content.
+ */
 public final class TcpConnections implements Connections {
     private static final int LENGTH_BYTES = 4;
     private static final int MOST_READ_BYTES = 256 << 10;
     private static final int READS_PER_PASS = 16;
+    private static final long FIRST_BYTE_NANOS = 2_000_000_000L;
 
     /** A larger record gets a buffer of its own. */
     private static final int MOST_REUSED_BYTES = 512 << 10;
@@ -32,11 +40,27 @@ public final class TcpConnections implements Connections {
     private final WorkerPool resolver;
     private final ReusedReceiveBuffer received = new ReusedReceiveBuffer(MOST_READ_BYTES, 1, READS_PER_PASS);
     private final ByteBuf output = Unpooled.directBuffer();
+    private final int number;
+    /** Those of all the node's loops. It belongs to the first, which listens for them. */
+    private final Map<Integer, TcpConnections> byNumber = new HashMap<>();
+
     private @Nullable Function<Connection, Listener> acceptor;
 
     TcpConnections(NettyLoop loop, WorkerPool resolver) {
+        this(loop, resolver, 1);
+        byNumber.put(number, this);
+    }
+
+    private TcpConnections(NettyLoop loop, WorkerPool resolver, int number) {
         this.loop = loop;
         this.resolver = resolver;
+        this.number = number;
+    }
+
+    Connections forLoop(NettyLoop other, int itsNumber) {
+        var connections = new TcpConnections(other, resolver, itsNumber);
+        byNumber.put(itsNumber, connections);
+        return connections;
     }
 
     public Future<Void> bind(InetSocketAddress address) {
@@ -47,9 +71,7 @@ public final class TcpConnections implements Connections {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        var end = new End(channel);
-                        // Not here, where Netty would log a client that has already gone as a failure.
-                        loop.defer(end::accepted);
+                        channel.pipeline().addLast(new Usher(channel));
                     }
                 })
                 .bind(address);
@@ -66,6 +88,7 @@ public final class TcpConnections implements Connections {
         var end = new End(channel);
         loop.eventLoop().register(channel);
         end.begin(listener);
+        channel.write(Unpooled.wrappedBuffer(new byte[] {(byte) number}), channel.voidPromise());
         loop.offload(resolver, () -> HostPort.resolve(address), found -> {
             if (found.isUnresolved()) channel.close();
             else channel.connect(found).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
@@ -77,6 +100,42 @@ public final class TcpConnections implements Connections {
     private ByteBuf outputFor(int bytes) {
         if (bytes > MOST_REUSED_BYTES || output.refCnt() > 1) return ByteBufAllocator.DEFAULT.directBuffer(bytes);
         return output.clear().ensureWritable(bytes).retain();
+    }
+
+    /** Gives a new connection to the loop that its first byte names. */
+    private final class Usher extends ChannelInboundHandlerAdapter {
+        private final Channel channel;
+        private final Loop.Timer patience;
+
+        Usher(Channel channel) {
+            this.channel = channel;
+            channel.config().setRecvByteBufAllocator(received);
+            patience = loop.schedule(FIRST_BYTE_NANOS, channel::close);
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            ByteBuf first = (ByteBuf) message;
+            TcpConnections target = byNumber.get((int) first.readByte());
+            byte[] rest = ByteBufUtil.getBytes(first);
+            first.release();
+            patience.cancel();
+            channel.config().setAutoRead(false);
+            if (target == null) channel.close();
+            else channel.deregister().addListener(_ -> target.loop.execute(() -> target.adopt(channel, rest)));
+            channel.pipeline().remove(this);
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            channel.close();
+        }
+    }
+
+    private void adopt(Channel channel, byte[] alreadyRead) {
+        if (!channel.isActive()) return;
+        var end = new End(channel);
+        loop.eventLoop().register(channel).addListener(_ -> loop.defer(() -> end.accepted(alreadyRead)));
     }
 
     private final class End extends ChannelInboundHandlerAdapter implements Connection {
@@ -99,9 +158,12 @@ public final class TcpConnections implements Connections {
                     }));
         }
 
-        void accepted() {
+        void accepted(byte[] alreadyRead) {
+            input = alreadyRead;
+            inputBytes = alreadyRead.length;
             if (acceptor == null || !channel.isActive()) close();
             else begin(acceptor.apply(this));
+            deliverRecords();
         }
 
         void begin(Listener first) {

@@ -7,6 +7,7 @@ import dev.braid.gateway.inlet.Moves;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.platform.Loop;
+import dev.braid.world.PausableLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,6 +6,7 @@ import dev.braid.cluster.Buckets;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Shard;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
@@ -102,7 +103,7 @@ public final class SimulatedCluster {
             // Members have different numbers of cores, and another after each restart.
             machine(node.id()).threads = 1 + Math.floorMod(node.id().code() + world.millis(), MOST_THREADS);
             var metrics = new WatchedMetrics(census);
-            var platform = new Platform(bare.loop(), bare.network(), bare.disk(), metrics);
+            var platform = new Platform(bare.loop(), bare.network(), bare.disk(), metrics, bare.host());
             Member member = Member.start(platform, itsFile, node.id(), planner, heapBytes);
             latest.put(
                     node.id(),
@@ -281,6 +282,6 @@ public final class SimulatedCluster {
     /** The trio that has a source's bucket at some time. */
     public Trio trioOf(Site site, String source, long millis) {
         Buckets buckets = topology.site(site.name()).buckets();
-        return topology.trio(buckets.ownerAt(buckets.bucketOf(source), millis));
+        return topology.trio(Shard.trioOf(buckets.ownerAt(buckets.bucketOf(source), millis)));
     }
 }

@@ -1,4 +1,4 @@
-package dev.braid.simulator.cluster;
+package dev.braid.world;
 
 import dev.braid.platform.Loop;
 import java.util.ArrayDeque;
@@ -13,7 +13,7 @@ public final class PausableLoop implements Loop {
     private final Queue<Runnable> due = new ArrayDeque<>();
     private int pauses;
 
-    PausableLoop(Loop process) {
+    public PausableLoop(Loop process) {
         this.process = process;
     }
 
@@ -28,7 +28,16 @@ public final class PausableLoop implements Loop {
 
     @Override
     public Timer schedule(long delayNanos, Runnable task) {
-        return process.schedule(delayNanos, () -> whenRunning(task));
+        boolean[] isCancelled = {false};
+        Timer timer = process.schedule(
+                delayNanos,
+                () -> whenRunning(() -> {
+                    if (!isCancelled[0]) task.run();
+                }));
+        return () -> {
+            isCancelled[0] = true;
+            timer.cancel();
+        };
     }
 
     @Override

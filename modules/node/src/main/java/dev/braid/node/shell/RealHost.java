@@ -1,0 +1,77 @@
+package dev.braid.node.shell;
+
+import dev.braid.platform.Hardware;
+import dev.braid.platform.Host;
+import dev.braid.platform.Metrics;
+import dev.braid.platform.Network;
+import dev.braid.platform.Platform;
+import dev.braid.wire.Digest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** This machine, and the loops that a node has started on it for its shards. */
+public final class RealHost implements Host, AutoCloseable {
+    /** One loop holds over ten times as much, and shards take half a minute to get their share. */
+    private static final long LIGHT_MICROS_PER_SECOND = 100_000;
+
+    private final NettyLoop own;
+    private final TcpConnections connections;
+    private final DataDirectory disk;
+    private final Metrics metrics;
+    private final Hardware hardware;
+    private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
+
+    public RealHost(NettyLoop own, TcpConnections connections, DataDirectory disk, Metrics metrics) {
+        this.own = own;
+        this.connections = connections;
+        this.disk = disk;
+        this.metrics = metrics;
+        hardware = survey(own.cores());
+    }
+
+    @Override
+    public Hardware hardware() {
+        return hardware;
+    }
+
+    @Override
+    public boolean isWorthMoreLoops(long microsPerSecond) {
+        return microsPerSecond > LIGHT_MICROS_PER_SECOND;
+    }
+
+    @Override
+    public Platform startLoop(int number) {
+        NettyLoop loop = own.startAnother("shard-" + number);
+        loops.add(loop);
+        return new Platform(
+                loop,
+                new Network.WithoutDatagrams(connections.forLoop(loop, number)),
+                disk.forLoop(loop),
+                metrics,
+                this);
+    }
+
+    /** Call it once the node's loop has ended. */
+    @Override
+    public void close() {
+        loops.forEach(NettyLoop::close);
+    }
+
+    /** Containers have their own names and addresses, but see their kernel's boot id. */
+    private static Hardware survey(int cores) {
+        try {
+            String boot = Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id"))
+                    .getFirst();
+            long all = Files.readAllLines(Path.of("/proc/stat")).stream()
+                    .filter(line -> line.startsWith("cpu") && !line.startsWith("cpu "))
+                    .count();
+            return new Hardware(Digest.of(boot).low(), cores, (int) all);
+        } catch (IOException notLinux) {
+            return new Hardware(new SecureRandom().nextLong(), cores, cores);
+        }
+    }
+}
