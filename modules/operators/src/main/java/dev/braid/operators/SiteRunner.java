@@ -29,8 +29,8 @@ public interface SiteRunner {
         throw new UnsupportedOperationException("this stage can't be divided");
     }
 
-    /** For tables: one or more frames for each window that has late rows, as it would have been with those rows alone. */
-    default List<byte[]> runLate(List<LateRows> arrivals, long arrivalWindow) {
+    /** For tables: one or more {@linkplain dev.braid.operators.codec.LateFrame frames} for each window that has late rows, as it would have been with those rows alone. */
+    default List<byte[]> runLate(List<LateRows> arrivals) {
         throw new UnsupportedOperationException("this stage feeds no table");
     }
 

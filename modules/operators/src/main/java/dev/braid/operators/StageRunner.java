@@ -32,8 +32,8 @@ public interface StageRunner {
         return List.of();
     }
 
-    /** Lets a LATEST whose rows the trios keep forget the keys that it hides, once no older row of theirs can come. */
-    default void forgetHiddenKeys(int operator) {}
+    /** Lets a table with a primary key forget its deleted keys, once no older change to them can come. */
+    default void forgetDeletions(int operator) {}
 
     /** Says that an input has no more frames for this window, so that work on it can start. It changes no result. */
     default void complete(int input) {}

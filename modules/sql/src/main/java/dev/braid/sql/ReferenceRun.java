@@ -118,7 +118,7 @@ public final class ReferenceRun {
                         runSites(table.siteStage(), past, past < firstWindow ? awaited : inputs.apply(past))) {
                     Compactor share = shares.computeIfAbsent(output.region(), _ -> query.compactor(table));
                     share.add(output.frame());
-                    output.late().forEach(share::add);
+                    output.late().forEach(share::addLate);
                 }
             shares.forEach(
                     (region, share) -> seed(table, region, share.frames(1).getFirst()));
@@ -215,7 +215,7 @@ public final class ReferenceRun {
                     List.of(index, input.region(), input.site()),
                     _ -> query.siteRunner(index, input.region(), input.site()));
             List<byte[]> late = latePaths.leave(index) && !input.arrivals().isEmpty()
-                    ? runner.runLate(input.arrivals(), window + plan.latenessWindows())
+                    ? runner.runLate(input.arrivals())
                     : List.of();
             made.add(new Output(input.region(), runner.run(window, input.batches()), late));
         }

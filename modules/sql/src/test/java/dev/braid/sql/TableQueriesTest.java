@@ -119,25 +119,6 @@ public class TableQueriesTest {
     }
 
     @Test
-    void keysThatComeAndGoTakeBoundedMemoryAndStayDeletedWhileLateRowsCanCome() {
-        QueryPlan plan = Agreement.plan("CREATE QUERY q AS SELECT COUNT(*) AS n FROM " + TABLE + " WHERE n = 0");
-        var routes = new Routes(plan);
-        long day = 24 * 3600;
-        long now = TestData.FIRST + 100 * day;
-        StageRunner forgetful = routes.query.stageRunner(routes.table.stage(), now);
-        StageRunner exact = routes.query.stageRunner(routes.table.stage(), now);
-        forgetful.forgetHiddenKeys(routes.table.operator());
-        for (StageRunner runner : List.of(forgetful, exact)) {
-            routes.run(runner, routes.changes(now - 8 * day, 100_000, 2));
-            routes.run(runner, routes.changes(now - 6 * day, 5000, 1));
-            routes.run(runner, routes.changes(now - 8 * day, 100_000, 2));
-            routes.run(runner, routes.changes(now - 6 * day - 1, 5000, 1, 1));
-        }
-        assertThat(forgetful.finish()).isEqualTo(exact.finish());
-        assertThat(forgetful.stateBytes()).isLessThan(exact.stateBytes() / 10);
-    }
-
-    @Test
     void aShareOfAKeyedTableDropsADeletionOnceNothingCanContestIt() {
         List<Planner.Declaration> script = new SqlPlanner()
                 .plan(

@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The operators through which late rows go to tables. They go through those that only choose a key's newest row, or look rows up in
- * other tables, since each row then counts by itself. A sum, or a join of two streams, is a second's result, and as final as any other.
+ * The operators through which late rows go to tables. Wherever one row is enough to give its key a row in the table, a late one is too. If
+ * other rows of its second decide that, as in a HAVING or an inner join of two streams, the table holds that second's result, which is final.
  */
 public final class LatePaths {
     private record Place(int stage, int operator) {}
@@ -31,9 +31,33 @@ public final class LatePaths {
         }
     }
 
+    /** The way from the streams to one table. */
+    private static final class Path {
+        final Set<Place> places = new HashSet<>();
+        /** Whether something on it so far sees the late rows of each second by themselves. */
+        boolean makesFragments;
+    }
+
+    /** The same, for the operators of one stage. */
+    public record InStage(LatePaths paths, int stage) {
+        public boolean carries(int operator) {
+            return paths.carries(stage, operator);
+        }
+
+        /** Whether a table's late rows may be computed from a part of their second, so that they must not replace that second's row. */
+        public boolean takesFragments(int table) {
+            return paths.takersOfFragments.contains(new Place(stage, table));
+        }
+
+        public boolean isTable(int operator) {
+            return paths.isTable(stage, operator);
+        }
+    }
+
     private final QueryPlan plan;
     private final Map<Integer, List<Operator>> programs = new HashMap<>();
     private final Set<Place> carriers = new HashSet<>();
+    private final Set<Place> takersOfFragments = new HashSet<>();
 
     public LatePaths(QueryPlan plan) {
         this.plan = plan;
@@ -43,6 +67,10 @@ public final class LatePaths {
                 if (operators(stage).get(index) instanceof Operator.Latest latest)
                     traceTable(new Place(stage, index), latest);
         }
+    }
+
+    public InStage in(int stage) {
+        return new InStage(this, stage);
     }
 
     /** Whether an operator passes late rows on, or is a table that takes them. */
@@ -61,14 +89,16 @@ public final class LatePaths {
         latest.keys().forEach(keys::set);
         var use = new Use(
                 latest.order().isEmpty() ? -1 : latest.order().getFirst().column(), keys);
-        var path = new HashSet<>(Set.of(table));
+        var path = new Path();
+        path.places.add(table);
         // A table takes its changes a window late, by a slide or by its edge's lag.
         boolean reached = switch (operators(stage).get(latest.input())) {
             case Operator.Slide slide -> trace(stage, slide.input(), use, path);
             case Operator.Input(int input) -> traceProducer(edge(stage, input), use, path);
             default -> trace(stage, latest.input(), use, path);
         };
-        if (reached) carriers.addAll(path);
+        if (reached) carriers.addAll(path.places);
+        if (reached && path.makesFragments) takersOfFragments.add(table);
         // Trios keep whatever their site stage makes of a late row.
         for (LatestTable branch : LatestTable.at(plan, stage, table.operator()))
             carriers.addAll(List.of(
@@ -76,55 +106,86 @@ public final class LatePaths {
                     new Place(branch.siteStage(), operators(branch.siteStage()).size() - 1)));
     }
 
-    private boolean traceProducer(Stage.Edge edge, Use use, Set<Place> path) {
+    private boolean traceProducer(Stage.Edge edge, Use use, Path path) {
         return trace(edge.from(), operators(edge.from()).size() - 1, use, path);
     }
 
     /** Adds the way from the streams to an operator, and says whether late rows can take it. */
-    private boolean trace(int stage, int index, Use use, Set<Place> path) {
-        path.add(new Place(stage, index));
+    private boolean trace(int stage, int index, Use use, Path path) {
+        path.places.add(new Place(stage, index));
+        path.makesFragments |= readsWindowAboveSites(stage, index);
         return switch (operators(stage).get(index)) {
             case Operator.Scan _ -> true;
             case Operator.Input(int input) ->
                 edge(stage, input).lagWindows() == 0 && traceProducer(edge(stage, input), use, path);
             case Operator.Filter(int input, Expr condition) ->
-                knowsWindow(stage, List.of(condition)) && trace(stage, input, use.testing(columnsOf(condition)), path);
+                trace(stage, input, use.testing(columnsOf(condition)), path);
             case Operator.Project(int input, List<Expr> columns) -> traceColumns(stage, input, columns, use, path);
             case Operator.Aggregate aggregate -> traceAggregate(stage, aggregate, use, path);
             case Operator.Merge merge -> trace(stage, merge.input(), use, path);
             case Operator.Finish(int input) -> trace(stage, input, use, path);
             case Operator.TopN top -> traceNewest(stage, top, use, path);
+            case Operator.Join join
+            when join.kind() == Operator.JoinKind.LEFT && !isTable(stage, join.right()) ->
+                traceUnpaired(stage, join.left(), use, path);
             case Operator.Join join -> traceJoin(stage, join, use, path);
+            case Operator.JoinAggregate join -> traceUnpaired(stage, join.left(), use, path);
             case Operator.Union(List<Integer> inputs) ->
-                inputs.stream().allMatch(input -> trace(stage, input, use, path));
+                traceBranches(stage, inputs, use, path);
+case Operator.Sequence sequence -> !(sequence.succession() instanceof Succession.Sessions) && traceUnpaired(stage, sequence.input(), use, path);
             default -> false;
         };
     }
 
-    private boolean traceColumns(int stage, int input, List<Expr> columns, Use use, Set<Place> path) {
+    private boolean traceBranches(int stage, List<Integer> inputs, Use use, Path path) {
+boolean fragmentsAbove = path.makesFragments;
+boolean reached = false;
+for (int input : inputs) {
+var branch = new Path();
+branch.makesFragments = fragmentsAbove;
+if (!trace(stage, input, use, branch)) continue;
+path.places.addAll(branch.places);
+path.makesFragments |= branch.makesFragments;
+reached = true;
+}
+return reached;
+}
+
+private boolean traceColumns(int stage, int input, List<Expr> columns, Use use, Path path) {
         var tested = new BitSet();
         use.tested().stream().forEach(column -> tested.or(columnsOf(columns.get(column))));
         int time = use.time() >= 0 && columns.get(use.time()) instanceof Expr.Ref ref ? ref.column() : -1;
-        return knowsWindow(stage, columns) && trace(stage, input, new Use(time, tested), path);
+        return trace(stage, input, new Use(time, tested), path);
     }
 
-    /** With only {@code MAX(ts)} and {@code ARG_MAX(…, ts)}, it gives one of its input's rows for each group. */
-    private boolean traceAggregate(int stage, Operator.Aggregate aggregate, Use use, Set<Place> path) {
+    private boolean traceAggregate(int stage, Operator.Aggregate aggregate, Use use, Path path) {
         int keys = aggregate.keys().size();
-        if (keys == 0 || use.time() < 0 || use.tested().length() > keys) return false;
+        // With no key, the second has a row already.
+        if (keys == 0 || use.tested().length() > keys) return false;
         var columns = new ArrayList<>(aggregate.keys());
-        for (AggregateCall call : aggregate.calls()) {
-            boolean picks = call.kind() == AggregateCall.Kind.MAX || call.kind() == AggregateCall.Kind.ARG_MAX;
-            if (!picks || call.filter() != null) return false;
-            columns.add(call.args().getFirst());
-        }
+        for (AggregateCall call : aggregate.calls())
+            columns.add(call.args().isEmpty() ? Expr.of(0) : call.args().getFirst());
+        path.makesFragments |= use.time() < 0
+                || !aggregate.calls().stream().allMatch(call -> picksNewest(call, columns.get(use.time())));
         var grouped = new BitSet();
         grouped.set(0, keys);
-        return aggregate.calls().stream().allMatch(call -> call.args().getLast().equals(columns.get(use.time())))
-                && traceColumns(stage, aggregate.input(), columns, use.testing(grouped), path);
+        return traceColumns(stage, aggregate.input(), columns, use.testing(grouped), path);
     }
 
-    private boolean traceNewest(int stage, Operator.TopN top, Use use, Set<Place> path) {
+    /** With only {@code MAX(ts)} and {@code ARG_MAX(…, ts)}, an aggregate gives one of its input's rows for each group. */
+    private static boolean picksNewest(AggregateCall call, Expr time) {
+        boolean picks = call.kind() == AggregateCall.Kind.MAX || call.kind() == AggregateCall.Kind.ARG_MAX;
+        return picks && call.filter() == null && call.args().getLast().equals(time);
+    }
+
+    /** Each row passes whatever others it is paired with, so a late one does with no match. */
+    private boolean traceUnpaired(int stage, int left, Use use, Path path) {
+        int width = width(stage, left);
+        path.makesFragments = true;
+        return use.time() < width && use.tested().length() <= width && trace(stage, left, use, path);
+    }
+
+    private boolean traceNewest(int stage, Operator.TopN top, Use use, Path path) {
         boolean picksNewest = top.offset() == 0
                 && top.limit() == 1
                 && !top.order().isEmpty()
@@ -137,10 +198,9 @@ public final class LatePaths {
                 && trace(stage, top.input(), new Use(use.time(), groups), path);
     }
 
-    private boolean traceJoin(int stage, Operator.Join join, Use use, Set<Place> path) {
+    private boolean traceJoin(int stage, Operator.Join join, Use use, Path path) {
         Match match = join.match();
-        if (join.kind() == Operator.JoinKind.FULL
-                || !knowsWindow(stage, Stream.ofNullable(match.condition()).toList())) return false;
+        if (join.kind() == Operator.JoinKind.FULL) return false;
         int width = width(stage, join.left());
         BitSet tested = use.testing(columnsOf(match.condition())).tested();
         for (Match.Key key : match.keys()) {
@@ -155,7 +215,8 @@ public final class LatePaths {
             return isTable(stage, join.right())
                     && trace(stage, join.left(), new Use(use.time(), tested.get(0, width)), path);
         var ofRight = new Use(use.time() - width, tested.get(width, Math.max(width, tested.length())));
-        return isTable(stage, join.left()) && trace(stage, join.right(), ofRight, path);
+        // The right side gathers all seconds.
+        return !path.makesFragments && isTable(stage, join.left()) && trace(stage, join.right(), ofRight, path);
     }
 
     /** Whether an operator's rows follow from tables alone. */
@@ -172,10 +233,16 @@ public final class LatePaths {
         };
     }
 
-    /** Only a site stage computes late rows under their own windows. */
-    private boolean knowsWindow(int stage, List<Expr> exprs) {
-        return plan.stages().get(stage).scope() == Stage.Scope.SITE
-                || exprs.stream().noneMatch(expr -> expr.terms().contains(Expr.call(Op.WINDOW_START, Type.TIMESTAMP)));
+    private boolean readsWindowAboveSites(int stage, int index) {
+        Stream<Expr> exprs = switch (operators(stage).get(index)) {
+            case Operator.Filter filter -> Stream.of(filter.condition());
+            case Operator.Project project -> project.columns().stream();
+            case Operator.Aggregate aggregate -> aggregate.keys().stream();
+            case Operator.Join join -> Stream.ofNullable(join.match().condition());
+            default -> Stream.empty();
+        };
+        return plan.stages().get(stage).scope() != Stage.Scope.SITE
+                && exprs.anyMatch(expr -> expr.terms().contains(Expr.call(Op.WINDOW_START, Type.TIMESTAMP)));
     }
 
     private static BitSet columnsOf(@Nullable Expr expr) {

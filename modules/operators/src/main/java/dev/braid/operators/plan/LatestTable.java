@@ -17,8 +17,6 @@ import java.util.stream.Stream;
  */
 public record LatestTable(
         int stage, int operator, int branch, int edge, int siteStage, List<Integer> keys, List<SortKey> order) {
-    /** A row that arrives over a week late reaches no table, so a deleted key need not be remembered for longer. */
-    public static final long MOST_LATE_WINDOWS = 7 * 24 * 3600;
 
     public static List<LatestTable> of(QueryPlan plan) {
         var tables = new ArrayList<LatestTable>();

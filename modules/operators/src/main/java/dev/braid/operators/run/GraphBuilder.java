@@ -33,6 +33,7 @@ import dev.braid.operators.node.TopNode;
 import dev.braid.operators.node.ValuesNode;
 import dev.braid.operators.node.WindowContext;
 import dev.braid.operators.plan.Expr;
+import dev.braid.operators.plan.LatePaths;
 import dev.braid.operators.plan.Match;
 import dev.braid.operators.plan.Op;
 import dev.braid.operators.plan.Operator;
@@ -52,8 +53,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the nodes that a program's output needs, and wires them up. */
@@ -67,8 +66,7 @@ final class GraphBuilder {
     /** By the index of their operators. */
     final Map<Integer, LatestNode> tables = new HashMap<>();
 
-    /** For each edge, what takes its late rows. */
-    final Map<Integer, Consumer<byte[]>> lateInputs = new HashMap<>();
+    final LateGraph late;
 
     /** The columns by which the rows of an operator's node are divided among slices, if they are. */
     final Map<OperatorNode, SliceKey> sliceKeys = new HashMap<>();
@@ -84,8 +82,7 @@ final class GraphBuilder {
     /** False while it makes the operators inside a derived table. */
     private final boolean derivesTables;
 
-    /** Which operators are on {@link LatePaths}. */
-    private final IntPredicate carriesLateRows;
+    private final LatePaths.InStage latePaths;
 
     /** While it makes those a second time for the late rows, the builder of the tables that they look into. */
     private final @Nullable GraphBuilder ofTables;
@@ -99,9 +96,10 @@ final class GraphBuilder {
             List<Operator> operators,
             List<Shape> shapes,
             List<Partitioning> partitionings,
-            IntPredicate carriesLateRows,
+            LatePaths.InStage latePaths,
             WindowContext context) {
-        this.carriesLateRows = carriesLateRows;
+        this.latePaths = latePaths;
+        late = new LateGraph(context);
         nodes = new ArrayList<>();
         ofTables = null;
         this.partitionings = partitionings;
@@ -122,7 +120,8 @@ final class GraphBuilder {
     private GraphBuilder(GraphBuilder outer, List<OperatorNode> nodes, @Nullable GraphBuilder ofTables) {
         this.nodes = nodes;
         this.ofTables = ofTables;
-        carriesLateRows = outer.carriesLateRows;
+        latePaths = outer.latePaths;
+        late = outer.late;
         partitionings = outer.partitionings;
         operators = outer.operators;
         shapes = outer.shapes;
@@ -173,11 +172,11 @@ final class GraphBuilder {
     }
 
     private boolean passesLateRows(int index) {
-        return carriesLateRows.test(index) && !(operators.get(index) instanceof Operator.Latest);
+        return latePaths.carries(index) && !(operators.get(index) instanceof Operator.Latest);
     }
 
     private GraphBuilder ofLateRows() {
-        if (ofLateRows == null) ofLateRows = new GraphBuilder(this, nodes, this);
+        if (ofLateRows == null) ofLateRows = new GraphBuilder(this, late.nodes, this);
         return ofLateRows;
     }
 
@@ -229,11 +228,13 @@ final class GraphBuilder {
                 var table = new LatestNode(shape, latest, context);
                 tables.put(index, table);
                 OperatorNode changes = node(latest.input());
-                if (carriesLateRows.test(index)) connectLateRows(table, latest.input(), false);
+                if (latePaths.carries(index)) connectLateRows(table, latest.input(), false);
+                if (latePaths.takesFragments(index)) table.keepOnTiesWithLateRows();
                 yield add(table, changes);
             }
             case Operator.TopN top -> add(new TopNode(shapes.get(top.input()), top), node(top.input()));
-            case Operator.Sequence sequence ->
+            case Operator.Sequence(int input, var _, var _, Succession.Lag lag) when ofTables != null -> add(new StepNode(withNoRowBefore(types(input), lag), Chunk.EMPTY), node(input));
+case Operator.Sequence sequence ->
                 add(
                         switch (sequence.succession()) {
                             case Succession.Lag lag -> new LagNode(types(sequence.input()), sequence, lag, context);
@@ -242,16 +243,19 @@ final class GraphBuilder {
                                 new SessionNode(types(sequence.input()), sequence, sessions, context);
                         },
                         node(sequence.input()));
-            case Operator.Union union -> {
-                var sources = new OperatorNode[union.inputs().size()];
-                for (int i = 0; i < sources.length; i++)
-                    sources[i] = node(union.inputs().get(i));
-                yield add(new OperatorNode() {}, sources);
-            }
+            case Operator.Union union -> add(new OperatorNode() {}, union.inputs().stream().filter(input -> ofTables == null || passesLateRows(input)).map(this::node).toArray(OperatorNode[]::new));
         };
     }
 
-    private @Nullable TableNode table(int index) {
+    private RowStep withNoRowBefore(List<Type> types, Succession.Lag lag) {
+var columns = new ArrayList<Expr>();
+for (Type type : types) columns.add(new Expr.Ref(columns.size(), type));
+columns.add(new Expr.Literal(null, types.get(lag.column())));
+columns.add(new Expr.Literal("false", Type.BOOLEAN));
+return new RowStep.Project(new Evaluator(columns, context));
+}
+
+private @Nullable TableNode table(int index) {
         return operators.get(index) instanceof Operator.Latest ? (TableNode) node(index) : derived(index);
     }
 
@@ -278,7 +282,7 @@ final class GraphBuilder {
         InputNode node = add(new InputNode(shape, section));
         if (ofTables == null)
             inputs.computeIfAbsent(edge, _ -> new ArrayList<>()).add(node);
-        else ofTables.lateInputs.merge(edge, node::accept, Consumer::andThen);
+        else late.connect(edge, node);
         return node;
     }
 
@@ -360,7 +364,7 @@ final class GraphBuilder {
             return fetch;
         }
         IndexNode whole = join.kind() == Operator.JoinKind.FULL ? index(join.right(), keys) : null;
-        Keyed right = whole == null ? lookup(join.right(), keys) : new Keyed(whole, keys);
+        Keyed right = whole == null ? partners(join.left(), join.right(), keys) : new Keyed(whole, keys);
         Matcher matcher = matcher(
                 join.match(),
                 right,
@@ -386,7 +390,7 @@ final class GraphBuilder {
     }
 
     private OperatorNode joinAggregate(Operator.JoinAggregate join) {
-        Keyed right = lookup(join.right(), Matcher.columns(join.match(), false));
+        Keyed right = partners(join.left(), join.right(), Matcher.columns(join.match(), false));
         Matcher matcher = matcher(join.match(), right, NeededColumns.ofPairs(join.match(), new BitSet(), join.calls()));
         return add(
                 new JoinAggregateNode(shapes.get(join.left()), matcher, new Aggregation(join.calls()), context),
@@ -399,6 +403,14 @@ final class GraphBuilder {
         for (int k = 0; k < keyOrder.length; k++)
             keyOrder[k] = Arrays.equals(wanted, right.keyColumns()) ? k : indexOf(wanted, right.keyColumns()[k]);
         return new Matcher(match, right.lookup(), keyOrder, needed, context);
+    }
+
+    /** A late row pairs with tables, and with no other stream's rows. */
+    private Keyed partners(int left, int right, int[] keys) {
+        if (ofTables == null || latePaths.isTable(left) || latePaths.isTable(right)) return lookup(right, keys);
+        var none = new IndexNode(types(right), keys);
+        none.finished = true;
+        return new Keyed(none, keys);
     }
 
     private Keyed lookup(int index, int[] keys) {
@@ -499,14 +511,14 @@ final class GraphBuilder {
     /** A slide of one window stands between if the edge has no lag. */
     private void connectLateRows(LatestNode table, int changes, boolean fromNextWindow) {
         switch (operators.get(changes)) {
-            case Operator.Input(int edge) ->
-                lateInputs.merge(edge, rows -> table.acceptLate(rows, fromNextWindow), Consumer::andThen);
+            case Operator.Input(int edge) -> late.connectTable(edge, rows -> table.acceptLate(rows, fromNextWindow));
             case Operator.Slide slide when !fromNextWindow -> connectLateRows(table, slide.input(), true);
             case Operator.Union union -> {
                 for (int input : union.inputs()) connectLateRows(table, input, fromNextWindow);
             }
             default -> {
-                var writer = new FrameWriter(Coding.QUICK);
+                if (!passesLateRows(changes)) return;
+var writer = new FrameWriter(Coding.QUICK);
                 ofLateRows().node(changes).feed(chunk -> {
                     writer.push(chunk);
                     table.acceptLate(writer.take(), true);

@@ -17,6 +17,7 @@ import dev.braid.operators.codec.Bundles;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameReader;
 import dev.braid.operators.codec.FrameWriter;
+import dev.braid.operators.codec.LateFrame;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.Slicer;
 import dev.braid.operators.node.WindowContext;
@@ -142,6 +143,12 @@ public final class InterpretedQuery implements CompiledQuery {
     public List<byte[]> slice(int stage, byte[] frame, List<KeyRange> ranges) {
         if (ranges.equals(List.of(KeyRange.ALL))) return List.of(frame);
         Prepared producer = prepare(stage);
+        if (!producer.isBundled() && LateFrame.isOne(frame)) {
+            LateFrame late = LateFrame.decode(frame);
+            return slice(stage, late.rows(), ranges).stream()
+                    .map(rows -> new LateFrame(late.window(), rows).encode())
+                    .toList();
+        }
         List<byte[]> sections = producer.isBundled() ? Bundles.split(frame) : List.of(frame);
         var shares = new ArrayList<List<byte[]>>();
         for (int i = 0; i < sections.size(); i++) {
@@ -188,7 +195,7 @@ public final class InterpretedQuery implements CompiledQuery {
                 it.program().operators(),
                 it.shapes(),
                 it.partitionings(),
-                operator -> latePaths().carries(stage, operator),
+                latePaths().in(stage),
                 context);
         List<Operator> operators = it.program().operators();
         if (operators.getLast() instanceof Operator.Bundle(List<Operator.Output> sections))
@@ -317,7 +324,7 @@ public final class InterpretedQuery implements CompiledQuery {
         }
 
         @Override
-        public List<byte[]> runLate(List<LateRows> arrivals, long arrivalWindow) {
+        public List<byte[]> runLate(List<LateRows> arrivals) {
             Schema schema = prepare(stage).program().operators().stream()
                     .filter(Operator.Scan.class::isInstance)
                     .map(scan -> ((Operator.Scan) scan).schema())
@@ -326,9 +333,8 @@ public final class InterpretedQuery implements CompiledQuery {
             // A backlog is not to stop a query. The ingest rate bounds it.
             return Limits.lifted(() -> {
                 var frames = new ArrayList<byte[]>();
-                LateRows.forEachWindow(arrivals, schema, (own, batches) -> {
-                    if (arrivalWindow - own <= LatestTable.MOST_LATE_WINDOWS) frames.add(run(own, batches));
-                });
+                LateRows.forEachWindow(
+                        arrivals, schema, (own, batches) -> frames.add(new LateFrame(own, run(own, batches)).encode()));
                 return frames;
             });
         }

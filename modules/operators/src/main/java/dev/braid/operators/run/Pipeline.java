@@ -5,6 +5,7 @@ import dev.braid.operators.StageRunner;
 import dev.braid.operators.codec.Bundles;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameReader;
+import dev.braid.operators.codec.LateFrame;
 import dev.braid.operators.node.GroupNode;
 import dev.braid.operators.node.InputNode;
 import dev.braid.operators.node.OperatorNode;
@@ -19,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,7 @@ final class Pipeline implements StageRunner {
     private final Map<Integer, List<InputNode>> inputs;
     private final Map<Integer, LatestNode> tables;
 
-    private final Map<Integer, Consumer<byte[]>> lateInputs;
+    private final LateGraph lateGraph;
     private final Set<Integer> optionalInputs;
     private final boolean bundled;
     private final boolean replicated;
@@ -53,7 +53,7 @@ final class Pipeline implements StageRunner {
         nodes = builder.nodes;
         inputs = builder.inputs;
         tables = builder.tables;
-        lateInputs = builder.lateInputs;
+        lateGraph = builder.late;
         snapshots = new Snapshots(context, builder.nodes, builder.sliceKeys, this::emitted);
 
         replicated = coding == Coding.DENSE;
@@ -75,8 +75,8 @@ final class Pipeline implements StageRunner {
     }
 
     @Override
-    public void forgetHiddenKeys(int operator) {
-        if (tables.get(operator) instanceof LatestNode node) node.forgetHiddenKeys();
+    public void forgetDeletions(int operator) {
+        if (tables.get(operator) instanceof LatestNode node) node.forgetDeletions();
     }
 
     @Override
@@ -123,7 +123,7 @@ final class Pipeline implements StageRunner {
     @Override
     public void acceptLate(int input, byte[] rows) {
         Limits.lifted(() -> {
-            lateInputs.getOrDefault(input, _ -> {}).accept(rows);
+            lateGraph.accept(input, LateFrame.decode(rows));
             return this;
         });
         measure();
@@ -152,7 +152,7 @@ final class Pipeline implements StageRunner {
         frame = bundled
                 ? Bundles.join(outputs.stream().map(FrameOutput::take).toList())
                 : outputs.getFirst().take();
-        if (lateOutput != null) late = lateOutput.isEmpty() ? List.of() : List.of(lateOutput.take());
+        if (!lateGraph.nodes.isEmpty()) late = Limits.lifted(() -> lateGraph.finish(lateOutput));
         if (replicated) Limits.checkFrame(frame.length);
         measure();
         return frame;
@@ -219,6 +219,7 @@ final class Pipeline implements StageRunner {
     public void meter(LongConsumer given) {
         meter = given;
         for (OperatorNode node : nodes) node.emitted = this::emitted;
+        for (OperatorNode node : lateGraph.nodes) node.emitted = this::emitted;
         measure();
     }
 
@@ -236,7 +237,7 @@ final class Pipeline implements StageRunner {
     private void measure() {
         unmeasuredRows = 0;
         if (meter == null) return;
-        long working = 0;
+        long working = lateGraph.workingBytes();
         for (FrameOutput output : outputs) working += output.bytes();
         for (OperatorNode node : nodes) working += node.workingBytes();
         // A window's tables have spare room, and are copied when they are sorted.

@@ -10,7 +10,6 @@ import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.StateReader;
 import dev.braid.operators.node.StateWriter;
 import dev.braid.operators.plan.Expr;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.plan.TableDefinition;
@@ -21,7 +20,6 @@ import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Order;
 import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Sink;
-import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -39,6 +37,12 @@ public final class LatestNode extends TableNode implements Lookup {
     /** A new runner gets the changes of the window before its first once more. */
     private static final int REPEATED_WINDOWS = 2;
 
+    /** How a row takes the place of its key's. */
+    private enum Contest {
+        BY_ALL_COLUMNS,
+        ONLY_IF_NEWER
+    }
+
     private final Shape shape;
     private final int[] keyColumns;
     private final List<SortKey> order;
@@ -51,6 +55,9 @@ public final class LatestNode extends TableNode implements Lookup {
     private final BitSet known = new BitSet();
     private final BitSet changedSinceCheckpoint = new BitSet();
     private final List<byte[]> lateForNextWindow = new ArrayList<>();
+    /** The keys whose rows arrived late in this window. Other late rows contest those by all columns, since they come in any order. */
+    private final BitSet justArrived = new BitSet();
+
     private final Selector winnerSelector = new Selector();
     private final Selector liveSelector = new Selector();
     private final int[] ids = new int[Chunk.ROWS];
@@ -63,6 +70,7 @@ public final class LatestNode extends TableNode implements Lookup {
     private long inputWeight;
     private long sweepAtKeys = Long.MAX_VALUE;
     private boolean hasCheckpoint;
+    private Contest lateRows = Contest.BY_ALL_COLUMNS;
     private long firstWindow = Long.MIN_VALUE;
 
     public LatestNode(Shape shape, Operator.Latest latest, Scope scope) {
@@ -89,8 +97,13 @@ public final class LatestNode extends TableNode implements Lookup {
         firstWindow = first;
     }
 
-    /** Only for a table whose state no query with another filter will start from. */
-    public void forgetHiddenKeys() {
+    /** For a table whose late rows may be computed from a part of their second. */
+    public void keepOnTiesWithLateRows() {
+        lateRows = Contest.ONLY_IF_NEWER;
+    }
+
+    /** Only for a table with a primary key. A stream's row may be late by any time. */
+    public void forgetDeletions() {
         sweepAtKeys = SLACK_KEYS;
     }
 
@@ -103,14 +116,20 @@ public final class LatestNode extends TableNode implements Lookup {
     public void acceptLate(byte[] frame, boolean fromNextWindow) {
         if (scope.window() + (fromNextWindow ? 1 : 0) < firstWindow) return;
         if (fromNextWindow) lateForNextWindow.add(frame);
-        else seed(frame);
+        else storeLate(frame);
+    }
+
+    private void storeLate(byte[] frame) {
+        shape.newReader().read(frame, chunk -> store(chunk, lateRows));
     }
 
     @Override
     public void advance() {
         super.advance();
         if (keys.size() >= sweepAtKeys) sweep();
-        lateForNextWindow.forEach(this::seed);
+        justArrived.clear();
+        lateForNextWindow.forEach(this::storeLate);
+        justArrived.clear();
         lateForNextWindow.clear();
         inputWeight = 0;
     }
@@ -180,12 +199,10 @@ public final class LatestNode extends TableNode implements Lookup {
         rows.send(known, sink);
     }
 
-    /** The hidden keys for which no older row can come from this window on. A table goes by time, or by the numbers of its changes. */
+    /** Of a table with a primary key, the hidden keys to which no older change can come from this window on. */
     BitSet settledBy(long window) {
         int age = order.getFirst().column();
-        long oldestToCome = shape.types().get(age).equals(Type.TIMESTAMP)
-                ? Windows.startMillis(window - REPEATED_WINDOWS - LatestTable.MOST_LATE_WINDOWS)
-                : TableDefinition.firstNumber(window - REPEATED_WINDOWS - TableDefinition.MOST_DELAY_WINDOWS);
+        long oldestToCome = TableDefinition.firstNumber(window - REPEATED_WINDOWS - TableDefinition.MOST_DELAY_WINDOWS);
         var hidden = (BitSet) known.clone();
         hidden.andNot(live);
         var settled = new BitSet();
@@ -218,8 +235,12 @@ public final class LatestNode extends TableNode implements Lookup {
     }
 
     private void store(Chunk chunk) {
+        store(chunk, Contest.BY_ALL_COLUMNS);
+    }
+
+    private void store(Chunk chunk, Contest contest) {
         keys.insert(chunk.pick(keyColumns), ids);
-        int count = keepNewerThanHeld(chunk, chooseNewestOfEachKey(chunk));
+        int count = keepNewerThanHeld(chunk, chooseNewestOfEachKey(chunk), contest);
         if (count == 0) return;
         int replaced = 0;
         for (int i = 0; i < count; i++) if (live.get(ids[chosen[i]])) chosenIds[replaced++] = ids[chosen[i]];
@@ -230,6 +251,7 @@ public final class LatestNode extends TableNode implements Lookup {
             chosenIds[i] = ids[chosen[i]];
             known.set(chosenIds[i]);
             changedSinceCheckpoint.set(chosenIds[i]);
+            if (contest == Contest.ONLY_IF_NEWER) justArrived.set(chosenIds[i]);
         }
         rows.set(chosenIds, winners);
 
@@ -260,15 +282,19 @@ public final class LatestNode extends TableNode implements Lookup {
     }
 
     /** Takes the others out of {@link #chosen}, and returns how many are left. */
-    private int keepNewerThanHeld(Chunk chunk, int count) {
+    private int keepNewerThanHeld(Chunk chunk, int count, Contest contest) {
         int contested = 0;
         for (int i = 0; i < count; i++) if (known.get(ids[chosen[i]])) chosenIds[contested++] = ids[chosen[i]];
         if (contested == 0) return count;
         Chunk held = rows.fetch(chosenIds, contested);
         int kept = 0;
-        for (int i = 0, rival = 0; i < count; i++)
-            if (!known.get(ids[chosen[i]]) || Order.compareRows(order, chunk, chosen[i], held, rival++) < 0)
+        List<SortKey> deciding = contest == Contest.ONLY_IF_NEWER ? order.subList(0, 1) : order;
+        for (int i = 0, rival = 0; i < count; i++) {
+            int id = ids[chosen[i]];
+            if (!known.get(id)
+                    || Order.compareRows(justArrived.get(id) ? order : deciding, chunk, chosen[i], held, rival++) < 0)
                 chosen[kept++] = chosen[i];
+        }
         return kept;
     }
 

@@ -60,7 +60,7 @@ final class Computation {
     private final int stage;
     private final LongConsumer meter;
     private final Map<Integer, Long> tableStarts = new HashMap<>();
-    private final List<Integer> tablesWithShares;
+    private final List<Integer> keyedTables;
     private final Limits.Gauge gauge = new Limits.Gauge();
     private Snapshot origin;
     private boolean dividesState;
@@ -74,8 +74,8 @@ final class Computation {
         for (TableUse use : assignment.tableUses())
             tableStarts.put(use.operator(), use.table().firstSeenIn());
         start.baselines().forEach((operator, baseline) -> tableStarts.put(operator, baseline.fromWindow()));
-        tablesWithShares = assignment.tableUses().stream()
-                .filter(use -> use.table().hasShares())
+        keyedTables = assignment.tableUses().stream()
+                .filter(use -> use.table().isKeyed())
                 .map(TableUse::operator)
                 .toList();
         stage = partition.stage();
@@ -145,7 +145,7 @@ final class Computation {
                     ? code.get().stageRunner(stage, origin.window())
                     : code.get().restore(stage, origin.parts(), meter);
             tableStarts.forEach(runner::startTable);
-            tablesWithShares.forEach(runner::forgetHiddenKeys);
+            keyedTables.forEach(runner::forgetDeletions);
             dividesState = code.get().dividesState(stage);
             origin = Snapshot.empty(origin.window());
             runner.meter(meter);

@@ -220,11 +220,8 @@ final class SiteStage {
         private Frame frameOf(
                 SiteRunner runner, SealedLog.SealedWindow sealed, List<Batch> unscanned, List<KeyRange> ranges) {
             List<byte[]> rows = runner.run(sealed.window(), unscanned, ranges);
-            List<byte[]> late = feedsTable && !sealed.arrivals().isEmpty()
-                    ? runner.runLate(
-                            sealed.arrivals(),
-                            sealed.window() + code.query().plan().latenessWindows())
-                    : List.of();
+            List<byte[]> late =
+                    feedsTable && !sealed.arrivals().isEmpty() ? runner.runLate(sealed.arrivals()) : List.of();
             List<List<byte[]>> lateParts = late.stream()
                     .map(frame -> code.get().slice(partition.stage(), frame, ranges))
                     .toList();

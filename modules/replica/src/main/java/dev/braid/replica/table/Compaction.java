@@ -143,8 +143,8 @@ final class Compaction {
                     if (source.takesLateRows())
                         gathering()
                                 .runner()
-                                .runLate(sealed.arrivals(), sealed.window())
-                                .forEach(gathering().changes()::add);
+                                .runLate(sealed.arrivals())
+                                .forEach(gathering().changes()::addLate);
                     long bytes = gathering().changes().heapBytes();
                     room.resize(bytes);
                     return bytes;

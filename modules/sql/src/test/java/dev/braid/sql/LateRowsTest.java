@@ -1,0 +1,113 @@
+package dev.braid.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.frame.Batch;
+import dev.braid.frame.LateRows;
+import dev.braid.frame.Rows;
+import dev.braid.frame.Schema;
+import dev.braid.operators.Engine;
+import dev.braid.operators.plan.QueryPlan;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A late row reaches a table when it arrives, unless its key has a newer one. */
+class LateRowsTest {
+    private static final Schema SCHEMA = Schema.parse("ts TIMESTAMP, prefix CIDR, tag VARCHAR, n BIGINT");
+    private static final long YEAR = 365 * 24 * 3600;
+    private static final String COUNTS =
+            "SELECT THIS_SECOND() AS ts, n, CAST(COUNT(*) AS VARCHAR) AS tag FROM r GROUP BY n";
+
+    private final List<ReferenceRun> runs = new ArrayList<>();
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT ts, n, tag FROM r",
+"SELECT ts, n, tag FROM r UNION ALL SELECT THIS_SECOND(), n, 'flapping' FROM r GROUP BY n HAVING COUNT(*) > 9",
+"SELECT ts, n, tag, LAG(tag) OVER (PARTITION BY n ORDER BY ts RANGE INTERVAL '9' SECOND PRECEDING) AS was FROM r",
+"SELECT r.ts, r.n, r.tag, m.ok FROM r ASOF LEFT JOIN m ON r.n = m.n AND r.ts >= m.ts",
+                "SELECT MAX(ts) AS ts, n, ARG_MAX(tag, ts) AS tag FROM r GROUP BY n",
+                "SELECT MAX(ts) AS ts, n, ARG_MAX(tag, ts) AS tag, COUNT(*) AS changes FROM r GROUP BY n",
+                "SELECT THIS_SECOND() AS ts, n, ARG_MAX(tag, ts) AS tag FROM r GROUP BY n",
+                "SELECT THIS_SECOND() AS ts, region, n, MAX(tag) AS tag, SUM(n) AS total FROM r GROUP BY region, n",
+                "SELECT THIS_SECOND() AS ts, n, MAX(tag) AS tag FROM (SELECT n, site, MIN(tag) AS tag FROM r GROUP BY n, site) GROUP BY n",
+                "SELECT r.ts, r.n, r.tag, m.ok FROM r LEFT JOIN m ON m.n = r.n",
+                "SELECT r.ts, r.n, r.tag, m.ok FROM m RIGHT JOIN r ON m.n = r.n",
+                "SELECT r.ts, r.n, r.tag, o.tag AS other FROM r LEFT JOIN r o ON o.n = r.n",
+                "SELECT ts, n, tag, (SELECT COUNT(*) FROM LAGGED(TABLE r, DESCRIPTOR(ts), INTERVAL '5' SECOND) b WHERE b.n = r.n) AS flaps FROM r"
+            })
+    void aWithdrawalReachesTheTableHoweverLateUnlessTheRouteHasChangedSince(String view) {
+        start(view, "WHERE tag = 'up'");
+        next(onTime(0, 1, "up"), onTime(0, 2, "up"));
+        next();
+        next(onTime(2, 2, "up"), onTime(2, 3, "down"));
+        assertThat(next(
+                        late("ams", 1, 1, "down"),
+                        late("syd", 1, 2, "down"),
+                        late("ams", -YEAR, 3, "up"),
+                        late("ams", -YEAR, 4, "up")))
+                .isEqualTo("[[1, up], [2, up]]");
+        assertThat(next(late("syd", 1 - YEAR, 4, "down"))).isEqualTo("[[2, up], [4, up]]");
+        assertThat(next()).isEqualTo("[[2, up]]");
+    }
+
+    @Test
+    void lateRowsAreCountedBySecondAndNeverChangeASecondsCount() {
+        start(COUNTS, "");
+        next(onTime(0, 1, ""), onTime(0, 1, ""));
+        next();
+        next(late("ams", 0, 1, ""), late("ams", 0, 2, ""), late("ams", 1, 2, ""), late("syd", 1, 2, ""));
+        assertThat(next(late("ams", 1, 2, ""))).isEqualTo("[[1, 2], [2, 2]]");
+        assertThat(next()).isEqualTo("[[1, 2], [2, 2]]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                COUNTS + " HAVING COUNT(*) < 2",
+                "SELECT ts, n, tag FROM r WHERE NOT EXISTS (SELECT * FROM r o WHERE o.n = r.n AND o.tag = 'up')"
+            })
+    void aLateRowAloneDoesNotPassATestThatItsWholeSecondFailed(String view) {
+        start(view, "");
+        next(onTime(0, 1, "up"), onTime(0, 1, "up"));
+        next(late("ams", 0, 1, "down"));
+        assertThat(next()).isEqualTo("[]");
+    }
+
+    private void start(String view, String filter) {
+        QueryPlan plan = Agreement.plan("CREATE QUERY q AS WITH v AS (" + view
+                + ") SELECT n, tag FROM LATEST(TABLE v, DESCRIPTOR(ts), DESCRIPTOR(n)) " + filter);
+        runs.add(new ReferenceRun(plan, TestData.REGIONS, TestData.FIRST));
+        runs.add(new ReferenceRun(plan, Engine.compile(plan), TestData.REGIONS, TestData.FIRST, 3));
+    }
+
+    private String next(ReferenceRun.Input... inputs) {
+        List<List<Object>> rows = TestData.values(runs.getFirst().next(List.of(inputs)));
+        assertThat(TestData.values(runs.getLast().next(List.of(inputs).reversed())))
+                .isEqualTo(rows);
+        return rows.toString();
+    }
+
+    private static ReferenceRun.Input onTime(long second, long key, String tag) {
+        return new ReferenceRun.Input("ams", "europe", "r", List.of(batch(second, key, tag)));
+    }
+
+    private static ReferenceRun.Input late(String site, long second, long key, String tag) {
+        var rows = new LateRows(batch(second, key, tag), List.of(TestData.FIRST + second));
+        return new ReferenceRun.Input(site, site.equals("ams") ? "europe" : "oceania", "r", List.of(), List.of(rows));
+    }
+
+    private static Batch batch(long second, long key, String tag) {
+        long millis = (TestData.FIRST + second) * 1000;
+        var rows = new Rows(SCHEMA);
+        rows.longs(0).add(millis);
+        rows.column(1).addNull();
+        rows.texts(2).add(tag);
+        rows.longs(3).add(key);
+        return Batch.of("collector", millis, millis + 1000, false, rows);
+    }
+}
