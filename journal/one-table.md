@@ -81,8 +81,27 @@ each group's newest, and look-ups in tables. Those operators are built a second 
 
 Checkpointed tables therefore stay. Ending them would refuse "when did this last pass its limit", and every stored table of that kind.
 
+## Late rows through sums and pairs
+
+That rule still left routes announced. `SELECT MAX(ts), prefix, ARG_MAX(kind, ts)` took a late withdrawal, but not with a `COUNT(*)` beside it, with `THIS_SECOND()` as its time, under an outer join or a `LAG`,
+or in a union with any branch that took none. Two promises meet here: a late row reaches a table unless its key has a newer one, and it counts in no window that has closed.
+
+They conflict only where a late row would change what a closed second gave. So the rule is now: **wherever one row is enough to give its key a row in the table, a late one is too.**
+
+| Case | Answer | Why |
+| --- | --- | --- |
+| A group, and the key's row is older than the late rows' second | The late rows' own result | With no `HAVING`, any row of that key in that second would have made a newer entry. So there was none, and the late rows are the whole group so far. |
+| A group, and the key's row has the same time | The row stays | It is that second's result, and a part must not replace it. |
+| A group whose time is `MAX(ts)`, and the late row is later in the same second | The late rows' own result | Its key has no newer row. A count beside it is then of the late rows alone; adding it to the old one would not survive a replay from a baseline. |
+| Columns from other rows: an outer join, `LAG`, `ASOF`, a subquery | The row, with no partners | The row's place in the table doesn't depend on them, and it counts in no closed window's pairs. |
+| `HAVING`, a ranking, an inner, semi or anti join of streams | Nothing | The entry is a verdict on the whole second. The late rows alone can give the opposite one: one row passes `COUNT(*) < 2` where its second's three failed. Such a view drops timely withdrawals too, so no route depends on it. `allowed_lateness` delays the verdict. |
+
+Late frames now name their own window, and each stage passes them through its second set of operators one window at a time, after the live ones. Keeping each key's partial sums in the table would make the third case exact.
+I didn't build it: merging is not idempotent, and every stored table of that kind would have got another id.
+
 ## Deleted keys
 
-A deleted key is needed only while an older row can still come. The retention can't be that bound, since replicas hear of a change at different times. So it is fixed: a row over a week late reaches no table,
-and a change to a keyed table lands within ten minutes of its number. Forgetting after that shows in no result, so each replica sweeps when it likes: whenever its keys have grown by half.
-Shares of keyed tables drop deletions by the window that they are of, so all members have the same bytes. A share or baseline of a stream's `LATEST` keeps every key, since those are rows to a reader with another filter.
+A deleted key is needed only while an older row can still come. A change to a keyed table lands within ten minutes of its number, so its replicas and shares forget deletions after that.
+
+For a stream's `LATEST` I first fixed a week: replicas forgot hidden keys after that, and an older row reached no table. That lost withdrawals in clusters that keep batches for longer, and it bounded nothing.
+Shares must keep every key, since a row that one filter hides is a row to the next reader, and a new replica is seeded with them all. So the week is gone, and the bound is the number of keys.

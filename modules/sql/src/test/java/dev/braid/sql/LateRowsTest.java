@@ -27,9 +27,9 @@ class LateRowsTest {
     @ValueSource(
             strings = {
                 "SELECT ts, n, tag FROM r",
-"SELECT ts, n, tag FROM r UNION ALL SELECT THIS_SECOND(), n, 'flapping' FROM r GROUP BY n HAVING COUNT(*) > 9",
-"SELECT ts, n, tag, LAG(tag) OVER (PARTITION BY n ORDER BY ts RANGE INTERVAL '9' SECOND PRECEDING) AS was FROM r",
-"SELECT r.ts, r.n, r.tag, m.ok FROM r ASOF LEFT JOIN m ON r.n = m.n AND r.ts >= m.ts",
+                "SELECT ts, n, tag FROM r UNION ALL SELECT THIS_SECOND(), n, 'flapping' FROM r GROUP BY n HAVING COUNT(*) > 9",
+                "SELECT ts, n, tag, LAG(tag) OVER (PARTITION BY n ORDER BY ts RANGE INTERVAL '9' SECOND PRECEDING) AS was FROM r",
+                "SELECT r.ts, r.n, r.tag, m.ok FROM r ASOF LEFT JOIN m ON r.n = m.n AND r.ts >= m.ts",
                 "SELECT MAX(ts) AS ts, n, ARG_MAX(tag, ts) AS tag FROM r GROUP BY n",
                 "SELECT MAX(ts) AS ts, n, ARG_MAX(tag, ts) AS tag, COUNT(*) AS changes FROM r GROUP BY n",
                 "SELECT THIS_SECOND() AS ts, n, ARG_MAX(tag, ts) AS tag FROM r GROUP BY n",

@@ -11,7 +11,7 @@ public record LateFrame(long window, byte[] rows) {
     private static final int FORMAT = 0x40 | Program.ENCODING_VERSION;
 
     public static boolean isOne(byte[] frame) {
-        return frame[0] == FORMAT;
+        return frame.length > 0 && frame[0] == FORMAT;
     }
 
     public static LateFrame decode(byte[] frame) {

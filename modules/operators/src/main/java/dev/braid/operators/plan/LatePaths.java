@@ -122,7 +122,7 @@ public final class LatePaths {
                 trace(stage, input, use.testing(columnsOf(condition)), path);
             case Operator.Project(int input, List<Expr> columns) -> traceColumns(stage, input, columns, use, path);
             case Operator.Aggregate aggregate -> traceAggregate(stage, aggregate, use, path);
-            case Operator.Merge merge -> trace(stage, merge.input(), use, path);
+            case Operator.Merge merge -> !merge.keys().isEmpty() && trace(stage, merge.input(), use, path);
             case Operator.Finish(int input) -> trace(stage, input, use, path);
             case Operator.TopN top -> traceNewest(stage, top, use, path);
             case Operator.Join join
@@ -130,28 +130,29 @@ public final class LatePaths {
                 traceUnpaired(stage, join.left(), use, path);
             case Operator.Join join -> traceJoin(stage, join, use, path);
             case Operator.JoinAggregate join -> traceUnpaired(stage, join.left(), use, path);
-            case Operator.Union(List<Integer> inputs) ->
-                traceBranches(stage, inputs, use, path);
-case Operator.Sequence sequence -> !(sequence.succession() instanceof Succession.Sessions) && traceUnpaired(stage, sequence.input(), use, path);
+            case Operator.Union(List<Integer> inputs) -> traceBranches(stage, inputs, use, path);
+            case Operator.Sequence sequence ->
+                !(sequence.succession() instanceof Succession.Sessions)
+                        && traceUnpaired(stage, sequence.input(), use, path);
             default -> false;
         };
     }
 
     private boolean traceBranches(int stage, List<Integer> inputs, Use use, Path path) {
-boolean fragmentsAbove = path.makesFragments;
-boolean reached = false;
-for (int input : inputs) {
-var branch = new Path();
-branch.makesFragments = fragmentsAbove;
-if (!trace(stage, input, use, branch)) continue;
-path.places.addAll(branch.places);
-path.makesFragments |= branch.makesFragments;
-reached = true;
-}
-return reached;
-}
+        boolean fragmentsAbove = path.makesFragments;
+        boolean reached = false;
+        for (int input : inputs) {
+            var branch = new Path();
+            branch.makesFragments = fragmentsAbove;
+            if (!trace(stage, input, use, branch)) continue;
+            path.places.addAll(branch.places);
+            path.makesFragments |= branch.makesFragments;
+            reached = true;
+        }
+        return reached;
+    }
 
-private boolean traceColumns(int stage, int input, List<Expr> columns, Use use, Path path) {
+    private boolean traceColumns(int stage, int input, List<Expr> columns, Use use, Path path) {
         var tested = new BitSet();
         use.tested().stream().forEach(column -> tested.or(columnsOf(columns.get(column))));
         int time = use.time() >= 0 && columns.get(use.time()) instanceof Expr.Ref ref ? ref.column() : -1;

@@ -233,8 +233,9 @@ final class GraphBuilder {
                 yield add(table, changes);
             }
             case Operator.TopN top -> add(new TopNode(shapes.get(top.input()), top), node(top.input()));
-            case Operator.Sequence(int input, var _, var _, Succession.Lag lag) when ofTables != null -> add(new StepNode(withNoRowBefore(types(input), lag), Chunk.EMPTY), node(input));
-case Operator.Sequence sequence ->
+            case Operator.Sequence(int input, var _, var _, Succession.Lag lag)
+            when ofTables != null -> add(new StepNode(withNoRowBefore(types(input), lag), Chunk.EMPTY), node(input));
+            case Operator.Sequence sequence ->
                 add(
                         switch (sequence.succession()) {
                             case Succession.Lag lag -> new LagNode(types(sequence.input()), sequence, lag, context);
@@ -243,19 +244,25 @@ case Operator.Sequence sequence ->
                                 new SessionNode(types(sequence.input()), sequence, sessions, context);
                         },
                         node(sequence.input()));
-            case Operator.Union union -> add(new OperatorNode() {}, union.inputs().stream().filter(input -> ofTables == null || passesLateRows(input)).map(this::node).toArray(OperatorNode[]::new));
+            case Operator.Union union ->
+                add(
+                        new OperatorNode() {},
+                        union.inputs().stream()
+                                .filter(input -> ofTables == null || passesLateRows(input))
+                                .map(this::node)
+                                .toArray(OperatorNode[]::new));
         };
     }
 
     private RowStep withNoRowBefore(List<Type> types, Succession.Lag lag) {
-var columns = new ArrayList<Expr>();
-for (Type type : types) columns.add(new Expr.Ref(columns.size(), type));
-columns.add(new Expr.Literal(null, types.get(lag.column())));
-columns.add(new Expr.Literal("false", Type.BOOLEAN));
-return new RowStep.Project(new Evaluator(columns, context));
-}
+        var columns = new ArrayList<Expr>();
+        for (Type type : types) columns.add(new Expr.Ref(columns.size(), type));
+        columns.add(new Expr.Literal(null, types.get(lag.column())));
+        columns.add(new Expr.Literal("false", Type.BOOLEAN));
+        return new RowStep.Project(new Evaluator(columns, context));
+    }
 
-private @Nullable TableNode table(int index) {
+    private @Nullable TableNode table(int index) {
         return operators.get(index) instanceof Operator.Latest ? (TableNode) node(index) : derived(index);
     }
 
@@ -518,7 +525,7 @@ private @Nullable TableNode table(int index) {
             }
             default -> {
                 if (!passesLateRows(changes)) return;
-var writer = new FrameWriter(Coding.QUICK);
+                var writer = new FrameWriter(Coding.QUICK);
                 ofLateRows().node(changes).feed(chunk -> {
                     writer.push(chunk);
                     table.acceptLate(writer.take(), true);

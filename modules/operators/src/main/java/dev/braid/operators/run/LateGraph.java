@@ -1,7 +1,7 @@
 package dev.braid.operators.run;
 
-import dev.braid.operators.history.CarryNode;
 import dev.braid.operators.codec.LateFrame;
+import dev.braid.operators.history.CarryNode;
 import dev.braid.operators.node.GroupNode;
 import dev.braid.operators.node.InputNode;
 import dev.braid.operators.node.OperatorNode;
