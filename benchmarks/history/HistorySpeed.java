@@ -36,6 +36,7 @@ public class HistorySpeed {
             for (long from = FROM; from < TO; from += DAY / 2) {
                 Path raw = directory.resolve("raw/" + from + ".parquet"), link = directory.resolve("link");
                 duck.execute("COPY (" + rows(from, from + DAY / 2) + ") TO '" + raw + "'");
+                dev.braid.history.parquet.BlockSums.addTo(raw);
                 int shape = SpoolWriter.shapeOf(Schema.parse(COLUMNS));
                 archive.install(Files.createLink(link, raw), new Piece(new Span(from, from + DAY / 2), 1, shape, Archive.checksumOf(raw), Piece.Format.PARQUET), List.of());
             }

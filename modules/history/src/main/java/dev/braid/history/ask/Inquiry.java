@@ -4,6 +4,7 @@ import dev.braid.catalog.Catalog;
 import dev.braid.cluster.Site;
 import dev.braid.history.job.Answer;
 import dev.braid.history.job.Caps;
+import dev.braid.history.job.Damaged;
 import dev.braid.history.job.Effort;
 import dev.braid.history.job.Job;
 import dev.braid.history.job.Outline;
@@ -13,6 +14,7 @@ import dev.braid.history.store.Scratch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The steps by which one question is answered. */
 record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker asker, Caps caps) {
@@ -42,13 +44,24 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
                 partFiles = fromSites(split, text, catalog, scratch);
                 seat.take();
             }
-            double before = effort.progress();
-            List<Job.Relation> read = relations.gather(
-                    new Relations.Wish(outline, text.nowMillis(), wanted, asker), scratch.inner(1), effort);
-            return seat.run(
-                    new Job.Select(text, directory, read, wanted == Questions.Wanted.COLUMNS, split, partFiles),
-                    share -> effort.reached(before + (1 - before) * share));
+            return select(
+                    new Relations.Wish(outline, text.nowMillis(), wanted, asker), text, split, partFiles, scratch);
         }
+    }
+
+    private Answer select(
+            Relations.Wish wish, Job.Text text, @Nullable Split split, List<List<String>> partFiles, Scratch scratch)
+            throws IOException, InterruptedException {
+        double before = effort.progress();
+        boolean describeOnly = wish.wanted() == Questions.Wanted.COLUMNS;
+        return Damaged.avoiding(relations.archives(), () -> {
+            try (Scratch files = scratch.inner(1)) {
+                List<Job.Relation> read = relations.gather(wish, files, effort);
+                return seat.run(
+                        new Job.Select(text, scratch.directory() + "/", read, describeOnly, split, partFiles),
+                        share -> effort.reached(before + (1 - before) * share));
+            }
+        });
     }
 
     private List<List<String>> fromSites(Split split, Job.Text text, Catalog catalog, Scratch scratch)

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import java.util.regex.Pattern;
+import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBPreparedStatement;
 import org.duckdb.QueryProgress;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +106,18 @@ final class Database implements AutoCloseable {
 
     /** A statement's first column. */
     List<String> values(String sql) throws SQLException {
-        try (PreparedStatement statement = prepare(sql);
+        return values(connection, sql);
+    }
+
+    /** The same, outside any transaction that is open or has failed. */
+    List<String> valuesAside(String sql) throws SQLException {
+        try (Connection another = connection.unwrap(DuckDBConnection.class).duplicate()) {
+            return values(another, sql);
+        }
+    }
+
+    private static List<String> values(Connection connection, String sql) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql);
                 ResultSet rows = statement.executeQuery()) {
             var values = new ArrayList<String>();
             while (rows.next()) values.add(rows.getString(1));

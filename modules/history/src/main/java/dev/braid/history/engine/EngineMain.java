@@ -1,6 +1,7 @@
 package dev.braid.history.engine;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.braid.history.job.Damaged;
 import dev.braid.history.job.Engine;
 import dev.braid.history.job.Job;
 import dev.braid.history.job.Outline;
@@ -50,7 +51,7 @@ public final class EngineMain {
             parser = new Database(memoryBytes, 1);
         }
         parser.confineTo(null);
-        next = new Database(memoryBytes, threads);
+        next = newDatabase(memoryBytes, threads);
     }
 
     public static void main(String[] arguments) throws IOException, SQLException, InterruptedException {
@@ -74,8 +75,14 @@ public final class EngineMain {
             send(reply);
             if (job instanceof Job.Check) continue;
             next.close();
-            next = new Database(memoryBytes, threads);
+            next = newDatabase(memoryBytes, threads);
         }
+    }
+
+    private static Database newDatabase(long memoryBytes, int threads) throws SQLException {
+        var database = new Database(memoryBytes, threads);
+        database.execute(ReadCheck.BEGIN);
+        return database;
     }
 
     private static WireWriter reply(Engine.Reply kind) {
@@ -97,14 +104,25 @@ public final class EngineMain {
         Unanswered refusal;
         try {
             WireWriter result = reply(Engine.Reply.RESULT);
-            run(job, result);
+            runVerified(job, result);
             return result;
+        } catch (Damaged e) {
+            return reply(Engine.Reply.DAMAGE).list(e.pieceNames(), WireWriter::text);
         } catch (SQLException e) {
             refusal = refusalOf(e, job);
         } catch (Unanswered e) {
             refusal = e;
         }
         return reply(Engine.Reply.REFUSAL).u8(refusal.why().ordinal()).text(refusal.reason());
+    }
+
+    /** Damage overrules an error too, since it may be the cause. */
+    private void runVerified(Job job, WireWriter result) throws SQLException, IOException {
+        try {
+            run(job, result);
+        } finally {
+            if (!(job instanceof Job.Check)) ReadCheck.verify(next, threads);
+        }
     }
 
     private void run(Job job, WireWriter result) throws SQLException, IOException {

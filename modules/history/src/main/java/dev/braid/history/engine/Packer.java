@@ -4,7 +4,9 @@ import static dev.braid.history.engine.Database.text;
 
 import dev.braid.history.job.Answer;
 import dev.braid.history.job.Job;
+import dev.braid.history.parquet.BlockSums;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.PreparedStatement;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
@@ -43,6 +45,7 @@ final class Packer {
         database.execute("COPY (SELECT * FROM (" + rows + ")" + (isRaw ? "" : " ORDER BY " + String.join(", ", order))
                 + ") TO " + text(job.target()) + " (FORMAT parquet, COMPRESSION " + (isRaw ? "zstd" : "snappy")
                 + ", PARQUET_VERSION " + version + ", ROW_GROUP_SIZE " + GROUP_ROWS + ")");
+        BlockSums.addTo(Path.of(job.target()));
         return Answer.NONE;
     }
 }

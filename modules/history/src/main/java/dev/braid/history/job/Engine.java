@@ -28,7 +28,8 @@ public final class Engine {
         STARTED,
         PROGRESS,
         RESULT,
-        REFUSAL
+        REFUSAL,
+        DAMAGE
     }
 
     private static final int KILLED = 137;
@@ -130,6 +131,7 @@ public final class Engine {
                     case STARTED -> throw new IOException("the engine started twice");
                     case PROGRESS -> progress.accept(Double.longBitsToDouble(in.i64()));
                     case REFUSAL -> throw new Unanswered(in.oneOf(Cause.values()), in.text());
+                    case DAMAGE -> throw new Damaged(in.list(WireReader::text));
                     case RESULT -> {
                         return in;
                     }

@@ -12,9 +12,6 @@ import dev.braid.frame.Type;
 import dev.braid.wire.WireWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,7 +48,7 @@ final class ChunkWriter {
     private int rowCount;
 
     /** Appends a run of a column's rows to a file, in this order. */
-    ColumnChunk write(Field field, Column column, int[] rows, int count, FileChannel file) throws IOException {
+    ColumnChunk write(Field field, Column column, int[] rows, int count, GrowingFile file) throws IOException {
         ColumnMetaData chunk = begin(field, count);
         findPresent(field, column, rows);
         Encoding encoding = switch (column) {
@@ -63,7 +60,7 @@ final class ChunkWriter {
         return end(encoding, chunk, file);
     }
 
-    ColumnChunk writeConstant(Field field, String value, int count, FileChannel file) throws IOException {
+    ColumnChunk writeConstant(Field field, String value, int count, GrowingFile file) throws IOException {
         ColumnMetaData chunk = begin(field, count);
         writeDictionary(List.of(value), chunk, file);
         Integers.writeRepeated(0, count, page.u8(1));
@@ -172,7 +169,7 @@ final class ChunkWriter {
     }
 
     /** They are looked up in the order in which they came, where a source's name repeats. */
-    private Encoding texts(String[] values, ColumnMetaData chunk, FileChannel file) throws IOException {
+    private Encoding texts(String[] values, ColumnMetaData chunk, GrowingFile file) throws IOException {
         if (presentCount == 0) return Encoding.PLAIN;
         IntSummaryStatistics rows = Arrays.stream(present, 0, presentCount).summaryStatistics();
         int first = rows.getMin();
@@ -188,13 +185,13 @@ final class ChunkWriter {
         return Encoding.RLE_DICTIONARY;
     }
 
-    private void writeDictionary(Collection<String> words, ColumnMetaData chunk, FileChannel file) throws IOException {
+    private void writeDictionary(Collection<String> words, ColumnMetaData chunk, GrowingFile file) throws IOException {
         aside.clear();
         for (String word : words) {
             byte[] bytes = word.getBytes(StandardCharsets.UTF_8);
             aside.i32(bytes.length).raw(bytes);
         }
-        chunk.setDictionary_page_offset(file.position()).addToEncodings(Encoding.PLAIN);
+        chunk.setDictionary_page_offset(file.size()).addToEncodings(Encoding.PLAIN);
         writePage(
                 new PageHeader()
                         .setType(PageType.DICTIONARY_PAGE)
@@ -208,8 +205,8 @@ final class ChunkWriter {
         page.i32(aside.size()).raw(aside.array(), 0, aside.size());
     }
 
-    private ColumnChunk end(Encoding encoding, ColumnMetaData chunk, FileChannel file) throws IOException {
-        chunk.setData_page_offset(file.position()).addToEncodings(encoding);
+    private ColumnChunk end(Encoding encoding, ColumnMetaData chunk, GrowingFile file) throws IOException {
+        chunk.setData_page_offset(file.size()).addToEncodings(encoding);
         writePage(
                 new PageHeader()
                         .setType(PageType.DATA_PAGE)
@@ -220,7 +217,7 @@ final class ChunkWriter {
         return new ColumnChunk(0).setMeta_data(chunk);
     }
 
-    private void writePage(PageHeader header, WireWriter content, ColumnMetaData chunk, FileChannel file)
+    private void writePage(PageHeader header, WireWriter content, ColumnMetaData chunk, GrowingFile file)
             throws IOException {
         int bound = (int) Zstd.compressBound(content.size());
         if (compressed.length < bound) compressed = new byte[bound + bound / 8];
@@ -228,9 +225,8 @@ final class ChunkWriter {
                 compressed, 0, compressed.length, content.array(), 0, content.size(), ZSTD_LEVEL);
         var head = new ByteArrayOutputStream();
         Util.writePageHeader(header.setUncompressed_page_size(content.size()).setCompressed_page_size(size), head);
-        OutputStream out = Channels.newOutputStream(file);
-        head.writeTo(out);
-        out.write(compressed, 0, size);
+        file.append(head.toByteArray(), head.size());
+        file.append(compressed, size);
         chunk.setTotal_uncompressed_size(chunk.getTotal_uncompressed_size() + head.size() + content.size());
         chunk.setTotal_compressed_size(chunk.getTotal_compressed_size() + head.size() + size);
     }

@@ -12,7 +12,6 @@ import dev.braid.frame.Type;
 import dev.braid.wire.WireWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,19 +42,19 @@ import org.apache.parquet.format.Util;
 public final class ParquetWriter implements AutoCloseable {
     private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
 
-    private final Path path;
     private final Schema schema;
     private final SortedMap<String, String> constants;
-    private final FileChannel file;
+    private final GrowingFile file;
     private final ChunkWriter chunks = new ChunkWriter();
     private final List<RowGroup> groups = new ArrayList<>();
 
     /** @param constants further columns, each with one value in all rows */
     public ParquetWriter(Path path, Schema schema, Map<String, String> constants) throws IOException {
-        this.path = path;
+
         this.schema = schema;
         this.constants = new TreeMap<>(constants);
-        file = FileChannel.open(Files.write(path, MAGIC), StandardOpenOption.APPEND);
+        file = new GrowingFile(path);
+        file.append(MAGIC, MAGIC.length);
     }
 
     /** Adds the first so many of these rows as a group, in this order. */
@@ -74,13 +73,12 @@ public final class ParquetWriter implements AutoCloseable {
     }
 
     public void finish() throws IOException {
-        file.close();
-        Files.write(path, footer(), StandardOpenOption.APPEND);
+        complete(file.finish());
     }
 
     /** Makes a whole file of the groups so far. More may follow in this one. */
     public void copyTo(Path copy) throws IOException {
-        Files.write(Files.copy(path, copy), footer(), StandardOpenOption.APPEND);
+        complete(file.copyTo(copy));
     }
 
     @Override
@@ -116,6 +114,10 @@ public final class ParquetWriter implements AutoCloseable {
 
     private static Field textField(String name) {
         return new Field(name, Type.VARCHAR, false);
+    }
+
+    private void complete(Path groupsSoFar) throws IOException {
+        BlockSums.addTo(Files.write(groupsSoFar, footer(), StandardOpenOption.APPEND));
     }
 
     private byte[] footer() throws IOException {

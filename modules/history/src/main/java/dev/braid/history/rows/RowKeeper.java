@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,8 +65,8 @@ public final class RowKeeper {
     /** For each shelf with a retention here. Earlier windows are in a file here, or at both keepers. */
     private final Map<Shelf, Long> safeBefore = new ConcurrentHashMap<>();
 
-    /** Those that this node keeps, and whether it has caught up once since it began to. */
-    private final Map<Shelf, Boolean> caughtUp = new ConcurrentHashMap<>();
+    /** Those that this node keeps, and whether it has caught up since it began to, and since it last lost a file. */
+    private final Map<Shelf, BooleanSupplier> caughtUp = new ConcurrentHashMap<>();
 
     /** By trio, the window before which its log last wanted to drop everything. */
     private final Map<String, Long> wishes = new ConcurrentHashMap<>();
@@ -106,7 +107,7 @@ public final class RowKeeper {
         safeBefore.keySet().retainAll(retained);
         retained.forEach(shelf -> safeBefore.putIfAbsent(shelf, 0L));
         caughtUp.keySet().retainAll(kept);
-        kept.forEach(shelf -> caughtUp.putIfAbsent(shelf, false));
+        kept.forEach(shelf -> caughtUp.putIfAbsent(shelf, () -> false));
         if (foundFiles || !retained.isEmpty()) startTidying();
         if (isSaving || retained.isEmpty()) return;
         isSaving = true;
@@ -115,7 +116,8 @@ public final class RowKeeper {
 
     public boolean isCopying(String trio) {
         return caughtUp.entrySet().stream()
-                .anyMatch(each -> trio.equals(each.getKey().trio()) && !each.getValue());
+                .anyMatch(each ->
+                        trio.equals(each.getKey().trio()) && !each.getValue().getAsBoolean());
     }
 
     /** Without a retention its files are a cache of the log, which questions fill. */
@@ -225,8 +227,10 @@ public final class RowKeeper {
                 .distinct()
                 .filter(node -> !node.equals(logs.self()))
                 .toList();
+        long losses = archive.losses();
         String problem = refill.fetchFrom(past, holders);
-        if (firstLacking(past, past.inLog()) >= lastBlock || !archives.hasRoom()) caughtUp.replace(past.shelf(), true);
+        if (firstLacking(past, past.inLog()) >= lastBlock || !archives.hasRoom())
+            caughtUp.replace(past.shelf(), () -> archive.losses() == losses);
         return problem;
     }
 

@@ -96,7 +96,7 @@ public final class ShelfWriter {
         var spans = new ArrayList<Span>();
         Span copied = locked(() -> {
             if (open == null || !open.span().overlaps(arrivals)) return Span.NEVER;
-            if (open.earliest() < ownBefore) files.addAll(open.copyInto(directory));
+            if (open.earliest() < ownBefore) files.addAll(copy(open, directory));
             spans.add(open.span());
             return open.span();
         });
@@ -140,6 +140,17 @@ public final class ShelfWriter {
             grewAtNanos = System.nanoTime();
         } finally {
             if (open == null) piece.close();
+        }
+    }
+
+    /** One that can't be copied may be damaged, and is written again from the log. */
+    private List<Path> copy(OpenPiece piece, Scratch directory) throws IOException {
+        try {
+            return piece.copyInto(directory);
+        } catch (IOException e) {
+            open = null;
+            piece.close();
+            throw e;
         }
     }
 

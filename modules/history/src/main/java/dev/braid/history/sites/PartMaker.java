@@ -1,6 +1,7 @@
 package dev.braid.history.sites;
 
 import dev.braid.history.job.Caps;
+import dev.braid.history.job.Damaged;
 import dev.braid.history.job.Effort;
 import dev.braid.history.job.Engine;
 import dev.braid.history.job.Engines;
@@ -21,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Runs a part of a question over the rows that this node has of one trio. */
 public record PartMaker(LiveLogs logs, RowKeeper keeper, Archives archives, Engines engines, Caps caps) {
@@ -66,6 +68,13 @@ public record PartMaker(LiveLogs logs, RowKeeper keeper, Archives archives, Engi
 
     /** Returns the file of its result, in the scratch directory. */
     Path make(Order order, long sealedBefore, Scratch scratch, Effort effort) throws IOException, InterruptedException {
+        var tries = new AtomicInteger();
+        return Damaged.avoiding(
+                archives, () -> attempt(order, sealedBefore, scratch.inner(tries.getAndIncrement()), effort));
+    }
+
+    private Path attempt(Order order, long sealedBefore, Scratch scratch, Effort effort)
+            throws IOException, InterruptedException {
         // Files are gathered only with an engine in hand, which bounds how many questions hold copies.
         try (Engines.Turn turn = effort.await(engines::take);
                 Scratch input = scratch.inner(0)) {

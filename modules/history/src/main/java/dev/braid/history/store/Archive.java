@@ -7,7 +7,6 @@ import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -21,6 +20,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -38,16 +38,11 @@ public final class Archive {
     private static final Duration SCRUB_EVERY = Duration.ofDays(7);
     private static final long SCRUB_STEP_BYTES = 64 << 20;
 
-    /** A question checks this much even of what has been verified, which takes a few milliseconds. */
-    private static final long RECHECKED_BYTES = 8 << 20;
-
-    /** When a piece was found sound, and when its file had then last been written. */
-    private record Verified(long atNanos, FileTime written) {}
-
     private final Path packed;
     private final Path spool;
     private final TreeMap<Long, Piece> pieces = new TreeMap<>();
-    private final Map<Piece, Verified> verified = new ConcurrentHashMap<>();
+    private final Map<Piece, Long> verifiedAtNanos = new ConcurrentHashMap<>();
+    private final AtomicLong losses = new AtomicLong();
     private boolean loaded;
 
     Archive(Path packed, Path spool) {
@@ -100,7 +95,7 @@ public final class Archive {
             sync(parentOf(target));
             for (Piece old : replaced) pieces.remove(old.span().from());
             pieces.put(piece.span().from(), piece);
-            verified.put(piece, new Verified(System.nanoTime(), Files.getLastModifiedTime(target)));
+            verifiedAtNanos.put(piece, System.nanoTime());
             for (Piece old : replaced) if (!old.equals(piece)) deleteFile(old);
         }
     }
@@ -113,28 +108,33 @@ public final class Archive {
         }
     }
 
-    /** Links some pieces into a directory, where they outlast their replacement or expiry. Damaged ones are left out. */
+    /**
+     * Links some pieces into a directory, where they outlast their replacement or expiry. A spool is read whole, so it is verified
+     * here and left out if damaged. Of Parquet, the engine verifies what it reads.
+     */
     public List<Piece> linkInto(Path directory, Predicate<Piece> wanted) throws IOException {
-        var sound = new ArrayList<Piece>();
-        long recheckedBytes = 0;
-        for (Piece piece : linkUnverified(directory, wanted).reversed()) {
+        var linked = new ArrayList<Piece>();
+        for (Piece piece : linkUnverified(directory, wanted)) {
             Path link = directory.resolve(piece.name());
-            recheckedBytes += Files.size(link);
-            boolean isUntouched = verified.get(piece) instanceof Verified last
-                    && last.written.equals(Files.getLastModifiedTime(link));
-            if ((isUntouched && recheckedBytes > RECHECKED_BYTES) || verify(piece, link)) sound.add(piece);
+            if (piece.format() == Piece.Format.PARQUET || verify(piece, link)) linked.add(piece);
+            else Files.delete(link);
         }
-        return sound.reversed();
+        return linked;
+    }
+
+    /** How many pieces have been found damaged or gone. It never waits. */
+    public long losses() {
+        return losses.get();
     }
 
     /** Verifies a few of the pieces that have not been lately. */
     public void scrub() throws IOException {
         List<Piece> all = pieces();
-        verified.keySet().retainAll(new HashSet<>(all));
+        verifiedAtNanos.keySet().retainAll(new HashSet<>(all));
         long bytes = 0;
         for (Piece piece : all) {
-            if (verified.get(piece) instanceof Verified last
-                    && System.nanoTime() - last.atNanos < SCRUB_EVERY.toNanos()) continue;
+            if (verifiedAtNanos.get(piece) instanceof Long last && System.nanoTime() - last < SCRUB_EVERY.toNanos())
+                continue;
             if (verify(piece)) bytes += pathOf(piece).toFile().length();
             if (bytes >= SCRUB_STEP_BYTES) return;
         }
@@ -147,7 +147,7 @@ public final class Archive {
             if (Files.exists(pathOf(piece))) {
                 Files.createLink(directory.resolve(piece.name()), pathOf(piece));
                 linked.add(piece);
-            } else pieces.remove(piece.span().from());
+            } else lose(piece);
         }
         return linked;
     }
@@ -158,18 +158,27 @@ public final class Archive {
     }
 
     private boolean verify(Piece piece, Path link) throws IOException {
-        if (Files.exists(link)) {
-            var now = new Verified(System.nanoTime(), Files.getLastModifiedTime(link));
-            if (checksumOf(link) == piece.checksum()) {
-                verified.put(piece, now);
-                return true;
-            }
+        if (isSound(piece, link)) {
+            verifiedAtNanos.put(piece, System.nanoTime());
+            return true;
         }
         Path file = pathOf(piece);
         synchronized (this) {
-            if (pieces.remove(piece.span().from(), piece) && Files.exists(file)) setAside(file);
+            if (lose(piece) && Files.exists(file)) setAside(file);
         }
         return false;
+    }
+
+    private static boolean isSound(Piece piece, Path file) throws IOException {
+        return Files.exists(file) && checksumOf(file) == piece.checksum();
+    }
+
+    /** Damage seldom comes alone, so the other pieces are scrubbed next. False if this one had been replaced or had expired. */
+    private boolean lose(Piece piece) {
+        if (!pieces.remove(piece.span().from(), piece)) return false;
+        if (verifiedAtNanos.containsKey(piece)) verifiedAtNanos.clear();
+        losses.incrementAndGet();
+        return true;
     }
 
     private void load() throws IOException {

@@ -71,6 +71,16 @@ public final class Archives {
         return archives.computeIfAbsent(shelf, _ -> new Archive(directory, directory));
     }
 
+    /** Verifies the pieces with these names, in whichever archives they are. */
+    public void verify(List<String> pieceNames) throws IOException {
+        List<Archive> all;
+        synchronized (this) {
+            all = List.copyOf(archives.values());
+        }
+        for (String name : pieceNames)
+            if (Piece.named(name) instanceof Piece piece) for (Archive archive : all) archive.verify(piece);
+    }
+
     /** The queries that have files. */
     public Set<String> names() throws IOException {
         claim();

@@ -1,0 +1,62 @@
+package dev.braid.history.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.history.job.Damaged;
+import dev.braid.history.parquet.BlockSums;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whichever bit of a file flips, a question gets the right answer or learns of the damage. */
+class ReadCheckTest {
+    private static final String DAMAGE = "damage";
+
+    @Test
+    void noFlippedBitIsBelievedAndUnreadOnesCostNothing(@TempDir Path directory) throws Exception {
+        Path file = Files.createDirectory(directory.resolve("it's \"ödd\"")).resolve("piece.parquet");
+        String name = Database.text(file.toString());
+        try (var database = new Database(256 << 20, 2)) {
+            database.execute("COPY (SELECT 'k' || i / 500 AS k, hash(i) % 999983 AS v, md5(i::TEXT) AS unread"
+                    + " FROM range(8192) t(i)) TO " + name + " (ROW_GROUP_SIZE 2048, PARQUET_VERSION V2)");
+            database.execute("SET parquet_metadata_cache = false");
+            String question = "SELECT sum(v) FROM read_parquet(" + name + ") WHERE k = 'k6'";
+            String right = database.value(question);
+            BlockSums.addTo(file);
+            database.execute(ReadCheck.BEGIN);
+            assertThat(outcome(database, question)).isEqualTo(right);
+
+            byte[] bytes = Files.readAllBytes(file);
+            var outcomes = new ArrayList<String>();
+            // The end has the filters, the checksums and the footer.
+            for (int at = bytes.length - 1; at >= 0; at -= at > bytes.length - 2500 ? 7 : 997) {
+                bytes[at] ^= 4;
+                Files.write(file, bytes);
+                outcomes.add(outcome(database, question));
+                bytes[at] ^= 4;
+            }
+            assertThat(outcomes).containsOnly(right, DAMAGE);
+            assertThat(Collections.frequency(outcomes, right)).isGreaterThan(bytes.length / 997 / 2);
+        }
+    }
+
+    private static String outcome(Database database, String question) throws SQLException {
+        database.execute("CALL truncate_duckdb_logs()");
+        String answer;
+        try {
+            answer = database.value(question);
+        } catch (SQLException e) {
+            answer = e.getMessage();
+        }
+        try {
+            ReadCheck.verify(database, 2);
+            return answer;
+        } catch (Damaged _) {
+            return DAMAGE;
+        }
+    }
+}
