@@ -61,7 +61,8 @@ SELECT customer, name, region AS place, CAST(CEIL(seen) AS BIGINT) AS seen FROM 
 
 -- It knows the routes that have changed since the query was first created.
 -- Routes are looked up by their /16 or /32, so a rule on a shorter prefix sees only that prefix's own.
--- The LEFT JOIN makes each rule look its routes up, and not the reverse.
+-- Each route is fetched once, and a rule meets only its prefix's two commonest origins, so rules and routes don't multiply.
+-- The LEFT JOIN makes each block look its routes up, and not the reverse.
 CREATE VIEW route_trouble AS
 WITH changes AS (
   SELECT ts, prefix, peer, kind, origin_as FROM route_changes
@@ -74,13 +75,21 @@ WITH changes AS (
   SELECT * FROM rules r
   WHERE kind IN ('withdrawn', 'origin')
     AND EXISTS (SELECT * FROM holdings h WHERE h.customer = r.customer AND h.prefix CONTAINS r.prefix)
+), watched AS (
+  SELECT DISTINCT PREFIX(prefix, 16, 32) AS block, prefix FROM allowed
+), near AS (
+  SELECT b.block, COALESCE(t.prefix, b.block) AS prefix, t.kind, t.origin_as, t.peers
+  FROM (SELECT DISTINCT block FROM watched) b LEFT JOIN routes t ON t.block = b.block
+), sightings AS (
+  SELECT w.prefix, t.kind, t.origin_as, MAX(t.peers) AS peers,
+         ROW_NUMBER() OVER (PARTITION BY w.prefix, t.kind ORDER BY MAX(t.peers) DESC, t.origin_as) AS place
+  FROM near t JOIN watched w ON w.block = t.block AND w.prefix CONTAINS t.prefix
+  WHERE CASE t.kind WHEN 'withdraw' THEN t.prefix = w.prefix ELSE t.origin_as IS NOT NULL END
+  GROUP BY w.prefix, t.kind, t.origin_as
 )
-SELECT r.customer, r.name, MAX(t.peers) AS places, ARG_MAX(t.origin_as, t.peers) AS seen
-FROM allowed r LEFT JOIN routes t
-  ON t.block = PREFIX(r.prefix, 16, 32)
- AND CASE r.kind WHEN 'withdrawn' THEN t.prefix = r.prefix AND t.kind = 'withdraw'
-                 ELSE r.prefix CONTAINS t.prefix AND t.origin_as <> r.origin_as END
-WHERE COALESCE(t.peers, 0) > 0
+SELECT r.customer, r.name, MAX(s.peers) AS places, ARG_MAX(s.origin_as, s.peers) AS seen
+FROM allowed r JOIN sightings s ON s.prefix = r.prefix
+WHERE s.place <= 2 AND CASE r.kind WHEN 'withdrawn' THEN s.kind = 'withdraw' ELSE s.origin_as <> r.origin_as END
 GROUP BY r.customer, r.name;
 
 -- An alert opens when its rule is met, and closes once it has not been for 30 seconds. So trouble that flickers is one alert.

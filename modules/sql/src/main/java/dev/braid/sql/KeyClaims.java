@@ -14,17 +14,18 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Keeps two tenants from taking the same key at once. Each saves a claim, and then reads again before it inserts, so at least one sees
- * the other. A claim is a deletion with the least number, which changes no row. See journal/tenants.md.
+ * Keeps a tenant from taking a key that another tenant or an admin takes at the same time. Each saves a claim, and then reads again before
+ * it inserts, so at least one sees the other. A tenant then gives way, and an admin waits, so that its row comes later. A claim is a deletion
+ * with the least number, which changes no row. See journal/tenants.md.
  */
 final class KeyClaims {
     private static final long NUMBER = 0;
     private static final int WRITER = TableDefinition.NUMBER + 1, STEP = TableDefinition.NUMBER + 2;
 
     /** What a step means here. A release ends all of its writer's claims, and is saved with that one's changes. */
-    private static final long CLAIM = 0, RELEASE = 1;
+    private static final long TENANTS_CLAIM = 0, RELEASE = 1, ADMINS_CLAIM = 2;
 
-    private record Claim(long writer, String tenant) {}
+    private record Claim(long writer, long step, String tenant) {}
 
     /** The claims that this edit has yet to save. */
     final Rows wanted;
@@ -47,14 +48,15 @@ final class KeyClaims {
 
     /** Takes saved changes. If they have this writer's claims, it adds the release to {@code changes}. */
     void follow(Rows saved, Rows changes) {
-        if (table.tenantColumn() == null || table.hasTenantInKey()) return;
+        if (!table.hasContestedKeys()) return;
         for (int row = 0; row < saved.size(); row++) {
             if (saved.longs(TableDefinition.NUMBER).get(row) != NUMBER) continue;
             long itsWriter = saved.longs(WRITER).get(row);
-            if (saved.longs(STEP).get(row) == RELEASE) released.add(itsWriter);
+            long step = saved.longs(STEP).get(row);
+if (step == RELEASE) released.add(itsWriter);
             else
                 byKey.computeIfAbsent(keyOf(saved, row), _ -> new HashSet<>())
-                        .add(new Claim(itsWriter, tenantOf(saved, row)));
+                        .add(new Claim(itsWriter, step, tenantOf(saved, row)));
             if (itsWriter == writer && !hasClaimed) {
                 hasClaimed = true;
                 add(saved, row, RELEASE, changes);
@@ -64,23 +66,37 @@ final class KeyClaims {
 
     /** Whether a tenant's insertions, from this row on, can go ahead once the {@link #wanted} claims are saved. */
     boolean admit(Rows changes, int firstRow) {
-        int[] insertions = IntStream.range(firstRow, changes.size())
-                .filter(row -> changes.longs(TableDefinition.LIVE).get(row) != 0)
-                .toArray();
+        int[] insertions = insertionsOf(changes, firstRow);
         for (int row : insertions) {
-            var own = new Claim(writer, tenantOf(changes, row));
+            var own = new Claim(writer, TENANTS_CLAIM, tenantOf(changes, row));
             Set<Claim> claims = byKey.getOrDefault(keyOf(changes, row), Set.of());
             if (hasClaimed && !claims.contains(own)) return false;
-            for (Claim claim : claims) if (!claim.tenant().equals(own.tenant()) && isRivals(claim)) return false;
+            for (Claim claim : claims) if (opposes(claim, own)) return false;
         }
-        if (!hasClaimed) for (int row : insertions) add(changes, row, CLAIM, wanted);
+        if (!hasClaimed) for (int row : insertions) add(changes, row, TENANTS_CLAIM, wanted);
         return true;
     }
 
-    /** Tenants that share an edit see each other's rows. */
-    private boolean isRivals(Claim claim) {
-        return claim.writer() != writer && !released.contains(claim.writer());
-    }
+    /** Claims an admin's insertions, from this row on, and says whether a tenant may yet insert one of their keys. */
+boolean claimForAdmin(Rows changes, int firstRow) {
+boolean isOpposed = false;
+for (int row : insertionsOf(changes, firstRow)) {
+var own = new Claim(writer, ADMINS_CLAIM, tenantOf(changes, row));
+Set<Claim> claims = byKey.getOrDefault(keyOf(changes, row), Set.of());
+if (!claims.contains(own)) add(changes, row, ADMINS_CLAIM, wanted);
+for (Claim claim : claims) isOpposed |= claim.step() == TENANTS_CLAIM && opposes(claim, own);
+}
+return isOpposed;
+}
+
+private static int[] insertionsOf(Rows changes, int firstRow) {
+return IntStream.range(firstRow, changes.size()).filter(row -> changes.longs(TableDefinition.LIVE).get(row) != 0).toArray();
+}
+
+/** Tenants that share an edit see each other's rows. */
+private boolean opposes(Claim claim, Claim own) {
+return claim.writer() != writer && !released.contains(claim.writer()) && !claim.tenant().equals(own.tenant());
+}
 
     private Digest keyOf(Rows changes, int row) {
         return SameRows.digestOf(changes, row, keyColumns);

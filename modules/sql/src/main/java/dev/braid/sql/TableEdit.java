@@ -51,6 +51,7 @@ public final class TableEdit implements TableView {
     private final ChangeOrder changeOrder;
     private final KeyClaims claims;
     private @Nullable Rows found;
+private boolean awaitsTenant;
 
     /** The changes will be of this window, which must not end before their request arrived by the table trio's clock.
      * {@code writer} tells them from others that are made at the same time.
@@ -100,7 +101,10 @@ public final class TableEdit implements TableView {
 
     @Override
     public List<Integer> applyAll(List<TableChange> statements) {
-        return wholeOrNothing(() -> Lists.map(statements, this::apply));
+        int firstChange = changes.size();
+List<Integer> counts = wholeOrNothing(() -> Lists.map(statements, this::apply));
+if (table.hasContestedKeys()) awaitsTenant |= claims.claimForAdmin(changes, firstChange);
+return counts;
     }
 
     <T> T wholeOrNothing(Supplier<T> statements) {
@@ -144,11 +148,16 @@ public final class TableEdit implements TableView {
         return claims.wanted.size() == 0 ? null : batchOf(claims.wanted, 0);
     }
 
-    int changeCount() {
+    /** Whether the edit must be made again later, since a tenant has claimed one of its keys and not finished. */
+public boolean awaitsTenant() {
+return awaitsTenant;
+}
+
+int changeCount() {
         return changes.size();
     }
 
-    /** Whether no other tenant is taking a key that was inserted after so many changes. */
+    /** Whether nobody else is taking a key that was inserted after so many changes. */
     boolean claimKeys(int changeCount) {
         return claims.admit(changes, changeCount);
     }

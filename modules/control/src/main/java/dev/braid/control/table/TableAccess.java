@@ -81,7 +81,9 @@ public final class TableAccess {
         boolean goesWith(Request other) {
             return table.table().equals(other.table.table())
                     && Objects.equals(soleTenant(), other.soleTenant())
-                    && isRead() == other.isRead()
+                    // An admin may wait for a tenant, so no tenant may wait with an admin.
+&& (caller.tenant() == null) == (other.caller.tenant() == null)
+&& isRead() == other.isRead()
                     && isSmall()
                     && other.isSmall();
         }

@@ -53,7 +53,7 @@ final class TableSession {
     /** What each request gets once the batch is saved. Empty until that has been computed. */
     private List<TableAccess.Outcome> outcomes = List.of();
 
-    /** When the first request arrived by the trio's clock, once keys have been claimed for a tenant. */
+    /** When the first request arrived by the trio's clock, once keys have been claimed. */
     private OptionalLong claimedAtMillis = OptionalLong.empty();
 
     /** Takes the first window that sees the batch. */
@@ -133,7 +133,8 @@ final class TableSession {
                     .map(request -> request.caller().payFor(node.loop(), () -> serve(request, edit, window)))
                     .toList();
             if (edit.claims() instanceof Batch claims) return () -> claim(claims, changes.arrivedMillis());
-            Batch batch = edit.batch();
+            if (edit.awaitsTenant()) return () -> retry("a tenant's insertion of the same key has not ended", this::read);
+Batch batch = edit.batch();
             if (batch.bytes().length <= Batch.MAX_BYTES) return () -> begin(batch, computed);
             return () -> fail(new Refusal(
                     413, "these changes take over " + (Batch.MAX_BYTES >> 20) + " MiB; make fewer at once"));

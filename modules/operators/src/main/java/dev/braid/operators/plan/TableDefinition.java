@@ -84,7 +84,12 @@ public record TableDefinition(
         return plan.tenantIndex().stream().anyMatch(key::contains);
     }
 
-    public Schema changes() {
+    /** Whether a tenant could insert a key that someone else has. */
+public boolean hasContestedKeys() {
+return tenantColumn() != null && tenantAccess == TenantAccess.CHANGE && !hasTenantInKey();
+}
+
+public Schema changes() {
         return changesOf(columns);
     }
 }
