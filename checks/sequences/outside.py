@@ -1,37 +1,94 @@
 #!/usr/bin/env python3
-"""The tasks of Nexmark's queries 11 and 21 and of Arroyo's test session_window, in Braid's dialect, on generated rows."""
-import json, random, re, subprocess, tempfile
+"""Checks outside_tasks.py on fresh rows against DuckDB, through `braid run`. With --cluster, those that last under a minute run on six nodes at two
+sites instead, and one is killed. Other arguments name tasks. Run it from a checkout's root, with the package duckdb."""
+import collections, decimal, sys
+import duckdb
+from outside_tasks import *
 
-T = 1696871600000
+sys.path.append(sys.path[0] + "/../regressions/arrivals")
+from rig import *
 
-
-def run(columns, select, rows):
-    with tempfile.NamedTemporaryFile("w", suffix=".sql") as script:
-        print(f"CREATE STREAM s (ts TIMESTAMP NOT NULL, {columns}); CREATE QUERY q AS {select};", file=script, flush=True)
-        lines = subprocess.check_output(["bin/braid", "run", script.name, "--input", "s=-", "--to", str(T // 1000 + 400)], text=True,
-                                        input="\n".join(map(json.dumps, rows)))
-    return sorted(tuple(row.values()) for line in lines.splitlines() for row in json.loads(line)["rows"])
-
-
-def sessions(gap, rows):
-    return run("k BIGINT", f"""SELECT k, window_start, window_end, COUNT(*) FROM SESSION(TABLE s, DESCRIPTOR(ts), DESCRIPTOR(k),
-               INTERVAL '{gap}' SECOND, INTERVAL '10' MINUTE) GROUP BY 1, 2, 3""", rows)
+SHORT = {**NEXMARK_STREAMS, **TICK_STREAMS}, {**NEXMARK, **ARROYO_SHORT}, 52
+NAMED = [word for word in sys.argv[1:] if word != "--cluster"]
+duck, failed = duckdb.connect(config={"threads": 3}), []
 
 
-# Arroyo's expected output: every tenth tick is of one user, whose session ends 20 s after the last, and each other tick is a session.
-assert sessions(20, [dict(ts=T + 200 * i, k=i if i % 10 else 0) for i in range(100)]) == [(0, T, T + 38000, 10)] + [
-    (i, T + 200 * i, T + 200 * i + 20000, 1) for i in range(100) if i % 10]
+def generate(streams, first, seconds):
+    duck.sql(f"CREATE OR REPLACE MACRO skewed(n) AS floor(pow(n + 1, random()))::BIGINT - 1; CREATE OR REPLACE TABLE seconds AS FROM range({first}, {first + seconds}) t(w)")
+    for name, (_, rows) in streams.items():
+        duck.sql(f"CREATE OR REPLACE TABLE {name} AS SELECT ts // 1000 AS w, * FROM ({rows.replace('$T', str(1000 * first))})")
 
-bids = [dict(ts=T + 3 * i, k=int(5000 ** random.random()), url=random.choice(["a=1", "a=1&channel_id=%d&b", "channel_id=%d"]).replace("%d", str(i))) for i in range(100_000)]
-ended, active = [], {}
-for bid in bids:
-    if bid["k"] in active and active[bid["k"]][2] <= bid["ts"]:
-        ended.append(active.pop(bid["k"]))
-    _, start, _, count = active.get(bid["k"], (0, bid["ts"], 0, 0))
-    active[bid["k"]] = (bid["k"], start, bid["ts"] + 10000, count + 1)
-assert sessions(10, [dict(ts=bid["ts"], k=bid["k"]) for bid in bids]) == sorted(ended + list(active.values()))
 
-CHANNEL = "(&|^)channel_id=([^&]*)"
-assert run("k BIGINT, url VARCHAR", f"SELECT k, REGEXP_EXTRACT(url, '{CHANNEL}', 2) FROM s WHERE REGEXP_MATCHES(url, '{CHANNEL}')", bids) == sorted(
-    (bid["k"], found[2]) for bid in bids if (found := re.search(CHANNEL, bid["url"])))
-print("all three agree")
+def declared(streams):
+    return "".join(f"CREATE STREAM {name} (ts TIMESTAMP NOT NULL, {columns});\n" for name, (columns, _) in streams.items())
+
+
+def counted(rows):
+    return collections.Counter(tuple(float("%.12g" % value) if isinstance(value, (float, decimal.Decimal)) else value for value in row) for row in rows)
+
+
+def judge(name, windows, reference):
+    got = counted((window["window"], *row.values()) for window in windows for row in window["rows"])
+    right = counted(duck.sql(f"FROM ({reference}) t(w) WHERE w IN (FROM seconds)").fetchall())
+    if got == right and right: print(name, "agrees in", right.total(), "rows", flush=True)
+    else: fail(name, f"lacks {list(right - got)[:2]}, and should not have {list(got - right)[:2]}")
+
+
+def fail(name, words):
+    failed.append(name)
+    print(name, "FAILS:", words, flush=True)
+
+
+def on_files(streams, tasks, seconds):
+    first = 1_800_000_000
+    generate(streams, first, seconds)
+    with tempfile.TemporaryDirectory() as work:
+        for name in streams: duck.sql(f"COPY (SELECT * EXCLUDE w FROM {name}) TO '{work}/{name}' (FORMAT json)")
+        for name, (select, reference) in tasks.items():
+            if NAMED and name not in NAMED: continue
+            open(work + "/q.sql", "w").write(f"{declared(streams)} CREATE QUERY q AS {select};")
+            run = subprocess.run([HOME + "/bin/braid", "run", "q.sql", "--skip-empty", f"--from={first}", f"--to={first + seconds - 1}",
+                                  *(f"--input={stream}={stream}" for stream in streams)], cwd=work, capture_output=True, text=True)
+            if run.returncode: fail(name, run.stderr.strip())
+            else: judge(name, map(json.loads, run.stdout.splitlines()), reference)
+
+
+def on_nodes(c):
+    streams, tasks, seconds = SHORT
+    for name, (select, _) in tasks.items():
+        status, reply = c.call("ams-1", "/v1/sql", f"CREATE QUERY {name} AS {select}", 90)
+        if status != 200: fail(name, reply)
+    first = now() // 1000 + 15
+    generate(streams, first, seconds)
+
+    def send(stream, site, rows):
+        for second in range(first - 5, first + seconds):
+            time.sleep(max(0, second - 2 - time.time()))
+            batch = {"source": stream + site, "from": 1000 * second, "until": 1000 * second + 1000, "last": second == first + seconds - 1,
+                     "rows": [row for row in rows if row["ts"] // 1000 == second]}
+            eventually(lambda: c.call(random.choice(c.at[site]), f"/v1/streams/{stream}/batches", batch)[0] == 200, 30)
+
+    for stream in streams:
+        table = duck.sql(f"SELECT * EXCLUDE w FROM {stream}")
+        rows = [dict(zip(table.columns, row)) for row in table.fetchall()]
+        for half, site in enumerate(c.at): spawn(send, stream, site, rows[half::2])
+    time.sleep(first + 20 - time.time())
+    c.kill("nyc-2"); c.start("nyc-2")
+    for name, (_, reference) in tasks.items():
+        if name in failed: continue
+        c.watch("ams-3", name, first)
+        eventually(lambda: len(c.seen["ams-3", name]) >= seconds, 200)
+        judge(name, c.seen["ams-3", name][:seconds], reference)
+        c.call("ams-1", "/v1/queries/" + name, method="DELETE")
+    raise Verdict(int(bool(failed)), f"{len(tasks) - len(failed)} of {len(tasks)} agree")
+
+
+if "--cluster" in sys.argv:
+    c = Cluster({site: (3, {"streams": list(SHORT[0])}) for site in ("ams", "nyc")}, declared(SHORT[0]))
+    c.java = "-Xmx1g -XX:ActiveProcessorCount=2"
+    c.file["sql"] = ["q.sql"]; c.save()
+    c.run(on_nodes)
+on_files(*SHORT)
+on_files(RIDE_STREAMS, ARROYO_LONG, 10 * 3600)
+on_files(RIDE_STREAMS, ARROYO_MONTH, MONTH)
+sys.exit(bool(failed))

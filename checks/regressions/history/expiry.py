@@ -31,14 +31,22 @@ def check(after):
     if {(r["source"], r["late"]): [r["n"], r["s"]] for r in reply["rows"]} != saved: verdict(1, "a wrong answer after " + after)
 
 
+def damage(node, what):
+    for path in need(glob.glob(node + "/data/history/rows/s/*/*/*.parquet"), "no files at " + node):
+        with open(path, "r+b") as file: file.seek(os.path.getsize(path) // 2); file.write(b"damage")
+    check(what)
+
+
 def scenario(c):
     send(began := now())
     need(eventually(lambda: c.call("ams-1", f"{PATH}?from={began // 1000 + 30}&to={began // 1000 + 30}")[0] == 410, 400), "nothing expired")
     check("expiry")
+    damage("ams-1", "damage")
     for node in ("ams-2", "ams-1", "ams-5"):
         need(eventually(lambda: c.braid("ok-to-stop", node).returncode == 0, 120), "never ok to stop " + node)
         c.kill(node); shutil.rmtree(node); c.start(node); c.ready(node)
         check("an empty disk at " + node)
+    damage("ams-4", "damage in the trio that will retire")
     c.file["sites"][0]["ingest"] = [c.nodes[:3]]; c.save(); c.command("site", "add", "ams")
     need(eventually(lambda: all(set(t["members"]) <= set(c.nodes[:3]) for t in c.call("ams-1", "/v1/trios")[1]["trios"]), 200), "the seats did not move")
     for node in c.nodes[3:]:
@@ -46,9 +54,7 @@ def scenario(c):
         need(eventually(lambda: c.command("nodes", "remove", node).returncode == 0 or time.sleep(5), 120), "not removed")
         c.kill(node)
     check("the trio's retirement")
-    for path in glob.glob("ams-1/data/history/rows/s/*/*/*.parquet"):
-        with open(path, "r+b") as file: file.seek(os.path.getsize(path) // 2); file.write(b"damage")
-    check("damage")
+    damage("ams-1", "damage at the end")
     verdict(0, "every answer was whole")
 
 

@@ -328,29 +328,36 @@ class KeyedTableTest extends TableScenario {
     }
 
     /** In one order the admin replaces the tenant's row, and in the other the tenant is refused. */
-@Test
-void anAdminsRowStaysHoweverATenantRacesForItsKey() {
-startScript("CREATE TABLE owners (k BIGINT, v BIGINT, c VARCHAR, PRIMARY KEY (k)) WITH (tenant_column = 'c');" + ALL_ROWS, PLANNER);
-var c7 = new Caller("c7", false, new Caller.Tenant("c7", 100, _ -> {}));
-var tenants = new ArrayList<Integer>();
-var admins = new ArrayList<Integer>();
-for (int key = 0; key < 40; key++) {
-sendAfter(key * 40L, "s1-2", c7, "INSERT INTO owners VALUES (" + key + ", 0, 'c7')", tenants);
-sendAfter(800, "s2-3", Caller.NODE, "INSERT INTO owners VALUES (" + key + ", 0, 'c9')", admins);
-world.runFor(Duration.ofSeconds(4));
-}
-assertThat(rowsOf("owners")).doesNotContain("c7");
-assertThat(admins).hasSize(40).containsOnly(200);
-assertThat(tenants).containsOnly(200, 403);
-}
+    @Test
+    void anAdminsRowStaysHoweverATenantRacesForItsKey() {
+        startScript(
+                "CREATE TABLE owners (k BIGINT, v BIGINT, c VARCHAR, PRIMARY KEY (k)) WITH (tenant_column = 'c');"
+                        + ALL_ROWS,
+                PLANNER);
+        var c7 = new Caller("c7", false, new Caller.Tenant("c7", 100, _ -> {}));
+        var tenants = new ArrayList<Integer>();
+        var admins = new ArrayList<Integer>();
+        for (int key = 0; key < 40; key++) {
+            sendAfter(key * 40L, "s1-2", c7, "INSERT INTO owners VALUES (" + key + ", 0, 'c7')", tenants);
+            sendAfter(800, "s2-3", Caller.NODE, "INSERT INTO owners VALUES (" + key + ", 0, 'c9')", admins);
+            world.runFor(Duration.ofSeconds(4));
+        }
+        assertThat(rowsOf("owners")).doesNotContain("c7");
+        assertThat(admins).hasSize(40).containsOnly(200);
+        assertThat(tenants).containsOnly(200, 403);
+    }
 
-private void sendAfter(long millis, String node, Caller caller, String sql, List<Integer> statuses) {
-var request = new Control.Request("POST", List.of("sql"), Map.of(), sql.getBytes(StandardCharsets.UTF_8), caller, () -> true);
-SimulatedCluster.Running running = cluster.running(new NodeId(node));
-running.loop().schedule(millis * 1_000_000, () -> running.member().control().handle(request, response -> statuses.add(response.status())));
-}
+    private void sendAfter(long millis, String node, Caller caller, String sql, List<Integer> statuses) {
+        var request = new Control.Request(
+                "POST", List.of("sql"), Map.of(), sql.getBytes(StandardCharsets.UTF_8), caller, () -> true);
+        SimulatedCluster.Running running = cluster.running(new NodeId(node));
+        running.loop()
+                .schedule(
+                        millis * 1_000_000,
+                        () -> running.member().control().handle(request, response -> statuses.add(response.status())));
+    }
 
-private void writeThroughAStorm(long seed, Duration patience) {
+    private void writeThroughAStorm(long seed, Duration patience) {
         writeThroughAStorm(seed, patience, Caller.NODE, () -> startScript(OWNERS + ALL_ROWS, PLANNER));
     }
 

@@ -53,7 +53,7 @@ final class KeyClaims {
             if (saved.longs(TableDefinition.NUMBER).get(row) != NUMBER) continue;
             long itsWriter = saved.longs(WRITER).get(row);
             long step = saved.longs(STEP).get(row);
-if (step == RELEASE) released.add(itsWriter);
+            if (step == RELEASE) released.add(itsWriter);
             else
                 byKey.computeIfAbsent(keyOf(saved, row), _ -> new HashSet<>())
                         .add(new Claim(itsWriter, step, tenantOf(saved, row)));
@@ -78,25 +78,29 @@ if (step == RELEASE) released.add(itsWriter);
     }
 
     /** Claims an admin's insertions, from this row on, and says whether a tenant may yet insert one of their keys. */
-boolean claimForAdmin(Rows changes, int firstRow) {
-boolean isOpposed = false;
-for (int row : insertionsOf(changes, firstRow)) {
-var own = new Claim(writer, ADMINS_CLAIM, tenantOf(changes, row));
-Set<Claim> claims = byKey.getOrDefault(keyOf(changes, row), Set.of());
-if (!claims.contains(own)) add(changes, row, ADMINS_CLAIM, wanted);
-for (Claim claim : claims) isOpposed |= claim.step() == TENANTS_CLAIM && opposes(claim, own);
-}
-return isOpposed;
-}
+    boolean claimForAdmin(Rows changes, int firstRow) {
+        boolean isOpposed = false;
+        for (int row : insertionsOf(changes, firstRow)) {
+            var own = new Claim(writer, ADMINS_CLAIM, tenantOf(changes, row));
+            Set<Claim> claims = byKey.getOrDefault(keyOf(changes, row), Set.of());
+            if (!claims.contains(own)) add(changes, row, ADMINS_CLAIM, wanted);
+            for (Claim claim : claims) isOpposed |= claim.step() == TENANTS_CLAIM && opposes(claim, own);
+        }
+        return isOpposed;
+    }
 
-private static int[] insertionsOf(Rows changes, int firstRow) {
-return IntStream.range(firstRow, changes.size()).filter(row -> changes.longs(TableDefinition.LIVE).get(row) != 0).toArray();
-}
+    private static int[] insertionsOf(Rows changes, int firstRow) {
+        return IntStream.range(firstRow, changes.size())
+                .filter(row -> changes.longs(TableDefinition.LIVE).get(row) != 0)
+                .toArray();
+    }
 
-/** Tenants that share an edit see each other's rows. */
-private boolean opposes(Claim claim, Claim own) {
-return claim.writer() != writer && !released.contains(claim.writer()) && !claim.tenant().equals(own.tenant());
-}
+    /** Tenants that share an edit see each other's rows. */
+    private boolean opposes(Claim claim, Claim own) {
+        return claim.writer() != writer
+                && !released.contains(claim.writer())
+                && !claim.tenant().equals(own.tenant());
+    }
 
     private Digest keyOf(Rows changes, int row) {
         return SameRows.digestOf(changes, row, keyColumns);

@@ -51,7 +51,7 @@ public final class TableEdit implements TableView {
     private final ChangeOrder changeOrder;
     private final KeyClaims claims;
     private @Nullable Rows found;
-private boolean awaitsTenant;
+    private boolean awaitsTenant;
 
     /** The changes will be of this window, which must not end before their request arrived by the table trio's clock.
      * {@code writer} tells them from others that are made at the same time.
@@ -102,9 +102,9 @@ private boolean awaitsTenant;
     @Override
     public List<Integer> applyAll(List<TableChange> statements) {
         int firstChange = changes.size();
-List<Integer> counts = wholeOrNothing(() -> Lists.map(statements, this::apply));
-if (table.hasContestedKeys()) awaitsTenant |= claims.claimForAdmin(changes, firstChange);
-return counts;
+        List<Integer> counts = wholeOrNothing(() -> Lists.map(statements, this::apply));
+        if (table.hasContestedKeys()) awaitsTenant |= claims.claimForAdmin(changes, firstChange);
+        return counts;
     }
 
     <T> T wholeOrNothing(Supplier<T> statements) {
@@ -149,11 +149,11 @@ return counts;
     }
 
     /** Whether the edit must be made again later, since a tenant has claimed one of its keys and not finished. */
-public boolean awaitsTenant() {
-return awaitsTenant;
-}
+    public boolean awaitsTenant() {
+        return awaitsTenant;
+    }
 
-int changeCount() {
+    int changeCount() {
         return changes.size();
     }
 

@@ -82,8 +82,8 @@ public final class TableAccess {
             return table.table().equals(other.table.table())
                     && Objects.equals(soleTenant(), other.soleTenant())
                     // An admin may wait for a tenant, so no tenant may wait with an admin.
-&& (caller.tenant() == null) == (other.caller.tenant() == null)
-&& isRead() == other.isRead()
+                    && (caller.tenant() == null) == (other.caller.tenant() == null)
+                    && isRead() == other.isRead()
                     && isSmall()
                     && other.isSmall();
         }

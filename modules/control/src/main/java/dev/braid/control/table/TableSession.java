@@ -133,8 +133,9 @@ final class TableSession {
                     .map(request -> request.caller().payFor(node.loop(), () -> serve(request, edit, window)))
                     .toList();
             if (edit.claims() instanceof Batch claims) return () -> claim(claims, changes.arrivedMillis());
-            if (edit.awaitsTenant()) return () -> retry("a tenant's insertion of the same key has not ended", this::read);
-Batch batch = edit.batch();
+            if (edit.awaitsTenant())
+                return () -> retry("a tenant's insertion of the same key has not ended", this::read);
+            Batch batch = edit.batch();
             if (batch.bytes().length <= Batch.MAX_BYTES) return () -> begin(batch, computed);
             return () -> fail(new Refusal(
                     413, "these changes take over " + (Batch.MAX_BYTES >> 20) + " MiB; make fewer at once"));

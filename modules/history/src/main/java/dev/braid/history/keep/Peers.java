@@ -1,7 +1,9 @@
 package dev.braid.history.keep;
 
+import java.nio.file.Path;
 import dev.braid.cluster.NodeId;
 import dev.braid.history.link.Calls;
+import dev.braid.history.link.Downloads;
 import dev.braid.history.store.Archive;
 import dev.braid.history.store.Archives;
 import dev.braid.history.store.Piece;
@@ -10,7 +12,6 @@ import dev.braid.history.store.Span;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
@@ -18,13 +19,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks other nodes about their pieces, and answers them. */
 public final class Peers {
-    /** Asks for bytes of the newest piece that overlaps a span, and is of a version from {@code firstVersion} on. */
-    record Request(Shelf shelf, long firstVersion, Span span, long offset) {}
+    /** Asks for the newest piece that overlaps a span, and is of a version from {@code firstVersion} on. */
+    record Request(Shelf shelf, long firstVersion, Span span) {}
 
-    /** A chunk is the last if it is not full. There is no piece if the peer has none. */
-    record Chunk(@Nullable Piece piece, byte[] bytes) {}
+    /** There is no piece if the peer has none. */
+    record Offer(@Nullable Piece piece, long size) {
+        static final Offer NONE = new Offer(null, 0);
+    }
 
     private static final Duration SHORT_WAIT = Duration.ofSeconds(4);
+    private static final Duration MOST_DOWNLOAD_TIME = Duration.ofDays(1);
 
     private final Calls calls;
     private final Archives archives;
@@ -34,8 +38,11 @@ public final class Peers {
         this.archives = archives;
         calls.serve(
                 Calls.Kind.PIECE,
-                (in, reply) ->
-                        reply.accept(answer(new Request(Shelf.read(in), in.varint(), Span.read(in), in.varint()))));
+                (in, reply) -> reply.accept(answer(new Request(Shelf.read(in), in.varint(), Span.read(in)))));
+        calls.downloads.serve(Calls.Kind.PIECE_BYTES, name -> {
+            Archive archive = archives.of(Shelf.read(name));
+            return Piece.named(name.text()) instanceof Piece piece ? archive.pathOf(piece) : null;
+        });
         calls.serve(
                 Calls.Kind.LACKING,
                 (in, reply) -> reply.accept(new WireWriter()
@@ -51,12 +58,18 @@ public final class Peers {
 
     /** Null if the peer doesn't answer in time. */
     @Nullable
-    Chunk ask(NodeId peer, Request request, long waitSeconds) throws InterruptedException {
-        WireWriter out = request.span
-                .writeTo(request.shelf.writeTo(new WireWriter()).varint(request.firstVersion))
-                .varint(request.offset);
+    Offer ask(NodeId peer, Request request, long waitSeconds) throws InterruptedException {
+        WireWriter out =
+                request.span.writeTo(request.shelf.writeTo(new WireWriter()).varint(request.firstVersion));
         WireReader reply = calls.ask(peer, Calls.Kind.PIECE, out, Duration.ofSeconds(waitSeconds));
-        return reply == null ? null : new Chunk(Piece.named(reply.text()), reply.bytes());
+        return reply == null ? null : new Offer(Piece.named(reply.text()), reply.varint());
+    }
+
+    Downloads.Outcome download(NodeId peer, Shelf shelf, Piece piece, long size, Path copy, long waitSeconds)
+            throws IOException, InterruptedException {
+        var file = new Downloads.Remote(
+                peer, Calls.Kind.PIECE_BYTES, shelf.writeTo(new WireWriter()).text(piece.name()), size);
+        return calls.downloads.fetch(file, copy, Duration.ofSeconds(waitSeconds), MOST_DOWNLOAD_TIME);
     }
 
     private List<Span> lackingHere(Shelf shelf, Span span) {
@@ -68,28 +81,24 @@ public final class Peers {
     }
 
     private WireWriter answer(Request request) {
-        Chunk chunk;
+        Offer offer;
         try {
-            chunk = find(request);
+            offer = find(request);
         } catch (IOException _) {
             // The piece has just been replaced, or the disk fails. The peer asks elsewhere, and later again.
-            chunk = new Chunk(null, new byte[0]);
+            offer = Offer.NONE;
         }
         return new WireWriter()
-                .text(chunk.piece() instanceof Piece piece ? piece.name() : "")
-                .bytes(chunk.bytes());
+                .text(offer.piece() instanceof Piece piece ? piece.name() : "")
+                .varint(offer.size());
     }
 
-    private Chunk find(Request request) throws IOException {
+    private Offer find(Request request) throws IOException {
         Archive archive = archives.of(request.shelf());
         for (Piece piece : archive.pieces().reversed()) {
             if (!piece.span().overlaps(request.span()) || piece.version() < request.firstVersion()) continue;
-            if (request.offset() == 0 && !archive.verify(piece)) continue;
-            try (InputStream in = Files.newInputStream(archive.pathOf(piece))) {
-                in.skipNBytes(request.offset());
-                return new Chunk(piece, in.readNBytes(Calls.CHUNK_BYTES));
-            }
+            if (archive.verify(piece)) return new Offer(piece, Files.size(archive.pathOf(piece)));
         }
-        return new Chunk(null, new byte[0]);
+        return Offer.NONE;
     }
 }

@@ -1,15 +1,13 @@
 package dev.braid.history.keep;
 
 import dev.braid.cluster.NodeId;
-import dev.braid.history.link.Calls;
+import dev.braid.history.link.Downloads;
 import dev.braid.history.store.Archive;
 import dev.braid.history.store.Archives;
 import dev.braid.history.store.Piece;
 import dev.braid.history.store.Scratch;
 import dev.braid.history.store.Span;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,28 +85,16 @@ public final class Refill {
     }
 
     private Outcome fetch(Holding holding, Span span, NodeId peer) throws IOException, InterruptedException {
-        Peers.Chunk chunk =
-                peers.ask(peer, new Peers.Request(holding.shelf(), holding.firstVersion(), span, 0), waitSeconds);
-        if (chunk == null) return Outcome.SILENCE;
-        if (!(chunk.piece() instanceof Piece piece)) return Outcome.NOT_THERE;
+        Peers.Offer offer =
+                peers.ask(peer, new Peers.Request(holding.shelf(), holding.firstVersion(), span), waitSeconds);
+        if (offer == null) return Outcome.SILENCE;
+        if (!(offer.piece() instanceof Piece piece) || offer.size() > archives.spareBytes()) return Outcome.NOT_THERE;
         Span useful = holding.validPart(piece).within(span);
         if (!useful.hasWindows()) return Outcome.NOT_THERE;
         try (Scratch scratch = archives.newScratch()) {
             Path file = scratch.file(piece.name());
-            try (OutputStream out = Files.newOutputStream(file)) {
-                out.write(chunk.bytes());
-                for (long offset = Calls.CHUNK_BYTES;
-                        chunk.bytes().length == Calls.CHUNK_BYTES;
-                        offset += Calls.CHUNK_BYTES) {
-                    chunk = peers.ask(
-                            peer,
-                            new Peers.Request(holding.shelf(), holding.firstVersion(), span, offset),
-                            waitSeconds);
-                    if (chunk == null) return Outcome.SILENCE;
-                    if (!piece.equals(chunk.piece()) || !archives.hasRoom()) return Outcome.NOT_THERE;
-                    out.write(chunk.bytes());
-                }
-            }
+            if (peers.download(peer, holding.shelf(), piece, offer.size(), file, waitSeconds)
+                    == Downloads.Outcome.SILENCE) return Outcome.SILENCE;
             if (Archive.checksumOf(file) != piece.checksum()) return Outcome.NOT_THERE;
             Archive archive = archives.of(holding.shelf());
             if (holding.validPart(piece).equals(piece.span())

@@ -5,8 +5,6 @@ import dev.braid.overlay.Messenger;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -23,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Requests to other nodes' histories, and their replies, on bandwidth that is left over. Either may be lost. */
 public final class Calls implements AutoCloseable {
-    /** Files go in parts of this size. */
-    public static final int CHUNK_BYTES = 512 << 10;
 
     private static final int MOST_WAITING_REQUESTS = 256;
 
@@ -36,6 +32,7 @@ public final class Calls implements AutoCloseable {
     /** What a request is for. */
     public enum Kind {
         PIECE,
+        PIECE_BYTES,
         LACKING,
         PART,
         PART_BYTES,
@@ -46,6 +43,42 @@ public final class Calls implements AutoCloseable {
     public interface Server {
         void serve(WireReader request, Consumer<WireWriter> reply);
     }
+
+    /** A request whose reply is taken until it is closed. */
+    final class Call implements AutoCloseable {
+        private final long id = ids.incrementAndGet();
+        private final CompletableFuture<WireReader> reply = new CompletableFuture<>();
+        private final NodeId peer;
+        private final Kind kind;
+        private final WireWriter request;
+
+        private Call(NodeId peer, Kind kind, WireWriter request) {
+            this.peer = peer;
+            this.kind = kind;
+            this.request = request;
+        }
+
+        /** If it is sent again, the first reply counts. */
+        void send() {
+            Calls.this.send(peer, headOf(id, kind), request);
+        }
+
+        @Nullable
+        WireReader await(Duration wait) throws InterruptedException {
+            try {
+                return reply.get(wait.toMillis(), TimeUnit.MILLISECONDS);
+            } catch (ExecutionException | TimeoutException _) {
+                return null;
+            }
+        }
+
+        @Override
+        public void close() {
+            awaited.remove(id);
+        }
+    }
+
+    public final Downloads downloads = new Downloads(this);
 
     private final Executor loop;
     private final Messenger messenger;
@@ -80,31 +113,16 @@ public final class Calls implements AutoCloseable {
     /** Null if the peer doesn't answer in time. */
     public @Nullable WireReader ask(NodeId peer, Kind kind, WireWriter request, Duration wait)
             throws InterruptedException {
-        List<WireReader> replies = askAtOnce(peer, kind, List.of(request), wait);
-        return replies.isEmpty() ? null : replies.getFirst();
+        try (Call call = begin(peer, kind, request)) {
+            return call.await(wait);
+        }
     }
 
-    /** The replies in order, up to the first that doesn't come in time. */
-    public List<WireReader> askAtOnce(NodeId peer, Kind kind, List<WireWriter> requests, Duration wait)
-            throws InterruptedException {
-        long firstId = ids.addAndGet(requests.size()) - requests.size() + 1;
-        var coming = new ArrayList<CompletableFuture<WireReader>>();
-        for (WireWriter request : requests) {
-            long id = firstId + coming.size();
-            coming.add(new CompletableFuture<>());
-            awaited.put(id, coming.getLast());
-            send(peer, headOf(id, kind), request);
-        }
-        var replies = new ArrayList<WireReader>();
-        try {
-            for (CompletableFuture<WireReader> reply : coming)
-                replies.add(reply.get(wait.toMillis(), TimeUnit.MILLISECONDS));
-            return replies;
-        } catch (ExecutionException | TimeoutException _) {
-            return replies;
-        } finally {
-            for (int i = 0; i < coming.size(); i++) awaited.remove(firstId + i);
-        }
+    Call begin(NodeId peer, Kind kind, WireWriter request) {
+        var call = new Call(peer, kind, request);
+        awaited.put(call.id, call.reply);
+        call.send();
+        return call;
     }
 
     public void tell(NodeId peer, Kind kind, WireWriter request) {

@@ -8,8 +8,6 @@ import dev.braid.history.link.Calls;
 import dev.braid.history.store.Scratch;
 import dev.braid.wire.WireWriter;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -21,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Takes other nodes' orders, and holds each result until it has been fetched. An order that nobody asks after is dropped. */
 public final class PartServer implements AutoCloseable {
@@ -49,9 +48,7 @@ public final class PartServer implements AutoCloseable {
                     task.run();
                 }));
         calls.serve(Calls.Kind.PART, (in, reply) -> take(Order.read(in), reply));
-        calls.serve(
-                Calls.Kind.PART_BYTES,
-                (in, reply) -> reply.accept(new WireWriter().bytes(chunk(in.i64(), in.varint()))));
+        calls.downloads.serve(Calls.Kind.PART_BYTES, name -> resultOf(name.i64()));
         calls.serve(Calls.Kind.PART_END, (in, _) -> end(in.i64()));
     }
 
@@ -113,16 +110,10 @@ public final class PartServer implements AutoCloseable {
         }
     }
 
-    /** Empty if the result is gone. */
-    private byte[] chunk(long id, long offset) {
-        if (!(works.get(id) instanceof Work work) || work.result.state() != Future.State.SUCCESS) return new byte[0];
+    private @Nullable Path resultOf(long id) {
+        if (!(works.get(id) instanceof Work work) || work.result.state() != Future.State.SUCCESS) return null;
         work.askedAtNanos = System.nanoTime();
-        try (InputStream in = Files.newInputStream(work.result.resultNow())) {
-            in.skipNBytes(offset);
-            return in.readNBytes(Calls.CHUNK_BYTES);
-        } catch (IOException _) {
-            return new byte[0];
-        }
+        return work.result.resultNow();
     }
 
     private void endWhenForgotten(long id) {

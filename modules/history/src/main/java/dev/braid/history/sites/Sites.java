@@ -10,6 +10,7 @@ import dev.braid.history.job.Split;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
 import dev.braid.history.link.Calls;
+import dev.braid.history.link.Downloads;
 import dev.braid.history.rows.RowPast;
 import dev.braid.history.store.Archives;
 import dev.braid.history.store.Scratch;
@@ -17,7 +18,6 @@ import dev.braid.history.store.Shelf;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,19 +31,15 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleConsumer;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 
 /** Gets the parts of a question from the trios, from whichever member of each can answer. */
 public final class Sites {
     private static final long MOST_BYTES = 1L << 30;
-    private static final int MOST_CHUNKS_IN_FLIGHT = 32;
-    private static final int MOST_CHUNKS_IN_A_ROUND = 8;
-    private static final int MOST_SILENT_ROUNDS = 2;
+
     private static final Duration SILENCE = PartServer.POLL_TIME.plusMillis(2500);
 
     /** Those that another member may not share. */
@@ -52,7 +48,6 @@ public final class Sites {
     private final Calls calls;
     private final Archives archives;
     private final Caps caps;
-    private final Semaphore chunks = new Semaphore(MOST_CHUNKS_IN_FLIGHT, true);
 
     /** By trio, so that a dead member costs only one question its wait. */
     private final Map<String, NodeId> lastAnswered = new ConcurrentHashMap<>();
@@ -178,42 +173,12 @@ public final class Sites {
             }
         }
 
-        /** A chunk takes several round trips, so it asks for more at once while they come quickly. */
         private void download(NodeId member, Order order, long size) throws IOException, InterruptedException {
-            long sinceNanos = System.nanoTime();
-            int count = 1;
-            int silentRounds = 0;
-            try (OutputStream out = Files.newOutputStream(file)) {
-                for (long offset = 0; offset < size; ) {
-                    long roundNanos = System.nanoTime();
-                    if (roundNanos - sinceNanos > caps.time().toNanos()) throw PartMaker.tooLarge(offset);
-                    List<WireReader> replies = askForChunks(member, order, offset, Math.min(count, (int)
-                            Math.ceilDiv(size - offset, Calls.CHUNK_BYTES)));
-                    silentRounds = replies.isEmpty() ? silentRounds + 1 : 0;
-                    if (silentRounds == MOST_SILENT_ROUNDS) throw silent();
-                    for (WireReader reply : replies) {
-                        byte[] chunk = reply.bytes();
-                        if (chunk.length != Math.min(Calls.CHUNK_BYTES, size - offset)) throw silent();
-                        out.write(chunk);
-                        offset += chunk.length;
-                    }
-                    count = System.nanoTime() - roundNanos < SILENCE.toNanos()
-                            ? Math.min(2 * count, MOST_CHUNKS_IN_A_ROUND)
-                            : Math.ceilDiv(count, 2);
-                }
-            }
-        }
-
-        private List<WireReader> askForChunks(NodeId member, Order order, long offset, int count)
-                throws InterruptedException {
-            List<WireWriter> requests = LongStream.range(0, count)
-                    .mapToObj(chunk -> new WireWriter().i64(order.id()).varint(offset + chunk * Calls.CHUNK_BYTES))
-                    .toList();
-            chunks.acquire(count);
-            try {
-                return calls.askAtOnce(member, Calls.Kind.PART_BYTES, requests, SILENCE.plus(caps.patience()));
-            } finally {
-                chunks.release(count);
+            var result = new Downloads.Remote(member, Calls.Kind.PART_BYTES, new WireWriter().i64(order.id()), size);
+            switch (calls.downloads.fetch(result, file, SILENCE.plus(caps.patience()), caps.time())) {
+                case WHOLE -> {}
+                case GONE, SILENCE -> throw silent();
+                case TOO_SLOW -> throw PartMaker.tooLarge(Files.size(file));
             }
         }
 

@@ -85,11 +85,11 @@ public record TableDefinition(
     }
 
     /** Whether a tenant could insert a key that someone else has. */
-public boolean hasContestedKeys() {
-return tenantColumn() != null && tenantAccess == TenantAccess.CHANGE && !hasTenantInKey();
-}
+    public boolean hasContestedKeys() {
+        return tenantColumn() != null && tenantAccess == TenantAccess.CHANGE && !hasTenantInKey();
+    }
 
-public Schema changes() {
+    public Schema changes() {
         return changesOf(columns);
     }
 }
