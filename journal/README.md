@@ -121,6 +121,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [rules-as-rows](rules-as-rows.md) | 30,000 rules as one query, and how a changed rule takes effect soon |
 | [history](history.md) | Where past results live, and what answers one-off SQL |
 | [raw-history](raw-history.md) | Raw rows as Parquet at their site, and questions that are divided among sites |
+| [read-checks](read-checks.md) | Verifying just the bytes of Parquet that a question reads |
 | [changed-tests](changed-tests.md) | Whether tests that were changed are as strict as before |
 | [assumptions](assumptions.md) | The code, read against what it relies on |
 | [simulator](simulator.md), [lab](lab.md) | What the two test rigs find and miss |

@@ -42,9 +42,10 @@ Parts travel as DuckDB's own files: through Parquet a 128-bit sum came back as a
   [Random questions](../benchmarks/history/Divisions.java) then found one more: in `HAVING`, DuckDB may take a name for an alias although it is a column.
 - That right answers show that sums run at the sites. At first every such rewriting failed, and the fallback hid it. `DividerTest` looks at the parts.
 - That a site which seals nothing can answer about earlier times. It can give receipts for late rows meanwhile, and 406 such rows were missing. It now looks for notices that are not sealed.
-- That one chunk at a time would do for a part. 30 MB over 80 ms took 23 to 33 s, and one late chunk lost all. With up to eight at once it takes 10 to 14 s, and a silent round is asked again.
+- That one chunk at a time would do for a part. 30 MB over 80 ms took 23 to 33 s, and one late chunk lost all. Nor did rounds of eight. The overlay triples a sender's allowance only after a second that used it up,
+  and the pause between rounds left some unused. A sliding window of about a second's chunks took `large-part.py` from 18 to 25 s (the first, 45) to 7 to 11 s (20), on three busy cores. Refills use it too, where they fetched one chunk at a time.
 - That a node may check every file as it starts. A month of raw rows is terabytes. But a check at first use and weekly was too little: a bit that was flipped in between
-  gave a wrong value, since DuckDB checks nothing. A question now also checks files whose time has changed, and its newest 8 MiB. Checking all would read a month for each look-up, so the rest needs checksums of pages in the reader.
+  gave a wrong value, since DuckDB checks nothing. See [read-checks](read-checks.md).
 - That a log which has no room could be held to its seals less the retention time. Full disks stop the seals, so it would never have expired.
 
 ## Figures
@@ -81,7 +82,6 @@ PyArrow 25 and Polars 1.44 read a node's 50 million raw rows with the same sums 
 
 - **Sums through joins and `WITH`.** They run at the sites only in the `SELECT` whose `FROM` is just the stream. A small table could be sent along with the part.
 - **Without a retention, a question about yesterday copies the log up to the present,** to find the late rows. The log's mentions could say which windows have any.
-- **Only a whole file's checksum is known,** so the first question after a restart reads all that it links.
 - **A query that starts before its log.** Replaying a month through the stages needs a `SealedLog` over these files, which lack `missing_sources` and the batches' bounds, and results that outlive the consoles' retention
   as they are made. Until then a one-off question gives the same sums.
 - **Windows of up to 31 days** need panes in the operators and their checkpoints, and nothing of history. Until then, sum a query's kept results.

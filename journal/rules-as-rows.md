@@ -42,7 +42,29 @@ With five changes a second on that busy machine, `from_window` began 2.2 s after
   The likeliest gain left is sharing: the query scans and groups the same rows as `anomalies`, and runs alone only because it reads a table.
 - **Delay:** the slowest of 30 windows of `anomalies` rose by 28 to 46 ms. So few give no 99th percentile.
 - **`from_window`:** within 2 s while nothing fails, and up to 2.8 s under faults. I have not traced that; a read waits 0.5 s before it asks another member.
-- **Still open:** no quota counts the work that a tenant's rows cause in the query. Each open alert is a row in every window, so 2,000 of them are about 30 GB a day at each console node.
+- **Still open:** each open alert is a row in every window, so 2,000 of them are about 30 GB a day at each console node.
+
+## One tenant's share of the work
+
+With three small nodes on one core, one customer's 10,000 rules that were all met put everyone's alerts 41 s behind within 70 s (`many-rules.py --starved`).
+
+| Option | Verdict |
+| --- | --- |
+| Charge a tenant the query's CPU time, and skip its rows beyond that | No. Replicas would skip different rows. |
+| Count each tenant's rows through the operators, and cut them off | Replicas would agree, but an outage is just when all of a customer's rules are met, and its alerts would be wrong. |
+| **Give each rule a bounded cost, and refuse rules beyond a quota** | Chosen. The refusal comes with the `INSERT`, where it can be clear. |
+
+The cost was not bounded: each routing rule went through every route of its /16 or /32. Routes are now fetched once for each block, and a rule meets only its prefix's two commonest origins.
+[`RuleCost`](../benchmarks/customers/RuleCost.java), with 4,000 rules that are met in five regions, 256 routes in a block, and short and long names, in ms a window on a busy machine:
+
+| Rules | Before | After |
+| --- | --- | --- |
+| `origin`, all on one prefix | 58, 109 | 20, 26 |
+| `origin`, each on its own | 54, 54 | 27, 27 |
+| `loss`, each on its own, which didn't change | 30, 86 | 32, 77 |
+
+I expected that to rescue the starved nodes, and it didn't: 40 s behind. The rest is linear, at up to 20 µs a rule with a flat profile. So the default quota was simply too large, at a third of
+all 1,000 customers' rules. It is now 2,000.
 
 ## Alertmanager
 

@@ -45,7 +45,8 @@ If the key lacks the tenant column, an `INSERT` must not replace another's row. 
 | Make the trio's rule on overlapping batches a compare-and-swap | Right, but any two writes would conflict, so a far node would starve. |
 | **Save a claim, read again, then insert** | Chosen. Each side writes before it reads, so at least one sees the other. Only writes of the same key conflict. A claim is a deletion that loses to everything, so stages and compaction need no new case. |
 
-A node that dies between the two steps blocks that key to other tenants for 45 s. Admins claim nothing, so that loads stay one step.
+A node that dies between the two steps blocks that key to other tenants for 45 s. At first admins claimed nothing, so that loads stayed one step. A tenant that had just read could then overwrite an admin's row, which no order of the two allows.
+Giving a tenant's row the least possible number would need the order of deleted keys, which a read doesn't have. So admins claim too, in such tables only, and wait for a tenant that they see.
 
 ## Quotas
 

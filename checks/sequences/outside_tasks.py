@@ -1,7 +1,7 @@
 """The tasks of Nexmark's 24 queries and of Arroyo's tests of windows, each in Braid's dialect and then in DuckDB's.
 
 DuckDB's has the window first. Its tables have times in milliseconds, and w, a row's second. `seconds` lists the windows that are compared.
-Where the original keeps a result up to date for ever, a window of ten minutes stands in, which here has all rows so far."""
+Where the original keeps a result up to date for ever, a window of a minute stands in, which here has all rows so far."""
 
 
 def tumble(table, seconds):
@@ -36,7 +36,7 @@ def alike(select):
     return "SELECT " + select, "SELECT w, " + select
 
 
-BIDS, DUCK_BIDS = hop("bid", 1, 600), "(SELECT x.w, b.* EXCLUDE w FROM seconds x JOIN bid b ON b.w <= x.w)"
+BIDS, DUCK_BIDS = hop("bid", 1, 60), "(SELECT x.w, b.* EXCLUDE w FROM seconds x JOIN bid b ON b.w <= x.w)"
 WINS = """SELECT {w} a.id, a.seller, a.category, a.expires, b.bidder, b.price FROM {bids} b JOIN {auctions} a ON a.id = b.auction {known}
     WHERE b.at_ms BETWEEN a.at_ms AND a.expires QUALIFY ROW_NUMBER() OVER (PARTITION BY {w} a.id ORDER BY b.price DESC, b.at_ms) = 1"""
 WON = WINS.format(w="", bids=BIDS, auctions="LATEST(TABLE auction, DESCRIPTOR(ts), DESCRIPTOR(id))", known="")
@@ -96,8 +96,8 @@ NEXMARK = {
     "q21": alike(f"""auction, CASE LOWER(channel) WHEN 'apple' THEN '0' WHEN 'baidu' THEN '3' ELSE REGEXP_EXTRACT(url, {CHANNEL}, 2) END
                  FROM bid WHERE REGEXP_MATCHES(url, {CHANNEL}) OR LOWER(channel) IN ('apple', 'baidu')"""),
     "q22": alike("auction, SPLIT_PART(url, '/', 4), SPLIT_PART(url, '/', 5), SPLIT_PART(url, '/', 6) FROM bid"),
-    "q23": (f"""SELECT p.name, COUNT(*), SUM(b.price + a.id) FROM {BIDS} b JOIN {hop('person', 1, 600)} p ON p.id = b.bidder
-            JOIN {hop('auction', 1, 600)} a ON a.seller = b.bidder GROUP BY p.name""",
+    "q23": (f"""SELECT p.name, COUNT(*), SUM(b.price + a.id) FROM {BIDS} b JOIN {hop('person', 1, 60)} p ON p.id = b.bidder
+            JOIN {hop('auction', 1, 60)} a ON a.seller = b.bidder GROUP BY p.name""",
             f"""SELECT b.w, p.name, count(*), sum(b.price + a.id) FROM {DUCK_BIDS} b JOIN person p ON p.id = b.bidder
             JOIN auction a ON a.seller = b.bidder AND a.w <= b.w GROUP BY ALL"""),
 }
@@ -129,7 +129,7 @@ def busiest(slide):
 
 def joined(kind):
     sides = [f"(SELECT window_start AS s, COUNT(DISTINCT driver) AS n FROM {HOURS} WHERE kind = '{each}' GROUP BY 1)" for each in ("pickup", "dropoff")]
-    return (f"SELECT COALESCE(a.s, b.s), a.n, b.n FROM {sides[0]} a {kind} JOIN {sides[1]} b ON a.s = b.s",
+    return (f"SELECT COALESCE(a.s, b.s), a.n, b.n AS m FROM {sides[0]} a {kind} JOIN {sides[1]} b ON a.s = b.s",
             f"""FROM (SELECT w, s, nullif(count(DISTINCT driver) FILTER (kind = 'pickup'), 0) AS a, nullif(count(DISTINCT driver) FILTER (kind = 'dropoff'), 0) AS b
             FROM {DUCK_HOURS} GROUP BY ALL) WHERE '{kind}' = 'FULL' OR a + b > 0""")
 
@@ -147,3 +147,5 @@ ARROYO_LONG = {
 }
 ARROYO_MONTH = {
     "month_loose_watermark": (f"SELECT window_start, COUNT(*) FROM {tumble('ride', MONTH)} GROUP BY 1", f"SELECT w, s, count(*) FROM {hopped('ride', MONTH, MONTH)} GROUP BY ALL")}
+
+REFUSED = {"session_window_short_gap": "whole seconds"}

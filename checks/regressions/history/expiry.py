@@ -31,7 +31,12 @@ def check(after):
     if {(r["source"], r["late"]): [r["n"], r["s"]] for r in reply["rows"]} != saved: verdict(1, "a wrong answer after " + after)
 
 
+def await_second_copy(node):
+    need(eventually(lambda: c.braid("ok-to-stop", node).returncode == 0, 120), "never ok to stop " + node)
+
+
 def damage(node, what):
+    await_second_copy(node)
     for path in need(glob.glob(node + "/data/history/rows/s/*/*/*.parquet"), "no files at " + node):
         with open(path, "r+b") as file: file.seek(os.path.getsize(path) // 2); file.write(b"damage")
     check(what)
@@ -43,7 +48,7 @@ def scenario(c):
     check("expiry")
     damage("ams-1", "damage")
     for node in ("ams-2", "ams-1", "ams-5"):
-        need(eventually(lambda: c.braid("ok-to-stop", node).returncode == 0, 120), "never ok to stop " + node)
+        await_second_copy(node)
         c.kill(node); shutil.rmtree(node); c.start(node); c.ready(node)
         check("an empty disk at " + node)
     damage("ams-4", "damage in the trio that will retire")

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""One customer writes the 10,000 rules that its quota allows, and all are met. Another's alert must stay on time. --control: 30 rules."""
+"""One customer has a quota of 10,000 rules and writes them, and all are met. Another's alert must stay on time. --control: 30 rules.
+--starved: the nodes have small heaps, no optimising compiler and the default quota, which the customer fills."""
 from rig import *
 
 COUNT = 30 if CONTROL else 10_000
@@ -13,10 +14,11 @@ def scenario(c):
     c.call("ams-1", "/v1/streams/route_changes/batches", {"source": "x", "rows": [{"prefix": f"10.2.{k}.0/24", "kind": "announce", "origin_as": 5, "peer": "p"} for k in range(256)]})
     c.watch("ams-3", "customer_alerts")
     time.sleep(10); need(c.flowing(), "no alerts")
-    for part in range(4):
-        rules = [dict(customer="c8", name=f"{k}".ljust(170, "x"), kind=("loss", "origin")[k % 2], prefix="10.2.0.0/16", threshold=1, origin_as=k + 100) for k in range(part, COUNT, 4)]
+    for part in range(10):
+        rules = [dict(customer="c8", name=f"{k}".ljust(170, "x"), kind=("loss", "origin")[k // 10 % 2], prefix="10.2.0.0/16", threshold=1, origin_as=k + 100) for k in range(part, COUNT, 10)]
         status, reply = c.call("ams-2", "/v1/tables/rules/rows", json.dumps(rules), headers={"Authorization": "Bearer " + token})
         need(status in (200, 422), str(reply))
+    say(len(c.must("tables/rules/rows")["rows"]), "rules")
     time.sleep(70)
     delays = [w["got"] - 1000 * w["window"] - 1000 for w in c.seen["ams-3", "customer_alerts"]]
     say("delays in ms:", delays[::4], c.ends)
@@ -24,5 +26,7 @@ def scenario(c):
 
 
 c = Cluster({"ams": 3}, LANTERNET + open(HOME + "/examples/customers.sql").read())
-c.java = "-Xmx2g -XX:ActiveProcessorCount=2"
+if "--starved" not in sys.argv:
+    c.java, c.file["tenant_quotas"] = "-Xmx2g -XX:ActiveProcessorCount=2", {"rows": 10_000}
+    c.save()
 c.run(scenario)

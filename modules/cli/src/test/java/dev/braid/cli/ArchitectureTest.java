@@ -31,8 +31,8 @@ class ArchitectureTest {
             .importPackages("dev.braid");
 
     private static List<String> layersInTheManual() {
-        String page =
-                contentOf(Installation.ROOT.resolve("docs/internals/architecture.md").toFile());
+        String page = contentOf(
+                Installation.ROOT.resolve("docs/internals/architecture.md").toFile());
         return page.substring(page.indexOf("## Modules"))
                 .lines()
                 .filter(line -> line.startsWith("| `"))

@@ -1,6 +1,5 @@
 package dev.braid.history.keep;
 
-import java.nio.file.Path;
 import dev.braid.cluster.NodeId;
 import dev.braid.history.link.Calls;
 import dev.braid.history.link.Downloads;
@@ -13,6 +12,7 @@ import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -93,7 +93,7 @@ public final class BlockSums {
     private static int sumOfNext(ByteBuffer bytes, int most) {
         int count = Math.min(most, bytes.remaining());
         var sum = new CRC32();
-        sum.update(bytes.array(), bytes.position(), count);
+        sum.update(bytes.slice(bytes.position(), count));
         bytes.position(bytes.position() + count);
         return (int) sum.getValue();
     }
