@@ -604,7 +604,6 @@ components:
         missing_sources: {type: integer}
         allowed_lateness_ms: {type: integer, format: int64, description: Present if the query waits for late rows. The deadline is that much later.}
         partial: {type: boolean, description: Present if the window looks back on input that the query never had}
-        recomputed: {type: boolean, description: Present if another console may have had the window from a text that then failed}
         left_out_sites: {type: array, items: {type: string}}
         tables_lack_sites: {type: array, items: {type: string}, description: The sites that count though a table lacks some of their earlier rows}
         kept_in_tables: {type: array, items: {type: string}, description: The sites left out whose earlier rows a table may still have}

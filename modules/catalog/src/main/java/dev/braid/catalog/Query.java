@@ -135,6 +135,44 @@ public record Query(
         return changed(copy -> copy.lineage = given);
     }
 
+    /** See {@link Lineage#doubtedBefore}. */
+    public Query doubtedBefore(long window) {
+        return with(lineage.withDoubtedBefore(window));
+    }
+
+    /** A version that gives the very same rows for these windows. */
+    public Query copy(long newId, long first, long end) {
+        List<TableUse> settled = tables.stream()
+                .map(use -> use.with(use.baseline(), null, use.reserve()))
+                .toList();
+        return new Query(
+                newId,
+                name,
+                sql,
+                plan,
+                first,
+                end,
+                null,
+                OPEN,
+                inputFromWindow,
+                trios,
+                leftOutSites,
+                priority,
+                null,
+                settled,
+                lineage);
+    }
+
+    /** Whether it only gives windows that were in doubt when its original failed. */
+    public boolean isRerun() {
+        return stoppedBecause == null && endWindow <= lineage.doubtedBefore();
+    }
+
+    /** For a version that has ended: the first window that no console can have had from it. */
+    public long reach() {
+        return Math.max(endWindow, lineage.doubtedBefore());
+    }
+
     /**
      * This version with the priority and the history of the one before it.
      *

@@ -81,7 +81,6 @@ final class EventEncoder {
             json.writeBooleanField("late", late);
             json.writeNumberField("missing_sources", window.missingSources());
             if (window.partial()) json.writeBooleanField("partial", true);
-            if (window.recomputed()) json.writeBooleanField("recomputed", true);
             writeLateness(json, window.latenessWindows());
             if (!window.leftOutSites().isEmpty()) Json.texts(json, "left_out_sites", window.leftOutSites());
             if (!window.keptInTables().isEmpty()) Json.texts(json, "kept_in_tables", window.keptInTables());

@@ -21,8 +21,8 @@ class EventEncoderTest {
     @Test
     void onlyAPartialWindowSaysSo() {
         var encoder = new EventEncoder("q");
-        var partial = new ResultWindow(1, 0, List.of(), new byte[0], 0, List.of(), List.of(), true, true, 0, null);
-        assertThat(encoder.sharedHead(partial, false)).asString().contains("\"partial\":true", "\"recomputed\":true");
+        var partial = new ResultWindow(1, 0, List.of(), new byte[0], 0, List.of(), List.of(), true, 0, null);
+        assertThat(encoder.sharedHead(partial, false)).asString().contains("\"partial\":true");
         assertThat(encoder.sharedHead(new ResultWindow(2, 0, List.of(), new byte[0]), false))
                 .asString()
                 .doesNotContain("partial");

@@ -1,6 +1,7 @@
 package dev.braid.replica;
 
 import dev.braid.catalog.Query;
+import dev.braid.catalog.StopReasons;
 
 /**
  * Why a node doesn't run some work that it should.
@@ -8,7 +9,6 @@ import dev.braid.catalog.Query;
  * @param causeWindow the window whose own input makes the stage fail on any node, or {@link Query#OPEN} if another node might get past it
  */
 public record Failure(Kind kind, String reason, long causeWindow) {
-    private static final String SUSPICION = "a node's JVM kept dying inside the Java function ";
 
     /** Sent by ordinal. */
     public enum Kind {
@@ -31,12 +31,12 @@ public record Failure(Kind kind, String reason, long causeWindow) {
     }
 
     static Failure suspicion(String function) {
-        return new Failure(Kind.SHORT_OF_CPU, SUSPICION + function);
+        return new Failure(Kind.SHORT_OF_CPU, StopReasons.crashesIn(function));
     }
 
     /** Whether a function that it calls may crash the JVM. One node can't tell, since kills leave the same trace. */
     public boolean isSuspicion() {
-        return kind == Kind.SHORT_OF_CPU && reason.startsWith(SUSPICION);
+        return kind == Kind.SHORT_OF_CPU && StopReasons.isCrashingFunction(reason);
     }
 
     public boolean isPause() {

@@ -239,8 +239,8 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
-    public @Nullable CrashNote blameForExit() {
-        return CrashNote.ofExit(context.meter().underWay());
+    public @Nullable CrashNote blameForExit(Thread exiting) {
+        return context.meter().taskOf(exiting) instanceof WorkMeter.Task task ? CrashNote.ofExit(task) : null;
     }
 
     @Override
@@ -266,7 +266,7 @@ public final class ReplicaHost implements Replicas {
                 if (!Dataflow.fileName(query).equals(note.version())) continue;
                 needed = true;
                 if (failures.of(query.finalPartition()) == null)
-                    failures.add(query, query.finalPartition(), Failure.broken(note.reason() + ": " + self), 0);
+                    failures.add(query, query.finalPartition(), note.failureOfFinalStage(query, self), 0);
             }
         if (needed) return;
         platform.disk().delete(CrashNote.FILE);

@@ -80,8 +80,8 @@ public interface Replicas {
         return null;
     }
 
-    /** The query to blame if a Java function is ending the process. Any thread may ask. */
-    default @Nullable CrashNote blameForExit() {
+    /** The query to blame if a Java function is ending the process from this thread. Any thread may ask. */
+    default @Nullable CrashNote blameForExit(Thread exiting) {
         return null;
     }
 

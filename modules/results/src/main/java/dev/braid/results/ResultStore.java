@@ -39,7 +39,6 @@ final class ResultStore {
     private final List<String> keptInTables;
     private final List<String> tablesLackSites;
     private final long wholeFrom;
-    private final long recomputedBefore;
     private final long latenessWindows;
     private final WindowCache recent;
 
@@ -55,7 +54,6 @@ final class ResultStore {
         tablesLackSites = query.sitesLackingInTables();
         latenessWindows = query.plan().latenessWindows();
         wholeFrom = query.wholeFromWindow();
-        recomputedBefore = query.lineage().recomputedBefore();
     }
 
     static String directory(Query query) {
@@ -160,7 +158,6 @@ final class ResultStore {
                 keptInTables,
                 tablesLackSites,
                 window < wholeFrom,
-                window < recomputedBefore,
                 latenessWindows,
                 tenants);
     }

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  * One window of a query's results, the same at every node. The rows are a JSON array of objects, in UTF-8.
  *
  * @param partial whether it looks back on input from before the query began, or that was no longer kept
- * @param recomputed whether a console that was out of reach may have had it from an earlier text, which then failed
  * @param moreRows how many further rows were cut off because the result was too large
  * @param keptInTables those of the sites left out whose earlier rows may count all the same
  * @param tablesLackSites the sites that count, though tables lack some of their earlier rows
@@ -26,11 +25,10 @@ public record ResultWindow(
         List<String> keptInTables,
         List<String> tablesLackSites,
         boolean partial,
-        boolean recomputed,
         long latenessWindows,
         @Nullable TenantLayout tenants) {
     public ResultWindow(long window, int missingSources, List<String> leftOutSites, byte[] rowsJson) {
-        this(window, missingSources, leftOutSites, rowsJson, 0, List.of(), List.of(), false, false, 0, null);
+        this(window, missingSources, leftOutSites, rowsJson, 0, List.of(), List.of(), false, 0, null);
     }
 
     /** As a tenant sees it. It must have {@link #tenants}. */
@@ -45,7 +43,6 @@ public record ResultWindow(
                 keptInTables,
                 tablesLackSites,
                 partial,
-                recomputed,
                 latenessWindows,
                 null);
     }

@@ -121,7 +121,7 @@ final class VersionFeed implements FrameReceiver.Listener {
         query = newer;
         code.follow(newer);
         boolean disputed = takeBackDisputed(query.stoppedBecause());
-        overran |= !disputed && next > query.endWindow();
+        overran |= !disputed && next > query.reach();
         if (next > end() || (context.finalStage(query) == null && !query.isOpen())) next = end();
         expired.follow(expiredBefore());
     }

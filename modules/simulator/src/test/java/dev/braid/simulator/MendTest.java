@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.operators.plan.StageTable;
 import dev.braid.operators.plan.UserFunction;
 import dev.braid.replica.Replicas;
+import dev.braid.results.ResultFeed;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.client.Console;
-import dev.braid.simulator.client.Deliveries;
-import dev.braid.simulator.cluster.Violation;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
@@ -115,36 +115,109 @@ public class MendTest extends TableScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "No node remembers the last windows that it gave, so the new text gives them again",
-            withExceptions = Violation.class)
     void consolesAgreeAfterTheMendOfAQueryThatEndedEveryNode() {
         long first = endEveryNodeAndMend().firstWindow();
         console = new Console(cluster, site("s0"), 0, "q", first, deliveries);
         keysAfter(30);
     }
 
-    @Test
-    void everyWindowThatSuchAMendGivesAgainSaysSo() {
-        long first = endEveryNodeAndMend().firstWindow();
-        var again = new Deliveries();
-        new Console(cluster, site("s0"), 0, "q", first, again);
-        long firstNew = console.nextWindow();
+    @ParameterizedTest
+    @ValueSource(strings = {"measurements", TABLE, DERIVED_TABLE, REGIONAL_TABLE})
+    void theTextThatFailedGivesEveryWindowInDoubtAgain(String table) {
+        start(table);
+        if (table.equals("measurements")) feed("s0");
+        else fillAndExpire();
+        long shown = endEveryNode();
+        assertThat(newest().endWindow()).as("the nodes have forgotten a window").isLessThan(shown);
+        Requests.ok(cluster, ASKED, "POST queries", query("m", table));
+        assertThat(newest().firstWindow()).isGreaterThanOrEqualTo(shown);
+        console = new Console(cluster, site("s1"), 0, "q", shown - 15, deliveries);
+        keysAfter(30);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5, 8, 10, 12})
+    void soItDoesIfAReplacementWasWaiting(int seconds) {
+        start("measurements");
+        feed("s0");
+        run(120);
+        Query old = newest();
+        Requests.ok(
+                cluster,
+                ASKED,
+                "POST queries",
+                query("m", "HOP(TABLE measurements, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '2' MINUTE)"));
+        long begins = newest().firstWindow();
+        await(() -> console.nextWindow() > begins - seconds, 30);
+        long shown = console.nextWindow();
+        world.machines().forEach(machine -> crashOutOfMemory(machine, old));
         run(30);
-        assertThat(again.of("q")).containsKey(firstNew);
-        assertThat(again.of("q").headMap(firstNew).values()).allMatch(ResultWindow::recomputed);
+        assertThat(cluster.catalog().queries().getFirst().stoppedBecause()).isNotNull();
+        console = new Console(cluster, site("s1"), 0, "q", shown - 15, deliveries);
+        keysAfter(30);
+    }
+
+    @Test
+    void windowsInDoubtThatTheOldTextCannotGiveAgainAreGoneForAll() {
+        start("measurements");
+        feed("s0");
+        long shown = endEveryNode();
+        long stop = newest().endWindow();
+        Predicate<Machine> away = machine -> machine.name().startsWith("s2-");
+        Runnable heal = world.network().cut(away, away.negate());
+        mend();
+        Query rerun = cluster.catalog().queries().get(1);
+        crashOutOfMemory(cluster.machine(new NodeId("s0-1")), rerun);
+        await(() -> cluster.catalog().queries().get(1).holdWindow() != Query.OPEN, 30);
+        heal.run();
+        run(40);
+        long first = newest().firstWindow();
+        assertThat(first).isGreaterThanOrEqualTo(shown);
+        for (Node node : site("s0").nodes()) {
+            ResultFeed feed = cluster.running(node.id()).member().results().feed("q");
+            assertThat(feed.oldestKeptFor(stop)).isEqualTo(first);
+            assertThat(feed.oldestKeptFor(stop - 1)).isLessThan(stop);
+        }
+        console = new Console(cluster, site("s0"), 0, "q", first, deliveries);
+        keysAfter(10);
+    }
+
+    @Test
+    void noSuspensionChangesAWindowInDoubt() {
+        start("measurements");
+        feed("s2");
+        long shown = endEveryNode();
+        run(70);
+        List<Machine> away = site("s2").nodes().stream()
+                .map(node -> cluster.machine(node.id()))
+                .toList();
+        away.forEach(Machine::kill);
+        run(10);
+        mend();
+        run(10);
+        assertThat(Requests.send(cluster, ASKED, "POST sites/s2/suspend", "").status())
+                .isEqualTo(409);
+        away.forEach(Machine::start);
+        console = new Console(cluster, site("s0"), 0, "q", shown - 15, deliveries);
+        keysAfter(40);
     }
 
     private Query endEveryNodeAndMend() {
         start("measurements");
         feed("s0");
+        endEveryNode();
+        return mend();
+    }
+
+    /** Returns the first window that the console had not had. */
+    private long endEveryNode() {
         run(10);
         long shown = console.nextWindow();
         await(() -> console.nextWindow() > shown, 3);
         world.machines().forEach(this::crashOutOfMemory);
         await(() -> newest().stoppedBecause() != null, 60);
         run(10);
-        return mend();
+        return shown + 1;
     }
 
     @Test
@@ -167,13 +240,15 @@ public class MendTest extends TableScenario {
         await(() -> newest().stoppedBecause() != null, 60);
         run(10);
         long next = console.nextWindow();
-        assertThat(mend().firstWindow()).isEqualTo(next);
+        long first = mend().firstWindow();
+        assertThat(cluster.catalog().queries().get(1).firstWindow()).isEqualTo(next);
         thenToTheDead.accept(cluster.machine(new NodeId("s1-3")));
         console = new Console(cluster, site("s0"), 0, "q", next - 1, deliveries);
         keysAfter(30);
-        assertThat(deliveries.of("q").get(next).recomputed()).isTrue();
-        assertThat(deliveries.of("q").get(next - 1).recomputed()).isFalse();
-        assertThat(deliveries.of("q").lastEntry().getValue().recomputed()).isFalse();
+        assertThat(deliveries.of("q"))
+                .containsKeys(next, first)
+                .allSatisfy((window, result) ->
+                        assertThat(result.rowsJson()).asString().contains(window < first ? "\"n\"" : "\"m\""));
     }
 
     @ParameterizedTest

@@ -57,7 +57,7 @@ public final class QueryCodec {
         Fields.writeOptional(out.varint(0), query.pausedBecause(), WireWriter::text);
         out.bool(false).bool(false).list(query.tables(), TableCodec::write);
         out.varint(query.lineage().firstVersion()).varint(query.lineage().fromWindow());
-        out.varint(query.lineage().recomputedBefore()).varint(query.lineage().doubtedBefore());
+        out.varint(query.lineage().doubtedBefore());
         out.varint(query.lineage().tenantsFromWindow());
     }
 
@@ -76,7 +76,7 @@ public final class QueryCodec {
         query = query.withTables(in.remaining() == 0 ? former.of(query) : Fields.readList(in, TableCodec::read));
         return in.remaining() == 0
                 ? query
-                : query.with(new Lineage(in.varint(), in.varint(), in.varint(), in.varint(), in.varint()));
+                : query.with(new Lineage(in.varint(), in.varint(), in.varint(), in.varint()));
     }
 
     /** The fields that 0.2 wrote. */

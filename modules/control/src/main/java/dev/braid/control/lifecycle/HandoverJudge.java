@@ -97,7 +97,9 @@ public final class HandoverJudge {
         if (doubted && handover.successor() != null) return OptionalLong.empty();
         // An end that is still ahead needs nobody's memory. A planned hold may have been published after its window.
         boolean ahead = doubted || !handover.urgent();
-        long earliest = Math.max(handover.earliestEnd(), ahead ? view.ahead(chain, 1) : 0);
+        long earliest = Math.max(
+                handover.earliestEnd(),
+                ahead ? Math.max(view.ahead(chain, 1), chain.getLast().lineage().doubtedBefore()) : 0);
         return OptionalLong.of(
                 ahead
                         ? cutovers.firstNotReached(state, chain, earliest)
@@ -107,12 +109,22 @@ public final class HandoverJudge {
     /** How far a failed query may have come, even through a node that is silent or has restarted. See journal/mends.md. */
     private OptionalLong endOfFailed(ClusterState state, List<Query> chain, Handover handover) {
         long known = cutovers.firstNotGiven(state, chain, handover.earliestEnd(), true);
-        if (cutovers.allConsolesRemember(state, chain, known)) return OptionalLong.of(known);
+        long doubtedBefore = chain.getLast().lineage().doubtedBefore();
+        if (doubtedBefore <= known && cutovers.allConsolesRemember(state, chain, known)) return OptionalLong.of(known);
         for (Query failed : chain)
-            if (state.failures().get(failed.id()) instanceof PendingStop stop
-                    && failed.firstWindow() <= known
-                    && stop.impossibleWindow() < failed.endWindow())
-                return OptionalLong.of(Math.max(known, stop.impossibleWindow()));
+            if (state.failures().get(failed.id()) instanceof PendingStop stop && failed.firstWindow() <= known) {
+                long impossible = Math.max(stop.impossibleWindow(), failed.firstWindow());
+                // A console that has passed the window shows that its input was not to blame.
+                if (known <= impossible && stop.impossibleWindow() < failed.endWindow())
+                    return OptionalLong.of(impossible);
+            }
+        OptionalLong reach = reachByNodes(state, chain, handover, known);
+        return reach.isEmpty() ? reach : OptionalLong.of(Math.max(reach.getAsLong(), doubtedBefore));
+    }
+
+    /** How far the present versions may have come, by what the nodes can say. */
+    private OptionalLong reachByNodes(ClusterState state, List<Query> chain, Handover handover, long known) {
+        if (cutovers.allConsolesRemember(state, chain, known)) return OptionalLong.of(known);
         if (doubt(state, handover.name(), false) == null)
             return OptionalLong.of(cutovers.firstNotGiven(state, chain, handover.earliestEnd(), false));
         boolean mayRunOn = cutovers.someConsoleIsSilent(state) && !cutovers.isStarved(state, chain.getLast(), handover);
@@ -133,7 +145,11 @@ public final class HandoverJudge {
 
     /** Why a query's version can't safely end at the first window that it has not given, if it can't. */
     private @Nullable String doubt(ClusterState state, String name, boolean byTestimony) {
-        return cutovers.doubt(state, state.chain(name), cut(state, name), byTestimony);
+        List<Query> chain = state.chain(name);
+        long cut = cut(state, name);
+        if (cut < chain.getLast().lineage().doubtedBefore())
+            return "consoles may already have had window " + cut + " of " + name + " before it was stopped";
+        return cutovers.doubt(state, chain, cut, byTestimony);
     }
 
     private List<String> silentConsoleSites(ClusterState state, String name, List<String> leaving) {

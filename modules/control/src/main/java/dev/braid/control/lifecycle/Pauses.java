@@ -24,6 +24,9 @@ import java.util.Map;
 public final class Pauses {
     private static final int LONGEST_PAUSE_WINDOWS = 3600;
 
+    /** A rerun holds up the text that mends it. */
+    private static final int LONGEST_RERUN_PAUSE_WINDOWS = 30;
+
     /** A paused stage is tried again now and then, and its node reports nothing meanwhile. */
     private static final long TRIAL_NANOS = Seconds.nanos(30);
 
@@ -55,7 +58,10 @@ public final class Pauses {
                 draft.changeVersion(query.id(), version -> version.pausedBecause(paused ? reason : null));
             else if (reason != null
                     && query.priority() != Priority.PROTECTED
-                    && lost > Math.min(LONGEST_PAUSE_WINDOWS, draft.keepWindows / 4))
+                    && lost
+                            > Math.min(
+                                    query.isRerun() ? LONGEST_RERUN_PAUSE_WINDOWS : LONGEST_PAUSE_WINDOWS,
+                                    draft.keepWindows / 4))
                 Stops.note(state, draft, query.id(), "it was paused for too long, since " + reason);
         }
     }

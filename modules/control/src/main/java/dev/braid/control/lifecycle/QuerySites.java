@@ -197,7 +197,7 @@ public final class QuerySites {
                         .toList());
     }
 
-    private static boolean missesAStream(ClusterState state, Query query, List<String> trios) {
+    static boolean missesAStream(ClusterState state, Query query, List<String> trios) {
         for (String trio : trios) {
             Site site = state.topology().site(state.topology().trio(trio).site());
             for (String stream : site.gainedStreams().keySet()) if (Zones.misses(query, site, stream)) return true;

@@ -122,7 +122,7 @@ public final class RegionalFeeds {
     private boolean mayStart(Draft draft, @Nullable Query ended, QueryPlan plan) {
         long now = view.present(plan);
         if (ended != null
-                && ((ended.firstWindow() <= now && ended.endWindow() >= now)
+                && ((ended.firstWindow() <= now && ended.reach() >= now)
                         || (ended.stoppedBecause() != null && QueryCodec.isSamePlan(ended.plan(), plan)))) return false;
         List<String> trios = draft.triosFor(plan);
         return !trios.isEmpty() && trios.stream().allMatch(trio -> Lag.sealsOnTime(view, draft.topology.trio(trio)));

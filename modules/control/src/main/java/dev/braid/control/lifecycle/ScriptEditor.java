@@ -1,6 +1,7 @@
 package dev.braid.control.lifecycle;
 
 import dev.braid.catalog.Query;
+import dev.braid.catalog.StopReasons;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
@@ -186,12 +187,17 @@ public final class ScriptEditor {
         if (from.isPresent() && first < oldest)
             throw new Refusal(422, "the oldest window that " + name + " can start from is " + oldest);
         // A mended query goes on where it stopped, and one that was dropped must not seem to.
-        if (stopped != null && stopped.endWindow() >= oldest) first = stopped.endWindow();
-        else if (from.isEmpty()) first = clearOfEarlierVersions(name, first);
+        if (stopped != null && stopped.endWindow() >= oldest) {
+            first = stopped.reach();
+            // Such a function would cost several more deaths, unless the same text shows that it has been repaired.
+            boolean worthTrying =
+                    !StopReasons.isCrashingFunction(stopped.stoppedBecause()) || isSame(stopped, declared);
+            new Reruns(view, state, draft).bridge(stopped, first, worthTrying);
+        } else if (from.isEmpty()) first = clearOfEarlierVersions(name, first);
         var tables = new TableChoice(view, state, draft, stopped);
         long wish = first;
         if (from.isEmpty()) first = tables.earliestStart(plan, draft.triosFor(plan), wish);
-        if (stopped != null && stopped.endWindow() == wish && wish < first) {
+        if (stopped != null && stopped.reach() == wish && wish < first) {
             TableChoice.Start gap = tables.withStandIns(plan, wish, Past.inputFrom(view, state, stopped, plan, wish));
             Query filler = draft.newVersion(name, declared.sql(), gap.plan(), wish, gap.inputFromWindow());
             gap.add(draft, draft.succeeding(stopped, filler).endingAt(first, null));

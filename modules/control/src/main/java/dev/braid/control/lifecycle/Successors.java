@@ -108,6 +108,10 @@ final class Successors {
                 .orElse(chain.getFirst());
     }
 
+    boolean areNone() {
+        return versions.isEmpty();
+    }
+
     /** Whether some version would no longer count a trio that it does. */
     boolean leavesATrioOut() {
         return chain.stream()

@@ -213,7 +213,6 @@ class FiringAlertsTest {
                                 List.of(),
                                 List.of(),
                                 false,
-                                false,
                                 0,
                                 null),
                         false);
@@ -264,17 +263,7 @@ class FiringAlertsTest {
         var layout = new TenantLayout(
                 new WireWriter().text(tenant).varint(0).bytes(run).toBytes());
         return new ResultWindow(
-                FIRST,
-                0,
-                List.of(),
-                rows.getBytes(StandardCharsets.UTF_8),
-                0,
-                List.of(),
-                List.of(),
-                false,
-                false,
-                0,
-                layout);
+                FIRST, 0, List.of(), rows.getBytes(StandardCharsets.UTF_8), 0, List.of(), List.of(), false, 0, layout);
     }
 
     private long firing() {

@@ -3,14 +3,12 @@ package dev.braid.node.shell;
 import dev.braid.replica.CrashNote;
 import dev.braid.replica.Replicas;
 import dev.braid.replica.SuspectFunction;
-import dev.braid.replica.resources.Worker;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,9 +19,6 @@ public final class LastWords {
 
     /** Enough whole regions of the heap that the note can be written when all the others are full. */
     private static final int RESERVE_SHARE = 128;
-
-    /** Time for other queries' calls to return. */
-    private static final long SETTLING_NANOS = 300_000_000;
 
     private final Path data;
     private final Path file;
@@ -72,18 +67,14 @@ public final class LastWords {
     /** A shutdown hook. */
     public void exiting() {
         if (marks instanceof CallMarks open) open.close();
-        if (!isExitFromAQuery() || !(replicas instanceof Replicas running)) return;
-        LockSupport.parkNanos(SETTLING_NANOS);
-        write(running.blameForExit());
+        if (!(replicas instanceof Replicas running)) return;
+        Thread.getAllStackTraces().forEach((thread, stack) -> {
+            if (isExiting(stack)) write(running.blameForExit(thread));
+        });
     }
 
-    private static boolean isExitFromAQuery() {
-        return Thread.getAllStackTraces().values().stream()
-                .map(stack -> Arrays.stream(stack)
-                        .map(StackTraceElement::getClassName)
-                        .toList())
-                .anyMatch(
-                        classes -> classes.contains("java.lang.Shutdown") && classes.contains(Worker.class.getName()));
+    private static boolean isExiting(StackTraceElement[] stack) {
+        return Arrays.stream(stack).anyMatch(frame -> frame.getClassName().equals("java.lang.Shutdown"));
     }
 
     private void write(@Nullable CrashNote note) {

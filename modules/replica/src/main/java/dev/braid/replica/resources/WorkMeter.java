@@ -1,11 +1,13 @@
 package dev.braid.replica.resources;
 
+import dev.braid.catalog.Query;
 import dev.braid.platform.Loop;
 import dev.braid.replica.flow.QueryCode;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Notes what the queries' work on this node costs, and which is under way. */
 public final class WorkMeter {
@@ -16,12 +18,15 @@ public final class WorkMeter {
      */
     public record Sample(Map<Long, Long> nanosByQuery, long slowestNanos) {}
 
+    /** @param window the one for whose frame every replica of the stage must do this work, or {@link Query#OPEN} */
+    public record Task(QueryCode code, int stage, long window) {}
+
     public final FunctionWatch functions = new FunctionWatch();
 
     final Loop loop;
     final Runnable afterWork;
 
-    private final List<QueryCode> underWay = new ArrayList<>();
+    private final Map<Thread, Task> underWay = new LinkedHashMap<>();
     private Map<Long, Long> nanosByQuery = new HashMap<>();
     private long slowestNanos;
 
@@ -33,7 +38,11 @@ public final class WorkMeter {
 
     /** The query of each task that is running, the oldest first. Any thread may ask. */
     public synchronized List<QueryCode> underWay() {
-        return List.copyOf(underWay);
+        return underWay.values().stream().map(Task::code).toList();
+    }
+
+    public synchronized @Nullable Task taskOf(Thread thread) {
+        return underWay.get(thread);
     }
 
     public Sample takeSample() {
@@ -43,12 +52,12 @@ public final class WorkMeter {
         return sample;
     }
 
-    synchronized void began(QueryCode code) {
-        underWay.add(code);
+    synchronized void began(Task task) {
+        underWay.put(Thread.currentThread(), task);
     }
 
-    synchronized void ended(QueryCode code) {
-        underWay.remove(underWay.lastIndexOf(code));
+    synchronized void ended() {
+        underWay.remove(Thread.currentThread());
     }
 
     void noteAwaited(long query, long workNanos, long turnaroundNanos) {

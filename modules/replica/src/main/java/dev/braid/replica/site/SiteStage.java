@@ -79,7 +79,7 @@ final class SiteStage {
         feedsTable = code.latePaths().leave(partition.stage())
                 && query.plan().stages().get(partition.stage()).keyedTable() == null;
         limit = Horizons.limit(query, partition.stage());
-        worker = new Worker(context.meter(), code, failed);
+        worker = new Worker(context.meter(), code, partition.stage(), failed);
         outlets = new Outlets(
                 code,
                 partition.stage(),

@@ -1,0 +1,65 @@
+package dev.braid.control.lifecycle;
+
+import dev.braid.catalog.Query;
+import dev.braid.catalog.StopReasons;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Lag;
+import dev.braid.control.table.Baselines;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives the windows in doubt after a failure: those that no console is known to have had, though one may have. They come from an exact
+ * copy of the version that failed, or from nobody. See journal/mends.md.
+ */
+final class Reruns {
+    private static final Logger LOG = LoggerFactory.getLogger(Reruns.class);
+
+    private final ClusterView view;
+    private final ClusterState state;
+    private final Draft draft;
+
+    Reruns(ClusterView view, ClusterState state, Draft draft) {
+        this.view = view;
+        this.state = state;
+        this.draft = draft;
+    }
+
+    /** Accounts for the windows from a stopped version's end up to {@code next}, where another version is to begin. */
+    void bridge(Query stopped, long next, boolean worthTrying) {
+        if (next <= stopped.endWindow()) return;
+        if (worthTrying && canRunOn(stopped)) {
+            addCopy(stopped, stopped.endWindow(), next);
+            return;
+        }
+        LOG.warn(
+                "{} skips windows {} to {}: a console may have had them from the text that failed, which can't give them again",
+                stopped.name(),
+                stopped.endWindow(),
+                next - 1);
+        draft.changeVersion(stopped.id(), version -> version.endingAt(next, version.stoppedBecause()));
+    }
+
+    void addCopy(Query version, long firstWindow, long endWindow) {
+        draft.queries.add(version.copy(draft.takeQueryId(), firstWindow, endWindow));
+        draft.keepInput(version.plan(), inputNeeded(version, firstWindow));
+    }
+
+    /** Whether its tables, sites and input are all still there. */
+    private boolean canRunOn(Query stopped) {
+        if (StopReasons.isStateLost(stopped.stoppedBecause())) return false;
+        if (!draft.triosFor(stopped.plan()).containsAll(stopped.trios())) return false;
+        // A copy would read a stream that some site has gained since.
+        if (QuerySites.missesAStream(state, stopped, stopped.trios())) return false;
+        long kept = Math.max(
+                state.catalog().inputKeptFrom(stopped.plan()),
+                Lag.keptFrom(view, state.catalog(), stopped.plan(), stopped.trios()));
+        return inputNeeded(stopped, stopped.endWindow()) >= kept;
+    }
+
+    private static long inputNeeded(Query version, long firstWindow) {
+        return Math.min(QuerySites.historyFrom(version, firstWindow), Baselines.inputNeeded(version));
+    }
+}
