@@ -39,9 +39,29 @@ The script that showed the fault now has the mend begin 0 windows after the fail
 
 The last proof was no rare case. A query that runs nodes out of memory restarts them, so they are in doubt just when it stops, and every console lost the windows up to the stop.
 
-Nobody can learn what a node on an empty disk had handed out. So there are three choices: a gap for all, empty windows for all, or the new text's rows, which a console in doubt may have had from the old text.
-Either text's rows are a right answer, and only the last choice loses none. A stop now ends where the known consoles are, and the proofs only say how far the doubt reaches. The mend's windows before that say `recomputed`.
-With no proof the stop still waits, since the doubt would have no end.
+Nobody can learn what a node on an empty disk had handed out. A stop therefore ends where the known consoles are, and the proofs only say how far the doubt reaches. With no proof the stop waits, since the doubt would have no end.
+
+| Who gives the windows in doubt | Outcome |
+| --- | --- |
+| Nobody | The gap above |
+| The new text, with a label | Built, and wrong. "Either text's rows are a right answer" overlooked that a console which had the old rows is never told. |
+| None are in doubt: each result is synced on two nodes before it is shown | A sync and a round trip for every window of every query, to serve a rare stop |
+| None are in doubt: a dying node notes how far it has come | It misses kills. And a node that ran on another disk in between makes the note false. |
+| The old text, at the stop | It may end two more nodes with nobody watching, and before the jar or the heap has been put right |
+| **The old text, at the mend** | Chosen |
+
+The mend adds a *rerun*: a copy of the failed version, with the same plan, sites, past and tables, for just those windows. Replicas are deterministic, so it gives the bytes that any console may have had.
+The new text begins where the doubt ends. That window is in the catalog, and no unforced suspension or replacement cuts before it.
+
+A rerun usually succeeds, since a heap that filled over hours holds a few more windows. If it fails through a window's own input, nobody had that window, and the new text takes over there.
+A function that calls `System.exit` notes its window as it dies, so that is known at the stop, and no node dies twice.
+
+**When both can't be had.** The old text may be unable to run: its table, jar or site is gone, it fills the heap again, or it crashes the JVM. Take two histories. In one, a node showed window W and then lost its disk. In the other it lost the disk first.
+All that remains is the same in both. Only the old text's rows are right in the first, and nothing can compute them, so W can't be given in either. Waiting would not end that. Every node answers 410 and names the same next window.
+A mend with the same text leaves no gap: if its rerun fails, the query just stops again.
+
+**A dead node beside a restarted one** still holds a mend up, as it holds every query of that site. The two may have acknowledged a batch alone, and the restarted one may be on a disk from just before.
+The third member can't tell. To rule that out, a receipt would have to wait for the third for as long as a restart takes. So `MendTest.norDoesItWaitForTheOneThatDied` still fails, and `aMendWaitsForNoDeadConsoleNodeThatItsTrioCanDoWithout` shows that the mend itself waits for nobody.
 
 A text that looks back on a table beyond its baseline also left a gap. Those windows now come from a short version on an empty stand-in table, and say `partial`.
 

@@ -167,8 +167,7 @@ public class MendTest extends TableScenario {
         Runnable heal = world.network().cut(away, away.negate());
         mend();
         Query rerun = cluster.catalog().queries().get(1);
-        crashOutOfMemory(cluster.machine(new NodeId("s0-1")), rerun);
-        await(() -> cluster.catalog().queries().get(1).holdWindow() != Query.OPEN, 30);
+        world.machines().forEach(machine -> crashOutOfMemory(machine, rerun));
         heal.run();
         run(40);
         long first = newest().firstWindow();
@@ -229,6 +228,20 @@ public class MendTest extends TableScenario {
     @ExpectedToFail("Its trio waits for it, since another member restarted as it died")
     void norDoesItWaitForTheOneThatDied() {
         mendAfterRestartsAndADeath(_ -> {});
+    }
+
+    @Test
+    void aMendWaitsForNoDeadConsoleNodeThatItsTrioCanDoWithout() {
+        start("measurements");
+        feed("s0");
+        run(5);
+        for (Node node : site("s0").nodes()) crashOutOfMemory(cluster.machine(node.id()));
+        cluster.machine(new NodeId("s1-1")).kill();
+        await(() -> newest().stoppedBecause() != null, 60);
+        long next = console.nextWindow();
+        assertThat(mend().firstWindow()).isGreaterThan(next);
+        console = new Console(cluster, site("s0"), 0, "q", next - 5, deliveries);
+        keysAfter(15);
     }
 
     private void mendAfterRestartsAndADeath(Consumer<Machine> thenToTheDead) {
