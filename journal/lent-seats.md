@@ -34,7 +34,7 @@ The table trio keeps its ten minutes. Its members are at three sites, so silence
 
 `scenarios/second-death.yaml` kills two members of a trio 53 s apart, on real processes at 20,000 rows a second. In its one run every window was right and on time, and the worst took 1.1 s.
 
-`benchmarks/repair/AlwaysDown.java` ran 1,000 simulated nodes at 250 sites with a spare each, and kept ten down, for five minutes each. In 390 s, none of 9,975 deliveries of `anomalies` was late. That is one seed, with three probes a site and no CPU charged, and
+A forerunner of `benchmarks/growth` ran 1,000 simulated nodes at 250 sites with a spare each, and kept ten down, for five minutes each. In 390 s, none of 9,975 deliveries of `anomalies` was late. That is one seed, with three probes a site and no CPU charged, and
 too short to meet a double death. By the arithmetic, deaths at that rate still put two into one trio within 30 s about once in six hours, or once a month if a machine stays down for an hour.
 
 ## Not done

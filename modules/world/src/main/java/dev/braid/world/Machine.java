@@ -15,6 +15,7 @@ public final class Machine {
     final int index;
     final Map<String, VirtualPath> pathsByAddress = new HashMap<>();
 
+    long chargedNanos;
     private final World world;
     private final String name;
     private final SplittableRandom random;
@@ -112,6 +113,11 @@ public final class Machine {
     /** Keeps the loop busy, so that later events queue. Call it from the program. */
     public void charge(long nanos) {
         if (process != null) process.charge(nanos);
+    }
+
+    /** All that its core has been charged, over all starts. */
+    public long chargedNanos() {
+        return chargedNanos;
     }
 
     @Nullable

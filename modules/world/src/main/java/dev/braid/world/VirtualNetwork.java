@@ -66,6 +66,11 @@ public final class VirtualNetwork {
         });
     }
 
+    /** Those that have been used. */
+    public List<VirtualPath> paths() {
+        return List.copyOf(paths.values());
+    }
+
     /** The bytes offered so far on some paths. */
     public long bytes(Predicate<VirtualPath> which) {
         return paths.values().stream()

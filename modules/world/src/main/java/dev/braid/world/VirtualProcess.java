@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ final class VirtualProcess implements Loop, Network {
     private final List<byte[]> heldDatagrams = new ArrayList<>();
     private Receiver receiver = (_, _, _) -> {};
     private final Queue<Runnable> ready = new ArrayDeque<>();
-    private final RunQueue<Work> runQueue;
+    private final RunQueue<Supplier<Work>> runQueue;
     private long busyUntilNanos;
 
     private long sampledAtNanos;
@@ -45,6 +46,12 @@ final class VirtualProcess implements Loop, Network {
     private int readyDatagrams;
     private boolean dispatching;
     private long workBeganAgoNanos;
+    /** How long the offloaded work that is running has taken so far, by the world's CPU clock. */
+    private @Nullable LongSupplier timedWork;
+
+    /** The total of such work, which is charged slice by slice and not to the event that began it. */
+    private long timedWorkNanos;
+
     private boolean paused;
     private boolean ended;
 
@@ -80,7 +87,7 @@ final class VirtualProcess implements Loop, Network {
             if (ended || body == null) return;
             world.label(machine.name());
             if (paused) heldTasks.add(this);
-            else body.run();
+            else runCharged(body);
         }
 
         @Override
@@ -93,7 +100,7 @@ final class VirtualProcess implements Loop, Network {
     public long nanos() {
         long ago = workBeganAgoNanos;
         workBeganAgoNanos = 0;
-        return nanosOrigin + world.nanos() - ago;
+        return nanosOrigin + world.nanos() - ago + (timedWork == null ? 0 : timedWork.getAsLong());
     }
 
     @Override
@@ -116,6 +123,11 @@ final class VirtualProcess implements Loop, Network {
     /** Work runs at the moment when it ends, but its first look at the clock shows when it began. */
     @Override
     public <T> void offload(Priority priority, Supplier<T> work, Consumer<T> done) {
+        if (world.cpuClock instanceof LongSupplier clock) {
+            runQueue.add(priority, () -> timed(clock, work, done));
+            defer(this::dispatch);
+            return;
+        }
         long takesNanos = machine.extraWorkNanos + random.nextLong(1 + machine.workNanos);
         Runnable finish = () -> {
             workBeganAgoNanos = takesNanos;
@@ -125,14 +137,37 @@ final class VirtualProcess implements Loop, Network {
         };
         if (costs().equals(CpuCosts.FREE)) schedule(takesNanos, finish);
         else {
-            runQueue.add(priority, new Work(takesNanos, finish));
+            runQueue.add(priority, () -> new Work(takesNanos, finish));
             dispatch();
         }
     }
 
+    private void runCharged(Runnable event) {
+        if (!(world.cpuClock instanceof LongSupplier clock)) {
+            event.run();
+            return;
+        }
+        long began = clock.getAsLong() - timedWorkNanos;
+        event.run();
+        charge(clock.getAsLong() - timedWorkNanos - began);
+    }
+
+    /** Such work runs as its turn begins, since only that tells how long it takes. */
+    private <T> Work timed(LongSupplier clock, Supplier<T> work, Consumer<T> done) {
+        long began = clock.getAsLong();
+        timedWork = () -> clock.getAsLong() - began;
+        T result = work.get();
+        timedWork = null;
+        long tookNanos = clock.getAsLong() - began;
+        timedWorkNanos += tookNanos;
+        return new Work(tookNanos, () -> done.accept(result));
+    }
+
     private void dispatch() {
-        for (RunQueue.Running<Work> turn; (turn = runQueue.next(world.nanos())) != null; )
-            slice(turn, turn.task().nanos());
+        for (RunQueue.Running<Supplier<Work>> turn; (turn = runQueue.next(world.nanos())) != null; ) {
+            Work work = turn.task().get();
+            slice(turn, work, work.nanos());
+        }
         if (dispatching || !runQueue.hasWaiting()) return;
         dispatching = true;
         schedule(DISPATCH_NANOS, () -> {
@@ -142,15 +177,15 @@ final class VirtualProcess implements Loop, Network {
     }
 
     /** Offloaded work takes turns on the core with the loop's events. */
-    private void slice(RunQueue.Running<Work> turn, long leftNanos) {
+    private void slice(RunQueue.Running<Supplier<Work>> turn, Work work, long leftNanos) {
         schedule(0, () -> {
             turn.alive(world.nanos());
             charge(Math.min(leftNanos, SLICE_NANOS));
-            if (leftNanos > SLICE_NANOS) slice(turn, leftNanos - SLICE_NANOS);
+            if (leftNanos > SLICE_NANOS) slice(turn, work, leftNanos - SLICE_NANOS);
             else
                 schedule(0, () -> {
-                    runQueue.finished(turn, turn.task().nanos());
-                    turn.task().finish().run();
+                    runQueue.finished(turn, work.nanos());
+                    work.finish().run();
                     dispatch();
                 });
         });
@@ -160,6 +195,7 @@ final class VirtualProcess implements Loop, Network {
         if (nanos == 0) return;
         busyUntilNanos = Math.max(busyUntilNanos, world.nanos()) + nanos;
         usedNanos += nanos;
+        machine.chargedNanos += nanos;
         long sampleNanos = busyUntilNanos - sampledAtNanos;
         if (sampleNanos < LOAD_SAMPLE_NANOS) return;
         measuredLoad = (double) usedNanos / (double) sampleNanos;
@@ -238,7 +274,7 @@ final class VirtualProcess implements Loop, Network {
     private void read(byte[] datagram) {
         world.label(machine.name());
         if (!paused) charge(costs().datagramNanos(datagram.length));
-        if (!paused) receiver.receive(datagram, 0, datagram.length);
+        if (!paused) runCharged(() -> receiver.receive(datagram, 0, datagram.length));
         else if (heldDatagrams.size() < BUFFERED_DATAGRAMS) heldDatagrams.add(datagram);
     }
 

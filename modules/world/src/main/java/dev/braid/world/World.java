@@ -11,6 +11,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Virtual machines and the network between them, on one thread and one seed. The same seed gives the same run. */
@@ -49,9 +50,16 @@ public final class World {
     private final long[] effects = new long[Effect.values().length];
     private long nanos;
     private long scheduled;
+    private String running = "";
 
     /** Whether the thread is named after the time and the machine that is running, so that logs show both. */
     public boolean traced;
+
+    /**
+     * The CPU time of the world's thread, or null. With it, a machine is also charged what its code really takes, so a seed no longer
+     * gives the same run.
+     */
+    public @Nullable LongSupplier cpuClock;
 
     public World(long seed) {
         random = new SplittableRandom(seed);
@@ -120,7 +128,13 @@ public final class World {
 
     /** Says who is running now, if the world is traced. */
     public void label(String who) {
+        running = who;
         if (traced) Thread.currentThread().setName(millis() + " " + who);
+    }
+
+    /** The last {@link #label}. */
+    public String running() {
+        return running;
     }
 
     public void runFor(Duration time) {

@@ -3,7 +3,7 @@ package dev.braid.lab.plan;
 import java.util.List;
 
 /** More queries for large runs. The first ten are distinct aggregates by prefix, and the others are by region or site. */
-final class GeneratedQueries {
+public final class GeneratedQueries {
     /** The oracle spells integer division differently, and every other part of a score the same. */
     private static final List<String> SCORES = List.of(
             "COUNT(*)",
@@ -21,7 +21,7 @@ final class GeneratedQueries {
 
     private GeneratedQueries() {}
 
-    static CheckedQuery number(int number) {
+    public static CheckedQuery number(int number) {
         String name = "q" + number;
         if (number <= SCORES.size()) return byPrefix(name, SCORES.get(number - 1));
         String select = "SELECT %1$s, %2$s AS score, COUNT(*) AS sent FROM %3$s WHERE rtt_us > %4$d GROUP BY %1$s"

@@ -48,6 +48,23 @@ public final class DrawnGeography {
                     : index >= regions && random.nextInt(4) == 0 ? 2 : random.nextInt(4) == 0 ? 4 : 3;
             sites.add(site(index, index % regions, nodes, index < consoleSites, random));
         }
+        return withOneTrioEach(sites);
+    }
+
+    /** The same shape at any size: five regions, and sites of a trio and a spare, a tenth of them with consoles. */
+    public static Topology ofSize(int nodeCount, RandomGenerator random) {
+        int count = Math.ceilDiv(nodeCount, Trios.SIZE + 1);
+        return withOneTrioEach(IntStream.range(0, count)
+                .mapToObj(index -> site(
+                        index,
+                        index % 5,
+                        Math.ceilDiv(nodeCount - index, count),
+                        index < Math.max(2, count / 10),
+                        random))
+                .toList());
+    }
+
+    private static Topology withOneTrioEach(List<Site> sites) {
         var bare = new Topology(sites);
         return new Topology(sites.stream()
                 .map(site -> Trios.form(site, List.of(List.of()), bare))

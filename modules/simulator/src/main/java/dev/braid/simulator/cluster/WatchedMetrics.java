@@ -1,12 +1,14 @@
 package dev.braid.simulator.cluster;
 
 import dev.braid.platform.Metrics;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.DoubleSupplier;
 
-/** Takes from a node's metrics what shows that it noticed a fault, and whether it is the placer. */
-final class WatchedMetrics implements Metrics {
+/** Takes from a node's metrics what shows that it noticed a fault, and its gauges. */
+public final class WatchedMetrics implements Metrics {
     private static final Set<String> COUNTED = Set.of(
             "braid_ingest_damaged_records_total",
             "braid_ingest_fetched_records_total",
@@ -16,14 +18,19 @@ final class WatchedMetrics implements Metrics {
             "braid_replica_starts_total");
 
     private final Census census;
-    private DoubleSupplier placer = () -> 0;
+    private final Map<String, DoubleSupplier> gauges = new HashMap<>();
 
     WatchedMetrics(Census census) {
         this.census = census;
     }
 
     boolean isPlacer() {
-        return placer.getAsDouble() > 0;
+        return read("braid_placer") > 0;
+    }
+
+    /** A gauge that has no labels, or 0 if the node has none of that name. */
+    public double read(String name) {
+        return gauges.getOrDefault(name, () -> 0).getAsDouble();
     }
 
     @Override
@@ -38,7 +45,7 @@ final class WatchedMetrics implements Metrics {
 
     @Override
     public void gauge(String name, String help, DoubleSupplier value, String... labels) {
-        if (name.equals("braid_placer")) placer = value;
+        if (labels.length == 0) gauges.put(name, value);
     }
 
     @Override
