@@ -15,11 +15,12 @@ final class Mover {
 
     private final TestSite site;
 
-    /** Gives a site of six nodes that has yet to start a second trio, with no buckets. */
+    /** Gives a site that has yet to start a second trio on its last three nodes, with no buckets. */
     Mover(TestSite site) {
         this.site = site;
+        int last = site.ids.size() - 1;
         site.buckets = Buckets.dealtTo(List.of(OLD));
-        site.trios = new ArrayList<>(List.of(site.trio(OLD, 0, 1, 2), site.trio(NEW, 3, 4, 5)));
+        site.trios = new ArrayList<>(List.of(site.trio(OLD, 0, 1, 2), site.trio(NEW, last - 2, last - 1, last)));
     }
 
     /** Plans to move all of a trio's buckets, and returns the time of that. No node has heard of it yet. */
@@ -75,7 +76,7 @@ final class Mover {
                 () -> site.races.start(source, shared));
     }
 
-    private long plan(String from, List<Integer> buckets) {
+    long plan(String from, List<Integer> buckets) {
         long window = site.window() + BucketMove.LEAD_WINDOWS;
         site.buckets = site.buckets.planning(window, from, from.equals(OLD) ? NEW : OLD, buckets);
         return Windows.startMillis(window);

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.TestFactory;
  * however it picks its nodes. Choose seeds as for {@link RandomFaultsTest}.
  */
 class ProbeHabitsTest {
+    static final int WAYS = 5;
+
     private static final long[] BATCH_MILLIS = {100, 250, 300, 500, 1000, 1000};
 
     @TestFactory
@@ -167,19 +169,10 @@ class ProbeHabitsTest {
             // One that waits 3 s at a time can't keep up if it keeps going back to a failed node.
             if (!naive) pickHabits(probe, random);
         }
-        int member = random.nextInt(3), way = random.nextInt(5);
+        int member = random.nextInt(3), way = random.nextInt(WAYS);
         long length = random.nextLong(random.nextBoolean() ? 1500 : 25_000);
         site.run(3000 + random.nextLong(12_000));
-        switch (way) {
-            case 0 -> site.machine(member).kill();
-            case 1 -> site.machine(member).pause();
-            case 2 -> site.isolate(member);
-            case 3 -> site.cutFromClients(member);
-            default -> {
-                site.isolate(member);
-                site.cutFromClients(member);
-            }
-        }
+        fail(site, member, way);
         long window = site.window();
         site.run(length).heal();
         site.machine(member).start().resume();
@@ -193,7 +186,20 @@ class ProbeHabitsTest {
         Promises.check(site);
     }
 
-    private static void pickHabits(Probe probe, SplittableRandom random) {
+    static void fail(TestSite site, int member, int way) {
+        switch (way) {
+            case 0 -> site.machine(member).kill();
+            case 1 -> site.machine(member).pause();
+            case 2 -> site.isolate(member);
+            case 3 -> site.cutFromClients(member);
+            default -> {
+                site.isolate(member);
+                site.cutFromClients(member);
+            }
+        }
+    }
+
+    static void pickHabits(Probe probe, SplittableRandom random) {
         switch (random.nextInt(4)) {
             case 0 -> probe.returnsHome = true;
             case 1 -> probe.takesTurns = true;
