@@ -116,11 +116,6 @@ public final class Topology {
         return Objects.requireNonNull(findNode(id.code()), id.name());
     }
 
-    /** Gives one member's seat in a trio to another node. */
-    public Topology withSeat(Trio trio, NodeId old, NodeId heir) {
-        return with(trio.withSeat(old, heir));
-    }
-
     /** This topology with a trio in the place of the one with its name. */
     public Topology with(Trio trio) {
         Site site = site(trio.site());

@@ -2,6 +2,7 @@ package dev.braid.cluster;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Three nodes that save and seal a site's batches, or a share of them. Members may be at other sites.
@@ -9,7 +10,7 @@ import java.util.stream.Stream;
  * @param listed the nodes that the site's {@code ingest} list last named for it. Its seats go to them one at a time, unless it is retired.
  * @param retired it has been taken off that list. Its buckets go to the site's other trios and its seats to their nodes, where it goes on
  *     serving what it has saved.
- * @param before its members until the placer moved a seat, while the heir has yet to merge. Otherwise it is empty.
+ * @param before its members until a seat moved, while the heir has yet to merge. Otherwise it is empty.
  */
 public record Trio(
         String name, String site, List<NodeId> members, List<NodeId> listed, boolean retired, List<NodeId> before) {
@@ -26,6 +27,14 @@ public record Trio(
         return retired
                 ? members
                 : Stream.concat(members.stream(), listed.stream()).distinct().toList();
+    }
+
+    /** The member whose seat can still go back, if there is one. */
+    public @Nullable NodeId heir() {
+        return members.stream()
+                .filter(member -> !before.isEmpty() && !before.contains(member))
+                .findFirst()
+                .orElse(null);
     }
 
     public Trio listing(List<NodeId> nodes) {

@@ -40,6 +40,7 @@ import dev.braid.ingest.overlap.Endorsements;
 import dev.braid.ingest.recovery.Fencing;
 import dev.braid.ingest.recovery.Greeting;
 import dev.braid.ingest.recovery.HistoryMerge;
+import dev.braid.ingest.recovery.Recopying;
 import dev.braid.ingest.recovery.Recovery;
 import dev.braid.ingest.recovery.Refill;
 import dev.braid.ingest.seal.Agreement;
@@ -90,6 +91,7 @@ final class TrioMember implements Peer.Handler {
     final HistoryMerge history;
     final Recovery recovery;
     final Refill refill;
+    private final Recopying recopying;
     final Availability availability;
     final Roster roster;
     final GracePeriod grace;
@@ -176,7 +178,9 @@ final class TrioMember implements Peer.Handler {
         peerWatch = new PeerWatch(loop, peers, availability, failed -> history.due(peers.other(failed)));
         agreement = new Agreement(loop, pulse, self, store, ledger, peers, disputes, new Sealing());
         fencing = new Fencing(loop, self, name, calls, peers, store, ledger, reconciler);
-        recovery = new Recovery(loop, peers, store, ledger, roster, agreement, reconciler, history, fencing, refill);
+        recopying = new Recopying(loop, pulse, peers, store.log(), ledger, reconciler, history, refill);
+        recovery = new Recovery(
+                loop, peers, store, ledger, roster, agreement, reconciler, history, fencing, refill, recopying);
         forwarders = new Forwarders(calls, name, readThrough);
         witness = new RequestWitness(peers, ledger, roster, peerWatch);
         polls = new Polls(peers, pulse, roster, witness, forwarders, admission::supply, transfers::isBringing);
@@ -264,6 +268,7 @@ final class TrioMember implements Peer.Handler {
         agreement.configure(trio.members());
         recovery.configure(
                 trio.members(),
+                self.equals(trio.heir()),
                 catalog.feeds().stream()
                         .filter(feed -> feed.trio().equals(trio.name()))
                         .mapToLong(Feed::sealedBefore)
@@ -453,6 +458,8 @@ final class TrioMember implements Peer.Handler {
             case REACH -> {
                 if (refill.receive(peer, in)) history.due(peer);
             }
+            case RECOPY -> recopying.receiveRequest(peer);
+            case RECOPIED -> recopying.receiveAnswer(peer);
             case DISPUTE -> disputes.receive(peer, in);
             case ENDORSE -> endorsements.receive(peer, in, recovery.mayStore());
             case ENDORSED -> receipts.receiveEndorsed(peer, in);

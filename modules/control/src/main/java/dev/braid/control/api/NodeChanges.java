@@ -120,9 +120,14 @@ final class NodeChanges {
                         if (!draft.topology.equals(state.topology())
                                 || draft.feeds.size() != state.catalog().feeds().size())
                             throw new Refusal(409, "the nodes changed meanwhile; try again");
-                        for (Trio trio : state.topology().trios())
-                            if (trio.members().contains(old) || trio.listed().contains(old))
-                                draft.topology = draft.topology.withSeat(trio, old, heir);
+                        for (Trio trio : state.topology().trios()) {
+                            if (!trio.members().contains(old) && !trio.listed().contains(old)) continue;
+                            boolean canGoBack = guarded.contains(trio)
+                                    && !call.isForced()
+                                    && context.view().isUp(old);
+                            draft.topology = draft.topology.with(
+                                    trio.withSeat(old, heir).remembering(canGoBack ? trio.members() : List.of()));
+                        }
                         drain(draft, old);
                     },
                     () -> call.confirm(heir + " has the seats of " + old

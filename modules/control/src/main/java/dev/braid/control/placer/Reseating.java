@@ -30,7 +30,7 @@ final class Reseating {
 
     void advance(ClusterState state, Draft draft) {
         for (Trio trio : state.topology().trios()) {
-            Trio next = trio.before().isEmpty() ? trio : confirmed(state, trio);
+            Trio next = trio.heir() instanceof NodeId heir ? confirmed(state, trio, heir) : trio;
             if (!next.equals(trio)) draft.topology = draft.topology.with(next);
         }
         for (Site site : state.topology().sites())
@@ -54,11 +54,7 @@ final class Reseating {
     }
 
     /** A member that loses its disk before the heir has merged leaves two blank disks. The leaver still has its own, and comes back. */
-    private Trio confirmed(ClusterState state, Trio trio) {
-        NodeId heir = trio.members().stream()
-                .filter(member -> !trio.before().contains(member))
-                .findFirst()
-                .orElseThrow();
+    private Trio confirmed(ClusterState state, Trio trio, NodeId heir) {
         boolean hasMerged = view.report(heir) instanceof NodeReport report
                 && report.version() >= state.catalog().version()
                 && report.sealedBefore().getOrDefault(trio.name(), 0L) > 0;

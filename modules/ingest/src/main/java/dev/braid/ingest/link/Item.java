@@ -52,6 +52,10 @@ public enum Item {
     RELEASE_GONE(false),
     /** What the sender's disk may lack, how far it has closed windows, and how far all three disks have. */
     REACH(false),
+    /** The sender has a new disk, so the receiver is to copy what only the third member holds. */
+    RECOPY(false),
+    /** The sender has done that, and synced it. */
+    RECOPIED(false),
     /** The sender's tick has ended, and it is about to sync. */
     END_OF_BLOCK(false, Pace.WITH_THE_BLOCK);
 

@@ -106,6 +106,10 @@ public final class HistoryMerge {
         refill.doWithout(peer);
     }
 
+    boolean isMerging(Peer peer) {
+        return running && turn == peer.slot();
+    }
+
     public boolean isIdle() {
         return !due[0] && !due[1];
     }

@@ -62,6 +62,7 @@ public final class Recovery {
     private final HistoryMerge history;
     private final Fencing fencing;
     private final Refill refill;
+    private final Recopying recopying;
     private final Side[] sides;
     private final boolean[] merged = new boolean[2];
     private List<NodeId> members = List.of();
@@ -69,6 +70,7 @@ public final class Recovery {
     private long newestPlan;
     private long lackingTicks;
     private boolean trustsOneDisk;
+    private boolean isHeir;
     private boolean inherited;
     private boolean ready;
     private long readyTicket;
@@ -86,7 +88,9 @@ public final class Recovery {
             CopyReconciler reconciler,
             HistoryMerge history,
             Fencing fencing,
-            Refill refill) {
+            Refill refill,
+            Recopying recopying) {
+        this.recopying = recopying;
         this.refill = refill;
         this.fencing = fencing;
         this.loop = loop;
@@ -102,10 +106,12 @@ public final class Recovery {
     }
 
     /**
+     * @param heir whether this member's seat has just come to it, and can still go back to a node that has the history
      * @param sealedBefore how far the catalog knows the trio to have sealed
      * @param plan the last move of the site's buckets that the catalog has planned
      */
-    public void configure(List<NodeId> trioMembers, long sealedBefore, long plan) {
+    public void configure(List<NodeId> trioMembers, boolean heir, long sealedBefore, long plan) {
+        isHeir = heir;
         newestPlan = plan;
         members = trioMembers;
         knownSealedBefore = sealedBefore;
@@ -212,10 +218,14 @@ public final class Recovery {
 
     public void forget(Peer peer) {
         sides[peer.slot()] = new Side(loop.nanos());
+        recopying.forget(peer);
     }
 
     public void step() {
+        boolean hasNewDisk = !refill.isFilled() || isBlank();
+        if (hasNewDisk && isGreeted(peers.get(0)) && isGreeted(peers.get(1))) recopying.ask();
         if (ready) {
+            recopying.step();
             // A peer that is still merging may have nothing, which would pass for there being nothing to miss.
             for (Peer peer : peers) if (!peer.isCaughtUp() && peer.status().ready()) catchUp(peer);
             return;
@@ -231,6 +241,7 @@ public final class Recovery {
         }
         // A peer that has fallen silent since its greeting may have closed a window whose batches died with it.
         for (Peer peer : peers) if (!inherited && !merged[peer.slot()] && (!isGreeted(peer) || peer.isSilent())) return;
+        if (awaitsRecopying()) return;
         // A member that died just after the others began would otherwise come back looking as if it had lost its disk.
         if (!inherited && isUnused() && isUnused(peers.get(0)) && isUnused(peers.get(1)) && !refill.begin()) return;
         for (Peer peer : peers) if (!inherited && !merged[peer.slot()] && !inherit(peer)) return;
@@ -269,6 +280,18 @@ public final class Recovery {
         for (Peer peer : peers) if (peer.status().syncedSealsBefore() > ledger.sealedBefore()) peer.caughtUp(false);
     }
 
+    /**
+     * An heir takes no part until the others can do without the node that left. Should one of them lose its disk first, that node gets
+     * its seat back, and lacks nothing that the seat has acknowledged.
+     */
+    private boolean awaitsRecopying() {
+        if (!isHeir || inherited || trustsOneDisk || !isBlank() || refill.areBothCopied()) return false;
+        // Without a peer, or beside a full one, the trio needs this member now.
+        for (Peer peer : peers)
+            if (merged[peer.slot()] || (peer.status().ready() && !peer.status().storing())) return false;
+        return !isUnused(peers.get(0)) || !isUnused(peers.get(1));
+    }
+
     private boolean lacksHistory() {
         return lacksSealedWindows() || hasLostTwoDisks();
     }
@@ -280,7 +303,7 @@ public final class Recovery {
         long reached = Math.max(ledger.progress().settledBefore(), refill.closedByAllBefore());
         long kept = ledger.oldestKept();
         for (Peer peer : peers) {
-            if (isBlank(peer)) blank++;
+            if (isBlank(peer) || (awaitsRecopying() && refill.saysUnfilled(peer))) blank++;
             if (!(sides[peer.slot()].greeting instanceof Greeting greeting)) continue;
             reached = Math.max(reached, greeting.progress().settledBefore());
             kept = Math.max(kept, greeting.progress().oldestKept());

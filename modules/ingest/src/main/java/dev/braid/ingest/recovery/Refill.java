@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Knows which members may lack batches that they acknowledged on an earlier disk. A new disk is filled if the trio began
- * with it, or once it has merged the history of two filled ones. So two that are new at once both stay unfilled, through
+ * with it, or once all that two filled ones held is on a second disk: this one, or by {@link Recopying} each other's.
+ * So two that are new at once both stay unfilled, through
  * restarts too, until a missing disk is back, those windows have expired, or an operator accepts the loss.
  * A disk that is behind where all three have been is an old one, and counts as new.
  */
@@ -77,8 +78,7 @@ public final class Refill {
     /** A peer that is as unfilled as this member, so that neither can be filled. */
     public @Nullable Peer unfilledPeer() {
         for (Peer peer : peers)
-            if (lacksBefore != NOTHING && !filledFrom[peer.slot()] && sessions[peer.slot()].heard > NOTHING)
-                return peer;
+            if (lacksBefore != NOTHING && !filledFrom[peer.slot()] && saysUnfilled(peer)) return peer;
         return null;
     }
 
@@ -117,7 +117,7 @@ public final class Refill {
     }
 
     public void step() {
-        boolean nothingToGet = (filledFrom[0] && filledFrom[1]) || lacksBefore <= ledger.oldestKept();
+        boolean nothingToGet = areBothCopied() || lacksBefore <= ledger.oldestKept();
         if (lacksBefore != NOTHING && nothingToGet) lackNothing();
         if (store.log().reached(ticket)) syncedLacksBefore = lacksBefore;
         if (store.log().reached(closingTicket)) {
@@ -133,6 +133,15 @@ public final class Refill {
         return closedByAllBefore;
     }
 
+    /** Whether all that each peer held when this member started is on a second disk. */
+    boolean areBothCopied() {
+        return filledFrom[0] && filledFrom[1];
+    }
+
+    boolean saysUnfilled(Peer peer) {
+        return sessions[peer.slot()].heard > NOTHING;
+    }
+
     boolean saysFilled(Peer peer) {
         return sessions[peer.slot()].heard == NOTHING;
     }
@@ -145,7 +154,7 @@ public final class Refill {
 
     /** From here on, this member keeps what it acknowledges. */
     void mergedLiveWindows() {
-        if (hasClosedNothingKept()) lackNothing();
+        if (hasClosedNothingKept() || areBothCopied()) lackNothing();
         else if (lacksBefore == EVERYTHING || (wentBackTo != UNSAID && !isTheMissingDisk()))
             mark(Math.max(ledger.closedBefore(), Windows.of(peers.siteMillis())) + AHEAD_WINDOWS);
     }

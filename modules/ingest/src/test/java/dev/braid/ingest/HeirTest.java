@@ -1,0 +1,54 @@
+package dev.braid.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.cluster.Trio;
+import org.junit.jupiter.api.Test;
+
+/** A disk is lost while another member, on a new one, has yet to copy the history. */
+class HeirTest {
+    @Test
+    void aDiskThatIsLostAtAnyMomentOfASeatsMoveLeavesNoDoubt() {
+        int givenBack = 0, kept = 0;
+        for (int millis = 0; millis < 400; millis += millis < 40 ? 1 : 40) {
+            var site = new TestSite(millis, 4).start();
+            site.addProbes(6, false);
+            Trio trio = site.run(30_000).trios.getFirst();
+            site.trios.set(0, trio.withSeat(site.ids.get(2), site.ids.get(3)).remembering(trio.members()));
+            site.publish();
+            loseDisk(site.run(millis), millis % 2);
+            if (site.run(8000).warnings(3).contains("ingest-history-lost")) {
+                givenBack++;
+                site.trios.set(0, trio);
+                site.publish();
+            } else kept++;
+            assertWhole(site.run(8000));
+        }
+        assertThat(givenBack).isPositive();
+        assertThat(kept).isPositive();
+    }
+
+    @Test
+    void aSecondDiskMayBeLostLongBeforeTheFirstHasItsHistoryBack() {
+        var site = new TestSite(1).start();
+        site.addProbes(6, false);
+        loseDisk(site.run(400_000), 0);
+        assertThat(site.run(200).ingest(0).trios().getFirst().whole()).isFalse();
+        loseDisk(site, 1);
+        assertWhole(site.run(10_000));
+    }
+
+    private static void loseDisk(TestSite site, int node) {
+        site.machine(node).kill();
+        site.machine(node).disk().wipe();
+        site.machine(node).start();
+    }
+
+    private static void assertWhole(TestSite site) {
+        for (int node = 0; node < site.ids.size(); node++) {
+            assertThat(site.warnings(node)).isEmpty();
+            assertThat(site.ingest(node).trios()).allMatch(TrioState::whole);
+        }
+        Promises.check(site);
+    }
+}
