@@ -90,6 +90,11 @@ def scenario(c):
             verdict(1, f"{reader} has {len(mistakes)} wrong windows of {name}: {mistakes[0]}")
         if numbers != list(range(numbers[0], numbers[-1] + 1)):
             verdict(1, f"{reader} has a gap in {name}")
+    promised = {}
+    for _, batch, _, reply in c.receipts:
+        first = promised.setdefault(batch["source"], reply["open_from"] // 1000)
+        if any(window >= first for window in reply["late_windows"]):
+            verdict(1, f"{batch['source']} was promised windows from {first} on, and got {reply}")
     need(not any(reply["late_windows"] for *_, reply in c.receipts[12:]), "a batch was late")
     verdict(0, f"{sum(map(len, seen.values()))} windows equal DuckDB's")
 
