@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * A recent state of a table that has no shares. With the trios' logs since, it gives the table at any later window, so no replica
- * holds anything that can't be replaced. Applying a change again does no harm, so its checkpoints need not be of one window.
+ * holds anything that can't be replaced. Applying a change to a LATEST again does no harm, so only those of panes have checkpoints of one window.
  *
  * @param fromWindow the first in which the table must take changes
  * @param rightFromWindow the first in which all its rows are right, or 0 for the table's beginning

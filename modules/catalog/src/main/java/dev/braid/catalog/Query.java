@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param trios those whose rows count, sorted
  * @param leftOutSites the suspended or silent sites whose rows would otherwise count, sorted
  * @param pausedBecause why nodes have paused it, while that keeps its windows from coming
- * @param tables one for each LATEST in its plan
+ * @param tables one for each LATEST and long window in its plan
  */
 public record Query(
         long id,
@@ -198,7 +198,13 @@ public record Query(
 
     /** The first window whose whole look-back this version has. Earlier ones are partial. It may decode the plan. */
     public long wholeFromWindow() {
-        return hasStandInTable() ? OPEN : inputFromWindow + LookBack.of(plan);
+        return hasStandInTable()
+                ? OPEN
+                : inputFromWindow
+                        + LookBack.of(
+                                plan,
+                                (stage, operator) -> inputFromWindow
+                                        - tableAt(stage, operator).table().inputFromWindow());
     }
 
     public boolean hasStandInTable() {

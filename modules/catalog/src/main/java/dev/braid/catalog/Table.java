@@ -1,10 +1,11 @@
 package dev.braid.catalog;
 
+import dev.braid.operators.plan.StageTable;
 import dev.braid.operators.plan.TableDefinition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest row of each key among the changes since a window. It belongs to no query: every version that has an equal one reads
+ * The newest row of each key among the changes since a window, or the panes of a long window since then. It belongs to no query: every version that has an equal one reads
  * the same rows, over the sites that it counts, and the table lasts for as long as one of them keeps it.
  *
  * @param id names the definition: the rows, the key and the order
@@ -42,8 +43,12 @@ public record Table(
         return shareName != null;
     }
 
-    /** A window sees the changes of the windows before it. */
+    public boolean isOfPanes() {
+        return StageTable.namesPanes(isStandIn() ? id.substring(STAND_IN.length()) : id);
+    }
+
+    /** A LATEST takes each window's changes in the next. */
     public long firstSeenIn() {
-        return firstWindow + 1;
+        return isOfPanes() ? firstWindow : firstWindow + 1;
     }
 }

@@ -1,7 +1,10 @@
 package dev.braid.catalog;
 
 import dev.braid.cluster.Site;
+import dev.braid.operators.plan.Operator;
+import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.Rollup;
 import dev.braid.operators.plan.StageTable;
 import java.util.Collection;
 import java.util.List;
@@ -10,7 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The table that one LATEST of a version reads. A table with shares needs no more. For any other:
+ * The table that one LATEST or long window of a version reads. A table with shares needs no more. For any other:
  *
  * @param baseline where a replica with no state starts, and any new version that reads the table
  * @param proposed a later one, which takes its place once two nodes keep it
@@ -42,6 +45,14 @@ public record TableUse(
                 .filter(Objects::nonNull)
                 .flatMap(kept -> kept.checkpoints().stream())
                 .toList();
+    }
+
+    /** Only for panes. */
+    public Rollup rollup(QueryPlan plan) {
+        return ((Operator.Panes) Program.decode(plan.stages().get(stage).program())
+                        .operators()
+                        .get(operator))
+                .rollup();
     }
 
     /** Whether a site's rows can reach the table in a plan. */

@@ -2,7 +2,7 @@ package dev.braid.operators;
 
 import dev.braid.frame.Rows;
 import dev.braid.operators.plan.KeyRange;
-import dev.braid.operators.plan.LatestTable;
+import dev.braid.operators.plan.TableBranch;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.LongConsumer;
@@ -27,7 +27,7 @@ public interface CompiledQuery {
     /** The part of some {@linkplain StageRunner#table rows of a table} that one slice of its stage holds. */
     byte[] shareOfTable(int stage, int operator, byte[] rows, int slice, int slices);
 
-    Compactor compactor(LatestTable table);
+    Compactor compactor(TableBranch table);
 
     /** The rows of each range in a stage's frame, or in a part of one. They have the bytes that the same range of the whole has. */
     List<byte[]> slice(int stage, byte[] frame, List<KeyRange> ranges);

@@ -12,13 +12,13 @@ public interface StageRunner {
     /** The window that it is gathering. */
     long window();
 
-    /** Before its first window, gives a LATEST some of its earlier rows, from a {@link Compactor} or from {@link #table}. */
+    /** Before its first window, gives a table some of its earlier rows, from a {@link Compactor} or from {@link #table}. */
     void seed(int operator, byte[] rows);
 
-    /** Has a LATEST stay as it was seeded until this window. */
+    /** Has a table stay as it was seeded until this window. */
     void startTable(int operator, long window);
 
-    /** The rows that a LATEST holds, right after {@link #advance()}. */
+    /** The rows that a table holds, right after {@link #advance()}. */
     byte[] table(int operator);
 
     /** Takes in one producer's frame, in any order. A producer that is left out counts as empty. */

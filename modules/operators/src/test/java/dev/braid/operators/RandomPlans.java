@@ -10,6 +10,7 @@ import dev.braid.operators.plan.Match;
 import dev.braid.operators.plan.Op;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.Rollup;
 import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.plan.Stage;
 import java.util.ArrayList;
@@ -89,8 +90,17 @@ final class RandomPlans {
         if (choice == 0) return in;
         int newest = random.nextInt(3);
         int oldest = newest + (choice == 1 ? 0 : random.nextInt(3));
+        if (choice == 3 && in.calls() != null) return panes(in);
         if (history != Stage.UNBOUNDED) history += oldest;
         return plan.slide(in, oldest, newest);
+    }
+
+    private Rel panes(Rel in) {
+        history = Stage.UNBOUNDED;
+        int newest = random.nextInt(4);
+        var rollup = new Rollup(
+                newest + random.nextInt(4), newest, random.nextInt(1, 4), random.nextInt(1, 4), random.nextInt(3));
+        return plan.add(new Operator.Panes(in.index(), rollup), in.types(), in.calls());
     }
 
     private Rel latest(Rel in, List<Integer> keys) {

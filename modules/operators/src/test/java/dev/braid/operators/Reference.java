@@ -13,6 +13,7 @@ import dev.braid.operators.plan.Match;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.Rollup;
 import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.plan.Stage;
 import dev.braid.operators.vector.Boxes;
@@ -116,6 +117,15 @@ final class Reference {
                     out.addAll(rows(stage, site, slide.input(), w));
                 if (!out.isEmpty() && out.getFirst().getLast() instanceof Gathered) return merge(out, null);
             }
+            case Operator.Panes(int input, Rollup(int oldest, int newest, int pane, int slide, int offset)) -> {
+                long origin = -offset;
+                long start = Math.floorDiv(origin + at - oldest, pane) * pane;
+                long end =
+                        newest <= 1 ? origin + at + 1 - newest : Math.floorDiv(origin + at + 1 - newest, pane) * pane;
+                if ((origin + at - oldest) % slide == 0)
+                    for (long w = start; w < end; w++) out.addAll(rows(stage, site, input, (int) (w - origin)));
+                if (!out.isEmpty()) return merge(out, null);
+            }
             case Operator.Finish finish -> {
                 List<AggregateCall> calls = callsOf(stage, finish.input());
                 for (List<Object> row : now.apply(finish.input()))
@@ -158,6 +168,7 @@ final class Reference {
             case Operator.Aggregate aggregate -> aggregate.calls();
             case Operator.Merge merge -> callsOf(stage, merge.input());
             case Operator.Slide slide -> callsOf(stage, slide.input());
+            case Operator.Panes panes -> callsOf(stage, panes.input());
             case Operator.Filter filter -> callsOf(stage, filter.input());
             case Operator.Union union -> callsOf(stage, union.inputs().getFirst());
             case Operator.Input in -> {
@@ -189,6 +200,7 @@ final class Reference {
             case Operator.Join join -> width(stage, join.left()) + (leftOnly(join) ? 0 : width(stage, join.right()));
             case Operator.JoinAggregate join ->
                 width(stage, join.left()) + join.calls().size();
+            case Operator.Panes panes -> width(stage, panes.input());
             case Operator.Latest latest -> width(stage, latest.input());
             case Operator.TopN top -> width(stage, top.input()) + (top.ranking() == Operator.Ranking.NONE ? 0 : 1);
             case Operator.Union union -> width(stage, union.inputs().getFirst());

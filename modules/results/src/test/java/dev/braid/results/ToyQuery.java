@@ -16,9 +16,9 @@ import dev.braid.operators.QueryLimitException;
 import dev.braid.operators.SiteRunner;
 import dev.braid.operators.StageRunner;
 import dev.braid.operators.plan.KeyRange;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
+import dev.braid.operators.plan.TableBranch;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.nio.ByteBuffer;
@@ -164,7 +164,7 @@ final class ToyQuery implements CompiledQuery {
     }
 
     @Override
-    public Compactor compactor(LatestTable table) {
+    public Compactor compactor(TableBranch table) {
         throw new AssertionError("it has no tables");
     }
 

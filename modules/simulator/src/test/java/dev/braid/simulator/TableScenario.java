@@ -92,8 +92,12 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
     }
 
     void feed(String site) {
+        feed(site, 0);
+    }
+
+    void feed(String site, int number) {
         var stream = cluster.catalog().findStream(DrawnGeography.MEASUREMENTS);
-        sources.add(new SimulatedSource(cluster, site(site), stream, 0, SimulatedSource.Manner.HEDGING));
+        sources.add(new SimulatedSource(cluster, site(site), stream, number, SimulatedSource.Manner.HEDGING));
         sources.getLast().start();
     }
 

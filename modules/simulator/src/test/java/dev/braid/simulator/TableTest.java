@@ -8,10 +8,10 @@ import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.Draft;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.Stage;
 import dev.braid.operators.plan.StageTable;
+import dev.braid.operators.plan.TableBranch;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.simulator.check.ResultCheck;
 import dev.braid.simulator.client.Console;
@@ -202,7 +202,7 @@ class TableTest extends TableScenario {
     void aTableIsStoredUnderTheSameNameInEveryRelease() {
         var query = (Planner.DeclaredQuery)
                 PLANNER.plan(List.of(), STREAMS + query("n", TABLE)).getLast();
-        assertThat(LatestTable.of(query.plan()))
+        assertThat(TableBranch.of(query.plan()))
                 .extracting(table -> table.nameIn04(query.plan()))
                 .containsExactly(Digest.of("measurements [] [ts:TIMESTAMP0, target:INET0] [1] [0]")
                         .toString());

@@ -11,10 +11,12 @@ import dev.braid.operators.Result;
 import dev.braid.operators.SiteRunner;
 import dev.braid.operators.StageRunner;
 import dev.braid.operators.plan.LatePaths;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.LookBack;
+import dev.braid.operators.plan.Operator;
+import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
+import dev.braid.operators.plan.TableBranch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -58,7 +60,8 @@ public final class ReferenceRun {
 
     private final int longestLag;
     private final LatePaths latePaths;
-    private final long wholeFrom;
+    private final Map<List<Integer>, Long> headStarts = new HashMap<>();
+    private long wholeFrom;
     private List<List<Output>> latest = List.of();
     private long window;
 
@@ -106,19 +109,25 @@ public final class ReferenceRun {
      */
     public void startTable(
             int stage, int operator, long firstWindow, List<Input> awaited, LongFunction<List<Input>> inputs) {
+        boolean ofPanes =
+                Program.decode(plan.stages().get(stage).program()).operators().get(operator) instanceof Operator.Panes;
+        if (ofPanes) {
+            headStarts.put(List.of(stage, operator), window - firstWindow);
+            wholeFrom = window + LookBack.of(plan, (at, index) -> headStarts.getOrDefault(List.of(at, index), 0L));
+        }
         for (String region : plan.stages().get(stage).scope() == Stage.Scope.REGION ? regions : List.of(""))
             for (int slice = 0; slice < slices[stage]; slice++)
-                runner(stage, region, slice).startTable(operator, firstWindow + 1);
+                runner(stage, region, slice).startTable(operator, ofPanes ? firstWindow : firstWindow + 1);
 
-        for (LatestTable table : LatestTable.of(plan)) {
+        for (TableBranch table : TableBranch.of(plan)) {
             if (table.stage() != stage || table.operator() != operator) continue;
             var shares = new TreeMap<String, Compactor>();
-            for (long past = firstWindow - 1; past < Math.max(window, firstWindow); past++)
+            for (long past = ofPanes ? firstWindow : firstWindow - 1; past < Math.max(window, firstWindow); past++)
                 for (Output output :
                         runSites(table.siteStage(), past, past < firstWindow ? awaited : inputs.apply(past))) {
                     Compactor share = shares.computeIfAbsent(output.region(), _ -> query.compactor(table));
-                    share.add(output.frame());
-                    output.late().forEach(share::addLate);
+                    share.add(past, output.frame());
+                    if (!ofPanes) output.late().forEach(share::addLate);
                 }
             shares.forEach(
                     (region, share) -> seed(table, region, share.frames(1).getFirst()));
@@ -134,12 +143,12 @@ public final class ReferenceRun {
 
     /** Before the first window, fills a table with a primary key from {@link TableEdit#frames()}. */
     public void fillTable(String name, List<byte[]> frames) {
-        for (LatestTable table : LatestTable.of(plan))
+        for (TableBranch table : TableBranch.of(plan))
             if (name.equals(plan.stages().get(table.siteStage()).keyedTable()))
                 for (byte[] frame : frames) seed(table, "", frame);
     }
 
-    private void seed(LatestTable table, String from, byte[] rows) {
+    private void seed(TableBranch table, String from, byte[] rows) {
         Stage stage = plan.stages().get(table.stage());
         Stage.Edge edge = stage.inputs().get(table.edge());
         int count = slices[table.stage()];
@@ -148,9 +157,7 @@ public final class ReferenceRun {
                 runner(table.stage(), region, slice)
                         .seed(
                                 table.operator(),
-                                edge.sliced()
-                                        ? query.slice(edge.from(), rows, count).get(slice)
-                                        : rows);
+                                query.shareOfTable(table.stage(), table.operator(), rows, slice, count));
     }
 
     /** Between two windows, has new slices take over the state of each stage that can divide it. */

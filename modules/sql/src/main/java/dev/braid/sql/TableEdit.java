@@ -7,8 +7,8 @@ import dev.braid.frame.Rows;
 import dev.braid.operators.Engine;
 import dev.braid.operators.QueryLimitException;
 import dev.braid.operators.SiteRunner;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.TableBranch;
 import dev.braid.operators.plan.TableChange;
 import dev.braid.operators.plan.TableDefinition;
 import dev.braid.operators.vector.Limits;
@@ -65,7 +65,7 @@ public final class TableEdit implements TableView {
         claims = new KeyClaims(table, window, writer);
         changes = new Rows(table.changes());
         runner = Engine.compileUnreplicated(table.plan())
-                .siteRunner(LatestTable.of(table.plan()).getFirst().siteStage(), "", "");
+                .siteRunner(TableBranch.of(table.plan()).getFirst().siteStage(), "", "");
     }
 
     public static boolean readsRows(TableChange change) {

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.frame.Rows;
 import dev.braid.operators.Engine;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.PlanText;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
+import dev.braid.operators.plan.TableBranch;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.List;
@@ -42,7 +42,7 @@ final class Agreement {
         var whole = new ReferenceRun(plan, TestData.REGIONS, TestData.FIRST);
         var sliced = new ReferenceRun(plan, Engine.compile(plan), TestData.REGIONS, TestData.FIRST, 3);
         var late = new ReferenceRun(plan, Engine.compile(plan), TestData.REGIONS, TestData.FIRST + 2, 2);
-        for (LatestTable table : LatestTable.of(plan))
+        for (TableBranch table : TableBranch.of(plan))
             late.startTable(table.stage(), table.operator(), TestData.FIRST, List.of(), data::inputs);
         long lateIsRight = late.window() + history(plan, plan.stages().size() - 1);
         int compared = 0;
@@ -78,7 +78,7 @@ final class Agreement {
                         .orElse(0);
     }
 
-    private static boolean same(Object ours, Object theirs) {
+    static boolean same(Object ours, Object theirs) {
         if (ours instanceof List<?> a && theirs instanceof List<?> b)
             return a.size() == b.size() && IntStream.range(0, a.size()).allMatch(i -> same(a.get(i), b.get(i)));
         if (ours instanceof Double a && theirs instanceof Number b)

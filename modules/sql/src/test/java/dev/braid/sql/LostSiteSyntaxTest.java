@@ -8,11 +8,11 @@ import dev.braid.frame.BatchParser;
 import dev.braid.frame.JsonRows;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
+import dev.braid.operators.plan.TableBranch;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Stream;
@@ -83,7 +83,7 @@ class LostSiteSyntaxTest {
         QueryPlan before = ((Planner.DeclaredQuery) last(sql, STREAM)).plan();
         QueryPlan after = ((Planner.DeclaredQuery) last(sql, STREAM, ALTER)).plan();
         assertThat(after).usingRecursiveComparison().isEqualTo(before);
-        assertThat(LatestTable.of(after)).isNotEmpty().isEqualTo(LatestTable.of(before));
+        assertThat(TableBranch.of(after)).isNotEmpty().isEqualTo(TableBranch.of(before));
     }
 
     @Test

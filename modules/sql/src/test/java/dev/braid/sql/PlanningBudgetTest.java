@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.operators.plan.Expr;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Op;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.Planner;
@@ -13,6 +12,7 @@ import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.operators.plan.Stage;
 import dev.braid.operators.plan.StageTable;
+import dev.braid.operators.plan.TableBranch;
 import dev.braid.sql.algebra.Exprs;
 import dev.braid.sql.algebra.Lists;
 import java.sql.SQLException;
@@ -119,10 +119,10 @@ class PlanningBudgetTest {
 
     @Test
     void aStoredPlanThatIsTooDeepHasNoTablesAndDoesNotRun() throws SQLException {
-        assertThat(LatestTable.of(deepened(290))).hasSize(1);
+        assertThat(TableBranch.of(deepened(290))).hasSize(1);
         for (int levels : List.of(310, 400, 480)) {
             QueryPlan stored = deepened(levels);
-            assertThat(LatestTable.of(stored)).isEmpty();
+            assertThat(TableBranch.of(stored)).isEmpty();
             assertThat(StageTable.all(stored)).isEmpty();
             try (var data = new TestData(1)) {
                 assertThatThrownBy(() -> run(stored, data)).hasMessageContaining("over 300 levels");

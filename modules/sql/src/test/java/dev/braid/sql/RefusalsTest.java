@@ -99,7 +99,7 @@ class RefusalsTest {
             CREATE QUERY q AS SELECT m.n FROM m JOIN ^r ON m.n < r.n | every row with every other
             CREATE QUERY q AS SELECT m.n FROM m JOIN ^r ON m.region = r.region | only a few values
             CREATE QUERY q AS SELECT m.n FROM m JOIN r ON ^LONGEST_MATCH(target, prefix) | write LONGEST_MATCH
-            CREATE QUERY q AS SELECT n FROM HOP(TABLE m, DESCRIPTOR(ts), INTERVAL '1' SECOND, ^INTERVAL '2' HOUR) | to 3600
+            CREATE QUERY q AS SELECT n FROM HOP(TABLE m, DESCRIPTOR(ts), INTERVAL '1' SECOND, ^INTERVAL '32' DAY) | to 31 days
             CREATE QUERY q AS SELECT n FROM TUMBLE(TABLE m, DESCRIPTOR(ts), ^INTERVAL '0.5' SECOND) | whole seconds
             CREATE QUERY q AS SELECT n FROM ^TUMBLE(TABLE m, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '0.5' SECOND) | whole seconds
             CREATE QUERY q AS SELECT n FROM ^LAGGED(TABLE m, DESCRIPTOR(ts), INTERVAL '5' MINUTE) | keeps every row

@@ -10,10 +10,10 @@ import dev.braid.operators.Compactor;
 import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.Engine;
 import dev.braid.operators.StageRunner;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
+import dev.braid.operators.plan.TableBranch;
 import dev.braid.operators.plan.TableDefinition;
 import dev.braid.operators.plan.UserFunction;
 import java.sql.SQLException;
@@ -128,12 +128,12 @@ public class TableQueriesTest {
         var edit = new TableEdit(table, TestData.FIRST, TestData.FIRST * 1000, 1, Long.MAX_VALUE);
         for (Planner.Declaration change : script.subList(1, 3)) edit.apply(((Planner.DeclaredChange) change).change());
         Compactor share = Engine.compile(table.plan())
-                .compactor(LatestTable.of(table.plan()).getFirst());
+                .compactor(TableBranch.of(table.plan()).getFirst());
         edit.frames().forEach(share::add);
         byte[] whole = share.frames(1).getFirst();
-        share.forgetDeletions(TestData.FIRST + TableDefinition.MOST_DELAY_WINDOWS);
+        share.forgetBefore(TestData.FIRST + TableDefinition.MOST_DELAY_WINDOWS);
         assertThat(share.frames(1).getFirst()).isEqualTo(whole);
-        share.forgetDeletions(TestData.FIRST + 2 * TableDefinition.MOST_DELAY_WINDOWS);
+        share.forgetBefore(TestData.FIRST + 2 * TableDefinition.MOST_DELAY_WINDOWS);
         assertThat(share.frames(1).getFirst()).isNotEqualTo(whole);
         var later = new TableEdit(table, TestData.FIRST + 2000, TestData.FIRST * 1000, 1, Long.MAX_VALUE);
         later.addPart(share.frames(1).getFirst());
@@ -157,7 +157,7 @@ public class TableQueriesTest {
         private static final Schema SCHEMA = Schema.parse("ts TIMESTAMP, prefix CIDR, tag VARCHAR, n BIGINT");
 
         final CompiledQuery query;
-        final LatestTable table;
+        final TableBranch table;
         final List<Stage.Edge> edges;
 
         Routes(String aggregate) {
@@ -170,7 +170,7 @@ public class TableQueriesTest {
 
         Routes(QueryPlan plan) {
             query = Engine.compile(plan);
-            table = LatestTable.of(plan).getFirst();
+            table = TableBranch.of(plan).getFirst();
             edges = plan.stages().get(table.stage()).inputs();
         }
 

@@ -45,6 +45,7 @@ final class TestData implements AutoCloseable {
     private final Connection duck;
     private final RandomGenerator random;
 
+    private final int stride;
     final int windows;
 
     TestData(long seed) throws SQLException {
@@ -52,6 +53,12 @@ final class TestData implements AutoCloseable {
     }
 
     TestData(long seed, int windows) throws SQLException {
+        this(seed, windows, 1);
+    }
+
+    /** The windows that have rows are {@code stride} apart. */
+    TestData(long seed, int windows, int stride) throws SQLException {
+        this.stride = stride;
         this.windows = windows;
         random = new SplittableRandom(seed);
         List<Planner.Declaration> streams = new SqlPlanner().plan(List.of(), STREAMS);
@@ -70,7 +77,7 @@ final class TestData implements AutoCloseable {
     private void fill(StreamDefinition stream) throws SQLException {
         var tuples = new ArrayList<String>();
         long silent = FIRST + 2 + random.nextInt(WINDOWS - 2);
-        for (long window = FIRST; window < FIRST + windows; window++)
+        for (long window = FIRST; window < FIRST + (long) windows * stride; window += stride)
             for (String place : SITES) {
                 if (window == silent || random.nextInt(5) == 0) continue;
                 String region = place.split("/")[0];

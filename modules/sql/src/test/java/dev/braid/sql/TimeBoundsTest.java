@@ -155,7 +155,7 @@ class TimeBoundsTest {
                 .results()
                 .map(MatchResult::group)
                 .toList();
-        assertThat(windows).hasSize(seconds > 3600 ? 0 : 2);
+        assertThat(windows).hasSize(seconds > 3600 ? 1 : 2);
         for (String window : windows) {
             String kept = advice.contains("In place of the condition") ? "" : condition;
             assertThat(Agreement.plan(VIEWS + window.replace("TABLE t", "TABLE m") + kept)

@@ -5,10 +5,10 @@ import dev.braid.catalog.Baseline.Checkpoint;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Table;
 import dev.braid.catalog.TableUse;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import dev.braid.operators.plan.StageTable;
+import dev.braid.operators.plan.TableBranch;
 import dev.braid.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,7 +70,7 @@ record FormerTables(
     }
 
     private Table shared(Query version, StageTable latest) {
-        LatestTable fed = LatestTable.at(version.plan(), latest.stage(), latest.operator())
+        TableBranch fed = TableBranch.at(version.plan(), latest.stage(), latest.operator())
                 .getFirst();
         String exact = fed.nameIn04(version.plan());
         String name = shares.containsKey(exact) ? exact : fed.nameIn03(version.plan());

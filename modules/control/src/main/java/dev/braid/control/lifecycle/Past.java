@@ -1,6 +1,7 @@
 package dev.braid.control.lifecycle;
 
 import dev.braid.catalog.Query;
+import dev.braid.catalog.TableUse;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.ReplicaId;
@@ -8,6 +9,7 @@ import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.operators.plan.LookBack;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.StageTable;
 import dev.braid.replica.Replicas;
 import java.util.List;
 
@@ -18,6 +20,8 @@ import java.util.List;
 public final class Past {
     /** How many windows a small version is expected to replay in a second, beside the old one. If it is slower, its windows wait. */
     private static final double REPLAY_SPEED = 10;
+    /** The same for summing windows into panes, which mostly needs no network. */
+    private static final long SUMMING_SPEED = 200;
     /** Nobody knows what room a link has until it is full, so a replica's replay counts on 1 Mbit/s. */
     private static final double SPARE_BYTES_PER_SECOND = 125_000;
     /** No replacement waits longer than this only to spare the links. */
@@ -37,11 +41,20 @@ public final class Past {
     /** How much later a replacement should begin, so that it has replayed its past by then. */
     static long leadWindows(ClusterView view, ClusterState state, Query old, QueryPlan plan) {
         long now = view.ahead(state.chain(old.name()), 0);
-        long past = now - inputFrom(view, state, old, plan, now);
+        long all = now - inputFrom(view, state, old, plan, now);
+        long past = Math.min(all, LookBack.besidesPanes(plan));
         double affordableSpeed = SPARE_BYTES_PER_SECOND / (double) Math.max(1, mostInputBytes(view, state, old));
         // The windows of the wait itself come live.
         double cautious = Math.min(LONGEST_CAUTION_WINDOWS, (double) past / (1 + affordableSpeed));
-        return (long) Math.max(cautious, (double) past / REPLAY_SPEED);
+        return (long) Math.max(cautious, (double) past / REPLAY_SPEED)
+                + (hasNewPanes(old, plan) ? all / SUMMING_SPEED : 0);
+    }
+
+    private static boolean hasNewPanes(Query old, QueryPlan plan) {
+        return StageTable.all(plan).stream()
+                .filter(StageTable::isOfPanes)
+                .anyMatch(panes -> old.tables().stream()
+                        .noneMatch(use -> panes.canRead(use.table().id())));
     }
 
     /** The most that one of a version's replicas takes in for a window. The next text is taken to be like it. */
@@ -58,6 +71,9 @@ public final class Past {
     /** The oldest input of the versions that lead up to this one without a gap. They stay for as long as their windows do. */
     private static long beginningOf(ClusterState state, Query version) {
         long beginning = version.inputFromWindow();
+        for (TableUse use : version.tables())
+            if (use.table().isOfPanes())
+                beginning = Math.min(beginning, use.table().firstWindow());
         Query later = version;
         for (Query earlier : state.catalog().queries().reversed())
             if (earlier.id() < later.id()

@@ -114,7 +114,9 @@ public final class Baselines {
                 : new ReplayStart(version.plan()).ofInput(safe, (stage, operator, window) -> {
                     TableUse use = version.tableAt(stage, operator);
                     if (!(use.baseline() instanceof Baseline baseline)) return window;
-                    List<Checkpoint> found = checkpointsOf(version, use, window);
+                    List<Checkpoint> found = use.table().isOfPanes()
+                            ? ofOneWindow(version, use, window)
+                            : checkpointsOf(version, use, window);
                     if (found == null || firstWindow(found, window) <= baseline.fromWindow())
                         return baseline.fromWindow();
                     // With no site to feed it, only its input need move on.
@@ -161,6 +163,16 @@ public final class Baselines {
                         .sorted()
                         .toList(),
                 last.replayable());
+    }
+
+    /** A sum can't take a change twice. */
+    private @Nullable List<Checkpoint> ofOneWindow(Query version, TableUse use, long newest) {
+        List<Checkpoint> found = checkpointsOf(version, use, newest);
+        if (found == null) return null;
+        long oldest = firstWindow(found, newest);
+        return found.stream().allMatch(checkpoint -> checkpoint.window() == oldest)
+                ? found
+                : ofOneWindow(version, use, oldest);
     }
 
     /** Together they have the table's rows, as of windows up to {@code newest}. Null if some can't be had, and empty if no site feeds the table. */

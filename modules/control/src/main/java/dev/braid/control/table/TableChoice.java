@@ -10,11 +10,11 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Handover;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.StageTable;
+import dev.braid.operators.plan.TableBranch;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
@@ -27,7 +27,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each LATEST of a new version its table: the one with that definition, if some query keeps it, and otherwise an empty one. See
+ * Gives each LATEST of a new version its table: the one with that definition, if some query keeps it, and otherwise an empty one. A long
+ * window has only its own query's past, so it gets the panes of the version before, or new ones from the version's first input on. See
  * journal/one-table.md.
  */
 public final class TableChoice {
@@ -90,6 +91,11 @@ public final class TableChoice {
                             + " would start empty, since the new text gives it more columns, or changes which rows reach it, as a filter inside it does;"
                             + " keep the table as it was, or drop the query first and send its rows again");
 
+        if (wouldLosePanes(planned, uses, firstWindow))
+            return new Obstacle(
+                    "a long window of " + Objects.requireNonNull(follows).name()
+                            + " would lose what it has summed before window " + inputFromWindow
+                            + ", since the new text changes its rows, keys, aggregates, lengths or lateness, and that input is not kept; keep the window as it was, or give the new text a name of its own");
         QueryPlan plan = withBaselines(planned, uses);
         if (!plan.hasUnboundedHistory())
             return new Start(
@@ -161,7 +167,7 @@ public final class TableChoice {
     }
 
     private static @Nullable Table keyedTable(Draft draft, StageTable latest, QueryPlan plan) {
-        List<LatestTable> branches = LatestTable.at(plan, latest.stage(), latest.operator());
+        List<TableBranch> branches = TableBranch.at(plan, latest.stage(), latest.operator());
         String name = branches.isEmpty()
                 ? null
                 : plan.stages().get(branches.getFirst().siteStage()).keyedTable();
@@ -171,13 +177,14 @@ public final class TableChoice {
     }
 
     private static boolean hasShares(StageTable latest, QueryPlan plan) {
-        return !LatestTable.at(plan, latest.stage(), latest.operator()).isEmpty();
+        return !TableBranch.at(plan, latest.stage(), latest.operator()).isEmpty();
     }
 
     private static Table emptyTable(StageTable latest, QueryPlan plan, long firstWindow, long inputFromWindow) {
+        long first = latest.isOfPanes() ? inputFromWindow : firstWindow;
         return hasShares(latest, plan)
-                ? Table.ofShares(latest.id(), firstWindow)
-                : new Table(latest.id(), firstWindow, inputFromWindow, null);
+                ? Table.ofShares(latest.id(), first)
+                : new Table(latest.id(), first, inputFromWindow, null);
     }
 
     /** A version that has lost a table can't tell which, so its mend starts them all afresh, but for those that others show to be whole. */
@@ -194,7 +201,7 @@ public final class TableChoice {
      * has all the others' rows, so their readers move to it, once a query that is on time shows that the trios have it.
      */
     private Table oldestLike(Table table, long window) {
-        if (!table.hasShares() || (follows != null && follows.isRegionalFeed())) return table;
+        if (!table.hasShares() || table.isOfPanes() || (follows != null && follows.isRegionalFeed())) return table;
         return draft.queries.stream()
                 .filter(version -> version.isOpen() && version.leftOutSites().isEmpty())
                 .flatMap(version -> version.tables().stream()
@@ -223,6 +230,7 @@ public final class TableChoice {
                         || (version.isOpen() && version.leftOutSites().isEmpty()))
                 .flatMap(version -> version.tables().stream())
                 .map(TableUse::table)
+                .filter(table -> !table.isOfPanes())
                 .sorted(Comparator.comparingLong(Table::firstWindow));
     }
 
@@ -242,13 +250,29 @@ public final class TableChoice {
     private boolean wouldEmptyATable(QueryPlan plan, List<TableUse> uses) {
         if (follows == null) return false;
         List<StageTable.Outline> ended = ending(plan).stream()
+                .filter(use -> !use.table().isOfPanes())
                 .map(use -> StageTable.outline(follows.plan(), use.stage(), use.operator()))
                 .toList();
         return !ended.isEmpty()
                 && uses.stream()
-                        .filter(use -> !use.table().isKeyed() && isNew(use.table()))
+                        .filter(use -> !use.table().isKeyed() && !use.table().isOfPanes() && isNew(use.table()))
                         .map(use -> StageTable.outline(plan, use.stage(), use.operator()))
                         .anyMatch(outline -> ended.stream().anyMatch(outline::resembles));
+    }
+
+    /** Whether panes end, and new ones lack some of the time that both look back on. */
+    private boolean wouldLosePanes(QueryPlan plan, List<TableUse> uses, long firstWindow) {
+        if (follows == null) return false;
+        long hadFrom = ending(plan).stream()
+                .filter(use -> use.table().isOfPanes())
+                .mapToLong(use -> Math.max(
+                        use.table().firstWindow(), use.rollup(follows.plan()).keptFrom(firstWindow)))
+                .min()
+                .orElse(Query.OPEN);
+        return uses.stream()
+                .filter(use -> use.table().isOfPanes() && isNew(use.table()))
+                .anyMatch(use -> use.table().firstWindow()
+                        > Math.max(hadFrom, use.rollup(plan).keptFrom(firstWindow)));
     }
 
     private boolean isNew(Table table) {

@@ -45,6 +45,10 @@ public final class FrameReader {
         }
     }
 
+    public static boolean hasRows(byte[] frame) {
+        return frame.length > FrameWriter.HEADER_BYTES;
+    }
+
     public static Coding coding(byte[] frame) {
         var in = new WireReader(frame);
         in.skip(1);

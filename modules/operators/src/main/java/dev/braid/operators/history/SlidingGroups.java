@@ -15,6 +15,7 @@ import dev.braid.operators.vector.Sink;
 import dev.braid.operators.vector.Table;
 import dev.braid.operators.vector.Vector;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -36,6 +37,9 @@ final class SlidingGroups implements Sink {
 
     /** For each group, how many of the windows have it. */
     private int[] windowCounts;
+
+    /** The groups with borrowed rows, which count as one more window. */
+    private final BitSet borrowed = new BitSet();
 
     private int liveGroups;
     private long weightWhenFull;
@@ -84,10 +88,7 @@ final class SlidingGroups implements Sink {
     public void push(Chunk partial) {
         prefetch();
         rowsThisWindow += partial.size();
-        groups.locate(partial.range(0, keyCount), ids);
-        if (groups.keys.size() > windowCounts.length)
-            windowCounts = Arrays.copyOf(windowCounts, groups.keys.size() * 3 / 2);
-        groups.states.merge(ids, partial, keyCount);
+        merge(partial);
         long[] numbers = idColumn.values();
         for (int i = 0; i < partial.size(); i++) {
             numbers[i] = ids[i];
@@ -98,10 +99,40 @@ final class SlidingGroups implements Sink {
         history.push(new Chunk(new Vector[] {idColumn}, partial.size()).with(states.columns()));
     }
 
+    /** Counts rows that are in none of its windows. They must all be given back before a window is removed. */
+    void borrow(Chunk partial) {
+        merge(partial);
+        for (int i = 0; i < partial.size(); i++) {
+            if (!borrowed.get(ids[i]) && windowCounts[ids[i]]++ == 0) liveGroups++;
+            borrowed.set(ids[i]);
+        }
+    }
+
+    /** Their extremes stay until a window is removed, so the rows must then be borrowed again, or pushed. */
+    void giveBack(Chunk partial) {
+        groups.locate(partial.range(0, keyCount), ids);
+        groups.states.subtract(ids, partial, keyCount);
+        for (int i = 0; i < partial.size(); i++) {
+            if (--windowCounts[ids[i]] == 0) liveGroups--;
+            borrowed.clear(ids[i]);
+        }
+    }
+
+    private void merge(Chunk partial) {
+        groups.locate(partial.range(0, keyCount), ids);
+        if (groups.keys.size() > windowCounts.length)
+            windowCounts = Arrays.copyOf(windowCounts, groups.keys.size() * 3 / 2);
+        groups.states.merge(ids, partial, keyCount);
+    }
+
     void closeWindow() {
         history.close();
         worthPrefetching = rowsThisWindow * (long) Long.BYTES > groups.keys.size();
         rowsThisWindow = 0;
+        checkSize();
+    }
+
+    void checkSize() {
         Limits.checkTable(groupWeight * liveGroups + groups.states.listedWeight(), "a sliding aggregate's groups");
     }
 
@@ -123,23 +154,30 @@ final class SlidingGroups implements Sink {
         groups.send(live, live.length, sink);
     }
 
-    /** Closed windows never change, so only the keys are copied. Their rows are nearly sorted, as the sites sent them. */
     Consumer<StateWriter> freeze() {
+        List<Consumer<Sink>> frozen = frozenWindows();
+        return out -> {
+            out.count(frozen.size());
+            frozen.forEach(out::rows);
+        };
+    }
+
+    /** Closed windows never change, so only the keys are copied. Their rows are nearly sorted, as the sites sent them. */
+    List<Consumer<Sink>> frozenWindows() {
         var keys = new Table(shape.types());
         for (int from = 0; from < groups.keys.size(); from += Chunk.ROWS) {
             int count = Math.min(Chunk.ROWS, groups.keys.size() - from);
             for (int i = 0; i < count; i++) ids[i] = from + i;
             keys.append(groups.keys.fetch(ids, count));
         }
-        List<Consumer<Sink>> frozen = history.frozenWindows();
-        return out -> {
-            var selector = new Selector();
-            var numbers = new int[Chunk.ROWS];
-            out.count(frozen.size());
-            for (Consumer<Sink> window : frozen)
-                out.rows(sink -> window.accept(stored -> sink.push(
-                        withStates(selector.select(keys.rows(), readIds(stored, numbers), stored.size()), stored))));
-        };
+        return history.frozenWindows().stream()
+                .<Consumer<Sink>>map(window -> sink -> {
+                    var selector = new Selector();
+                    var numbers = new int[Chunk.ROWS];
+                    window.accept(stored -> sink.push(
+                            withStates(selector.select(keys.rows(), readIds(stored, numbers), stored.size()), stored)));
+                })
+                .toList();
     }
 
     void load(StateReader in, int mostWindows) {

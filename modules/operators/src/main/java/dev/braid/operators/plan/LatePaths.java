@@ -62,7 +62,7 @@ public final class LatePaths {
     public LatePaths(QueryPlan plan) {
         this.plan = plan;
         for (int stage = 0; stage < plan.stages().size(); stage++) {
-            if (!LatestTable.mentionsLatest(plan.stages().get(stage)) || Program.isTooDeep(plan)) continue;
+            if (!TableBranch.mentionsTable(plan.stages().get(stage)) || Program.isTooDeep(plan)) continue;
             for (int index = 0; index < operators(stage).size(); index++)
                 if (operators(stage).get(index) instanceof Operator.Latest latest)
                     traceTable(new Place(stage, index), latest);
@@ -100,7 +100,7 @@ public final class LatePaths {
         if (reached) carriers.addAll(path.places);
         if (reached && path.makesFragments) takersOfFragments.add(table);
         // Trios keep whatever their site stage makes of a late row.
-        for (LatestTable branch : LatestTable.at(plan, stage, table.operator()))
+        for (TableBranch branch : TableBranch.at(plan, stage, table.operator()))
             carriers.addAll(List.of(
                     table,
                     new Place(branch.siteStage(), operators(branch.siteStage()).size() - 1)));

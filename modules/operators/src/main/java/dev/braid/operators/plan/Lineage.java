@@ -74,6 +74,8 @@ record Lineage(Detail detail, List<String> steps, List<String> columns, int lag)
                         case Operator.Merge merge -> all.get(merge.input());
                         case Operator.Finish finish -> all.get(finish.input());
                         case Operator.Slide slide -> all.get(slide.input()).slid(slide.oldest(), slide.newest());
+                        case Operator.Panes panes ->
+                            all.get(panes.input()).settled().rolledUp(panes.rollup());
                         case Operator.Join join -> {
                             Lineage left = all.get(join.left());
                             Lineage pairs = left.beside(all.get(join.right()));
@@ -131,6 +133,17 @@ record Lineage(Detail detail, List<String> steps, List<String> columns, int lag)
     private Lineage slid(int oldest, int newest) {
         String step = "slide " + (oldest + lag) + " " + (newest + lag);
         return new Lineage(detail, concat(steps, List.of(step)), marked("past", columns), 0);
+    }
+
+    private Lineage rolledUp(Rollup rollup) {
+        return then("panes "
+                        + List.of(
+                                rollup.oldest(),
+                                rollup.newest(),
+                                rollup.paneWindows(),
+                                rollup.slideWindows(),
+                                rollup.offset()))
+                .with(marked("past", columns));
     }
 
     /** The step names its order by position, and ties go by all columns, so it depends on what those are. */

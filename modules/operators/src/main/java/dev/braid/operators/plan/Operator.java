@@ -46,6 +46,9 @@ public sealed interface Operator {
      */
     record Slide(int input, int oldest, int newest) implements Operator {}
 
+    /** As a {@link Slide} of a partial relation, for a long time. It is a table: a runner is seeded with its panes, and replays nothing. */
+    record Panes(int input, Rollup rollup) implements Operator {}
+
     /** Turns each state into its call's value. With no keys and no row, gives the one row of an empty aggregate. */
     record Finish(int input) implements Operator {}
 
@@ -130,6 +133,11 @@ public sealed interface Operator {
         };
     }
 
+    /** Whether its state is kept outside its runners. */
+    default boolean keepsTable() {
+        return this instanceof Latest || this instanceof Panes;
+    }
+
     /** The indexes of its inputs. */
     default List<Integer> reads() {
         var inputs = new ArrayList<Integer>();
@@ -149,6 +157,7 @@ public sealed interface Operator {
             case Aggregate(int input, var keys, var calls) -> new Aggregate(change.applyAsInt(input), keys, calls);
             case Merge(int input, var keys) -> new Merge(change.applyAsInt(input), keys);
             case Slide(int input, int oldest, int newest) -> new Slide(change.applyAsInt(input), oldest, newest);
+            case Panes(int input, var rollup) -> new Panes(change.applyAsInt(input), rollup);
             case Finish(int input) -> new Finish(change.applyAsInt(input));
             case Join(var kind, int left, int right, var match, int keepsAllUpTo) ->
                 new Join(kind, change.applyAsInt(left), change.applyAsInt(right), match, keepsAllUpTo);

@@ -27,6 +27,7 @@ public sealed interface Partitioning {
                         case Operator.Section(int edge, int index) -> ofInput(edges.get(edge), index, programs);
                         case Operator.Filter filter -> all.get(filter.input());
                         case Operator.Slide slide -> all.get(slide.input());
+                        case Operator.Panes panes -> all.get(panes.input());
                         case Operator.Finish finish -> all.get(finish.input());
                         case Operator.Narrow narrow -> all.get(narrow.input());
                         case Operator.Project project ->

@@ -16,13 +16,14 @@ public final class PlaceFilters {
     private PlaceFilters() {}
 
     /** The plan without those filters below one of its tables, or the same plan if it has none. */
-    public static QueryPlan liftedFrom(QueryPlan plan, List<LatestTable> branches) {
+    public static QueryPlan liftedFrom(QueryPlan plan, List<TableBranch> branches) {
         var stages = new ArrayList<>(plan.stages());
-        for (LatestTable branch : branches) {
+        for (TableBranch branch : branches) {
             List<String> columns = Lineage.ofOutput(plan, branch.siteStage(), Lineage.Detail.EXACT)
                     .columns();
-            if (branch.keys().stream()
-                    .anyMatch(key -> PLACE.matcher(columns.get(key)).matches()))
+            if (branch.kept() instanceof Operator.Latest latest
+                    && latest.keys().stream()
+                            .anyMatch(key -> PLACE.matcher(columns.get(key)).matches()))
                 stages.set(branch.siteStage(), lifted(plan.stages().get(branch.siteStage())));
         }
         return stages.equals(plan.stages())

@@ -58,6 +58,9 @@ public final class PlanText {
             case Operator.Merge merge -> "merge #" + merge.input();
             case Operator.Slide(int input, int oldest, int newest) ->
                 "slide #%d from %d to %d s ago".formatted(input, oldest, newest);
+            case Operator.Panes(int input, Rollup rollup) ->
+                "panes of #%d, %d s each, from %d to %d s ago"
+                        .formatted(input, rollup.paneWindows(), rollup.oldest(), rollup.newest());
             case Operator.Sequence(int input, var groups, var _, var succession) ->
                 switch (succession) {
                     case Succession.Lag(int column, int offset, int range) ->

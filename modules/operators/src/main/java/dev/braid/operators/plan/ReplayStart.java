@@ -38,14 +38,14 @@ public final class ReplayStart {
     public long ofStage(int stage, long window, Tables tables) {
         Stage spec = plan.stages().get(stage);
         if (spec.historyWindows() != Stage.UNBOUNDED) return window - spec.historyWindows();
-        if (!LatestTable.mentionsLatest(spec) || (programs.isEmpty() && Program.isTooDeep(plan))) return 0;
+        if (!TableBranch.mentionsTable(spec) || (programs.isEmpty() && Program.isTooDeep(plan))) return 0;
         List<Operator> operators = programs.computeIfAbsent(
                 stage, _ -> Program.decode(spec.program()).operators());
         var needed = new long[operators.size()];
         Arrays.fill(needed, window);
         for (int index = needed.length - 1; index >= 0; index--) {
             long below = switch (operators.get(index)) {
-                case Operator.Latest _ -> tables.changesFrom(stage, index, needed[index]);
+                case Operator.Latest _, Operator.Panes _ -> tables.changesFrom(stage, index, needed[index]);
                 case Operator other -> needed[index] - other.historyWindows();
             };
             for (int input : operators.get(index).reads()) needed[input] = Math.min(needed[input], below);

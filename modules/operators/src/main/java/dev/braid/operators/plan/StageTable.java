@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * A LATEST as its stage holds it.
+ * A LATEST, or the panes of a long window, as its stage holds them.
  *
  * @param id names the rows, the key and the order, whatever query reads them
  * @param ownId the same, but with any {@linkplain PlaceFilters filters on places}, as 0.4 kept the table
@@ -19,27 +19,43 @@ import java.util.stream.Stream;
  */
 public record StageTable(String id, String ownId, String deleted, int stage, int operator, boolean regional) {
 
+    private static final String PANES = "panes-";
+
     public static List<StageTable> all(QueryPlan plan) {
         var tables = new ArrayList<StageTable>();
         for (int index = 0; index < plan.stages().size(); index++) {
             Stage stage = plan.stages().get(index);
-            if (!LatestTable.mentionsLatest(stage)) continue;
+            if (!TableBranch.mentionsTable(stage)) continue;
             if (Program.isTooDeep(plan)) return List.of();
             List<Operator> operators = Program.decode(stage.program()).operators();
-            if (operators.stream().noneMatch(Operator.Latest.class::isInstance)) continue;
+            if (operators.stream().noneMatch(Operator::keepsTable)) continue;
             List<Lineage> lineages = Lineage.ofEach(plan, index, Lineage.Detail.EXACT);
             for (int operator = 0; operator < operators.size(); operator++) {
-                if (!(operators.get(operator) instanceof Operator.Latest latest)) continue;
-                Lineage rows = lineages.get(latest.input()).settled();
-                QueryPlan lifted = PlaceFilters.liftedFrom(plan, LatestTable.at(plan, index, operator));
-                String ownId = idOf(plan, index, latest);
-                String id = lifted.equals(plan) ? ownId : idOf(lifted, index, latest);
+                if (!operators.get(operator).keepsTable()) continue;
                 boolean regional = stage.scope() == Stage.Scope.REGION
                         && edgesBelow(stage, operators, operator).anyMatch(Stage.Edge::sameRegion);
+                if (!(operators.get(operator) instanceof Operator.Latest latest)) {
+                    String id = PANES + Digest.of(lineages.get(operator) + " " + plan.latenessWindows());
+                    tables.add(new StageTable(id, id, "", index, operator, regional));
+                    continue;
+                }
+                Lineage rows = lineages.get(latest.input()).settled();
+                QueryPlan lifted = PlaceFilters.liftedFrom(plan, TableBranch.at(plan, index, operator));
+                String ownId = idOf(plan, index, latest);
+                String id = lifted.equals(plan) ? ownId : idOf(lifted, index, latest);
+
                 tables.add(new StageTable(id, ownId, rows.text(latest.deleted()), index, operator, regional));
             }
         }
         return tables;
+    }
+
+    public static boolean namesPanes(String id) {
+        return id.startsWith(PANES);
+    }
+
+    public boolean isOfPanes() {
+        return namesPanes(id);
     }
 
     private static String idOf(QueryPlan plan, int stage, Operator.Latest latest) {
@@ -81,7 +97,7 @@ public record StageTable(String id, String ownId, String deleted, int stage, int
         return new Outline(columns, latest.keys().stream().map(columns::get).toList());
     }
 
-    /** The site stages whose rows can reach a LATEST. */
+    /** The site stages whose rows can reach a table. */
     public static List<Stage> sources(QueryPlan plan, int stage, int operator) {
         Stage own = plan.stages().get(stage);
         var feeding = new BitSet();

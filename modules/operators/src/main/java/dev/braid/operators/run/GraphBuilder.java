@@ -9,6 +9,7 @@ import dev.braid.operators.codec.FrameWriter;
 import dev.braid.operators.expr.Evaluator;
 import dev.braid.operators.history.CarryNode;
 import dev.braid.operators.history.LagNode;
+import dev.braid.operators.history.PanesNode;
 import dev.braid.operators.history.RecentRowsNode;
 import dev.braid.operators.history.SessionNode;
 import dev.braid.operators.history.SlideNode;
@@ -26,6 +27,7 @@ import dev.braid.operators.node.OperatorNode;
 import dev.braid.operators.node.ResultLimitNode;
 import dev.braid.operators.node.RowStep;
 import dev.braid.operators.node.ScanNode;
+import dev.braid.operators.node.Seeded;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.StepNode;
 import dev.braid.operators.node.TenantLimitNode;
@@ -64,7 +66,7 @@ final class GraphBuilder {
     final Map<Integer, List<InputNode>> inputs = new HashMap<>();
 
     /** By the index of their operators. */
-    final Map<Integer, LatestNode> tables = new HashMap<>();
+    final Map<Integer, Seeded> tables = new HashMap<>();
 
     final LateGraph late;
 
@@ -221,6 +223,12 @@ final class GraphBuilder {
                     yield add(new RecentRowsNode(shape, slide.oldest(), slide.newest()), node(slide.input()));
                 OperatorNode input = isMerged(slide.input()) ? node(slide.input()) : merged(slide.input());
                 yield add(new SlideNode(shape, slide.oldest(), slide.newest(), input), input);
+            }
+            case Operator.Panes panes -> {
+                GroupNode input = merged(panes.input());
+                var table = new PanesNode(shape, panes.rollup(), input, context);
+                tables.put(index, table);
+                yield add(table, input);
             }
             case Operator.Join join -> join(join, neededColumns.of(index));
             case Operator.JoinAggregate join -> joinAggregate(join);
@@ -441,7 +449,7 @@ final class GraphBuilder {
                 fixed.finished = true;
                 yield new Keyed(fixed, keys);
             }
-            case Operator.Slide _
+            case Operator.Slide _, Operator.Panes _
             when shapes.get(index).aggregation() != null ->
                 ownKeys(index, Chunk.everyRow(types(index).size()), keys);
             case Operator.Latest latest -> ownKeys(index, Shape.array(latest.keys()), keys);

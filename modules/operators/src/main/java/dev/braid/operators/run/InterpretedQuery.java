@@ -18,12 +18,13 @@ import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameReader;
 import dev.braid.operators.codec.FrameWriter;
 import dev.braid.operators.codec.LateFrame;
+import dev.braid.operators.history.PaneSet;
+import dev.braid.operators.history.PanesCompactor;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.Slicer;
 import dev.braid.operators.node.WindowContext;
 import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.LatePaths;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.Outputs;
 import dev.braid.operators.plan.Partitioning;
@@ -31,6 +32,7 @@ import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.SliceKey;
 import dev.braid.operators.plan.Stage;
+import dev.braid.operators.plan.TableBranch;
 import dev.braid.operators.table.LatestCompactor;
 import dev.braid.operators.vector.Boxes;
 import dev.braid.operators.vector.Limits;
@@ -38,6 +40,8 @@ import dev.braid.operators.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.SortedMap;
+import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +87,7 @@ public final class InterpretedQuery implements CompiledQuery {
     @Override
     public SiteRunner siteRunner(int stage, String region, String site) {
         for (Operator it : prepare(stage).program().operators())
-            if (it.historyWindows() > 0 || it instanceof Operator.Latest)
+            if (it.historyWindows() > 0 || it.keepsTable())
                 throw new IllegalArgumentException("a site stage can't keep rows between windows");
         return new AtSite(stage, new WindowContext(region, site));
     }
@@ -108,8 +112,8 @@ public final class InterpretedQuery implements CompiledQuery {
         Prepared it = prepare(stage);
         List<Operator> operators = it.program().operators();
         return IntStream.range(0, operators.size())
-                .filter(index ->
-                        operators.get(index).historyWindows() > 0 || operators.get(index) instanceof Operator.Latest)
+                .filter(index -> operators.get(index).historyWindows() > 0
+                        || operators.get(index).keepsTable())
                 .noneMatch(index -> it.partitionings().get(index) instanceof Partitioning.Unknown);
     }
 
@@ -120,22 +124,29 @@ public final class InterpretedQuery implements CompiledQuery {
         return switch (it.partitionings().get(operator)) {
             case Partitioning.Whole _ -> rows;
             case Partitioning.ByKeys(SliceKey key) -> {
-                var writer = new FrameWriter(Coding.QUICK);
-                it.shapes()
-                        .get(operator)
-                        .newReader()
-                        .read(rows, Slicer.keeping(key, new KeyRange(slice, slices), writer));
-                yield writer.take();
+                FrameReader reader = it.shapes().get(operator).newReader();
+                BiFunction<byte[], Coding, byte[]> share = (frame, its) -> {
+                    var writer = new FrameWriter(its);
+                    reader.read(frame, Slicer.keeping(key, new KeyRange(slice, slices), writer));
+                    return writer.take();
+                };
+                if (it.program().operators().get(operator) instanceof Operator.Latest)
+                    yield share.apply(rows, Coding.QUICK);
+                SortedMap<Long, byte[]> panes = PaneSet.decode(rows);
+                panes.replaceAll((_, frame) -> share.apply(frame, Coding.DENSE));
+                yield PaneSet.encode(panes);
             }
             case Partitioning.Unknown _ -> throw new QueryLimitException("its table can't be divided among slices");
         };
     }
 
     @Override
-    public Compactor compactor(LatestTable table) {
+    public Compactor compactor(TableBranch table) {
+        Shape shape = prepare(table.siteStage()).output();
+        if (table.kept() instanceof Operator.Panes panes) return new PanesCompactor(shape, panes.rollup());
         return new LatestCompactor(
-                prepare(table.siteStage()).output(),
-                table,
+                shape,
+                (Operator.Latest) table.kept(),
                 plan.stages().get(table.siteStage()).keyedTable() != null);
     }
 

@@ -67,6 +67,7 @@ final class NeededColumns {
             case Operator.Merge merge -> all(merge.input());
             case Operator.Slide slide -> needed[slide.input()].or(wanted);
             case Operator.Finish finish -> all(finish.input());
+            case Operator.Panes panes -> all(panes.input());
             case Operator.Latest latest -> all(latest.input());
             case Operator.Sequence sequence -> all(sequence.input());
             case Operator.TopN top -> all(top.input());

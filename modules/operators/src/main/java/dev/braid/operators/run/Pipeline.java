@@ -10,6 +10,7 @@ import dev.braid.operators.node.GroupNode;
 import dev.braid.operators.node.InputNode;
 import dev.braid.operators.node.OperatorNode;
 import dev.braid.operators.node.ScanNode;
+import dev.braid.operators.node.Seeded;
 import dev.braid.operators.node.TopNode;
 import dev.braid.operators.node.ValuesNode;
 import dev.braid.operators.node.WindowContext;
@@ -34,7 +35,7 @@ final class Pipeline implements StageRunner {
     private final WindowContext context;
     private final List<OperatorNode> nodes;
     private final Map<Integer, List<InputNode>> inputs;
-    private final Map<Integer, LatestNode> tables;
+    private final Map<Integer, Seeded> tables;
 
     private final LateGraph lateGraph;
     private final Set<Integer> optionalInputs;
@@ -96,13 +97,13 @@ final class Pipeline implements StageRunner {
 
     @Override
     public void seed(int operator, byte[] rows) {
-        if (tables.get(operator) instanceof LatestNode node) node.seed(rows);
+        if (tables.get(operator) instanceof Seeded node) node.seed(rows);
         measure();
     }
 
     @Override
     public void startTable(int operator, long window) {
-        if (tables.get(operator) instanceof LatestNode node) node.startAt(window);
+        if (tables.get(operator) instanceof Seeded node) node.startAt(window);
     }
 
     @Override

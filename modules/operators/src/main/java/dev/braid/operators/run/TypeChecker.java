@@ -62,6 +62,7 @@ final class TypeChecker {
                 Shape input = earlier.get(merge.input());
                 yield new Shape(Shape.pick(input.types(), merge.keys()), input.partial());
             }
+            case Operator.Panes panes -> earlier.get(panes.input());
             case Operator.Slide slide -> earlier.get(slide.input());
             case Operator.Finish finish -> {
                 Shape input = earlier.get(finish.input());

@@ -67,8 +67,7 @@ public final class Candidate {
                 && programs.stream().allMatch(program -> program.sliceBy() == null)
                 && programs.stream()
                         .flatMap(program -> program.operators().stream())
-                        .noneMatch(operator ->
-                                operator instanceof Operator.Latest || operator instanceof Operator.Sequence);
+                        .noneMatch(operator -> operator.keepsTable() || operator instanceof Operator.Sequence);
     }
 
     private String describeKeys(Operator.Aggregate aggregate, int stage) {

@@ -8,7 +8,6 @@ import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.Slicer;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.KeyRange;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Op;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.SliceKey;
@@ -21,7 +20,7 @@ public final class LatestCompactor implements Compactor {
     private final SliceKey key;
     private final LatestNode rows;
 
-    public LatestCompactor(Shape shape, LatestTable table, boolean hasPrimaryKey) {
+    public LatestCompactor(Shape shape, Operator.Latest table, boolean hasPrimaryKey) {
         this.shape = shape;
         key = SliceKey.values(table.keys());
         var live = new Expr.Ref(TableDefinition.LIVE - TableDefinition.NUMBER, Type.BOOLEAN);
@@ -30,7 +29,7 @@ public final class LatestCompactor implements Compactor {
     }
 
     @Override
-    public void forgetDeletions(long window) {
+    public void forgetBefore(long window) {
         rows.forget(rows.settledBy(window));
     }
 

@@ -6,6 +6,7 @@ import dev.braid.operators.codec.FrameWriter;
 import dev.braid.operators.expr.Evaluator;
 import dev.braid.operators.expr.Scope;
 import dev.braid.operators.join.Lookup;
+import dev.braid.operators.node.Seeded;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.StateReader;
 import dev.braid.operators.node.StateWriter;
@@ -30,7 +31,7 @@ import java.util.function.Consumer;
  * Keeps each key's newest row, and gives those that don't delete their keys. The others stay for as long as a late row may be older than
  * they are. So the state doesn't depend on the order of the changes, or on the filter.
  */
-public final class LatestNode extends TableNode implements Lookup {
+public final class LatestNode extends TableNode implements Lookup, Seeded {
     private static final int SLOT_BITS = 12;
     private static final int SLACK_KEYS = 8192;
 
@@ -92,7 +93,7 @@ public final class LatestNode extends TableNode implements Lookup {
         store(chunk);
     }
 
-    /** Ignores what it is pushed before this window, since its seeds have that. */
+    @Override
     public void startAt(long first) {
         firstWindow = first;
     }
@@ -107,7 +108,7 @@ public final class LatestNode extends TableNode implements Lookup {
         sweepAtKeys = SLACK_KEYS;
     }
 
-    /** Takes rows of earlier windows. */
+    @Override
     public void seed(byte[] frame) {
         shape.newReader().read(frame, this::store);
     }
@@ -175,7 +176,7 @@ public final class LatestNode extends TableNode implements Lookup {
         load(in);
     }
 
-    /** Its rows as a frame, for {@link #seed}. */
+    @Override
     public byte[] rows() {
         var writer = new FrameWriter(Coding.QUICK);
         sendAll(writer);

@@ -5,11 +5,11 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Table;
 import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.plan.LatePaths;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.PlaceFilters;
 import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.StageTable;
+import dev.braid.operators.plan.TableBranch;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -28,11 +28,11 @@ public final class QueryCode {
 
     private final Function<QueryPlan, CompiledQuery> compiler;
     private final Set<String> functions;
-    private final Map<LatestTable, QueryCode> wholeTables = new HashMap<>();
+    private final Map<TableBranch, QueryCode> wholeTables = new HashMap<>();
     private volatile Query query;
     private @Nullable CompiledQuery compiled;
     private @Nullable LatePaths latePaths;
-    private @Nullable List<LatestTable> tables;
+    private @Nullable List<TableBranch> tables;
 
     public QueryCode(Query query, Function<QueryPlan, CompiledQuery> compiler) {
         this.query = query;
@@ -68,8 +68,8 @@ public final class QueryCode {
     }
 
     /** Call on the loop. */
-    public List<LatestTable> tables() {
-        if (tables == null) tables = LatestTable.of(query.plan());
+    public List<TableBranch> tables() {
+        if (tables == null) tables = TableBranch.of(query.plan());
         return tables;
     }
 
@@ -80,15 +80,15 @@ public final class QueryCode {
     }
 
     /** Those of its tables that the trios keep. Call on the loop. */
-    public List<LatestTable> sharedTables() {
+    public List<TableBranch> sharedTables() {
         return tables().stream().filter(latest -> tableOf(latest).hasShares()).toList();
     }
 
     /** What computes a table's changes at every site, though this version may read only some. Call on the loop. */
-    public QueryCode ofWholeTable(LatestTable latest) {
+    public QueryCode ofWholeTable(TableBranch latest) {
         return wholeTables.computeIfAbsent(latest, _ -> {
             QueryPlan plan = query.plan();
-            QueryPlan lifted = PlaceFilters.liftedFrom(plan, LatestTable.at(plan, latest.stage(), latest.operator()));
+            QueryPlan lifted = PlaceFilters.liftedFrom(plan, TableBranch.at(plan, latest.stage(), latest.operator()));
             boolean isWhole = !lifted.equals(plan)
                     && StageTable.all(lifted).stream()
                             .anyMatch(table -> table.id().equals(tableOf(latest).id()));
@@ -96,7 +96,7 @@ public final class QueryCode {
         });
     }
 
-    public Table tableOf(LatestTable latest) {
+    public Table tableOf(TableBranch latest) {
         return query.tableAt(latest.stage(), latest.operator()).table();
     }
 

@@ -6,8 +6,8 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.TableUse;
 import dev.braid.catalog.Zones;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Stage;
+import dev.braid.operators.plan.TableBranch;
 import dev.braid.replica.Failure;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.Horizons;
@@ -33,7 +33,7 @@ public final class Assignment {
     public final Stage stage;
     final QueryCode code;
     final StageBaselines baselines;
-    public final List<LatestTable> tables;
+    public final List<TableBranch> tables;
     public final Worker worker;
     public final Outlets outlets;
     public final MovingAverage inputBytes = new MovingAverage();

@@ -5,11 +5,15 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
+import dev.braid.operators.plan.Partitioning;
+import dev.braid.operators.plan.Program;
+import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.vector.Limits;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.protocol.ReplicaMessage;
 import dev.braid.replica.transfer.SnapshotFetches;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,9 +41,12 @@ final class BaselineSeeds {
         this.arrived = arrived;
         this.failed = failed;
         baselines.forEach((operator, baseline) -> {
-            for (Baseline.Checkpoint checkpoint : baseline.checkpointsFor(List.of(assignment.partition.zone())))
-                if (!isOwnStage(checkpoint) || checkpoint.partition().overlaps(assignment.partition))
+            var wholeZones = new HashSet<String>();
+            for (Baseline.Checkpoint checkpoint : baseline.checkpointsFor(List.of(assignment.partition.zone()))) {
+                if (isOwnStage(checkpoint) && !checkpoint.partition().overlaps(assignment.partition)) continue;
+                if (!isInEverySlice(checkpoint) || wholeZones.add(checkpoint.zone()))
                     sources.add(new Source(operator, checkpoint));
+            }
         });
         startSource();
     }
@@ -95,6 +102,20 @@ final class BaselineSeeds {
     void close() {
         if (fetch != null) fetch.close();
         fetch = null;
+    }
+
+    /** Panes would count once more for each such checkpoint. */
+    private boolean isInEverySlice(Baseline.Checkpoint checkpoint) {
+        Partition partition = checkpoint.partition();
+        if (partition.slices() == 1 || !(assignment.dataflow().query(partition.query()) instanceof Query writer))
+            return false;
+        QueryPlan plan = writer.plan();
+        return Partitioning.of(
+                                plan,
+                                partition.stage(),
+                                stage -> Program.decode(plan.stages().get(stage).program()))
+                        .get(checkpoint.operator())
+                instanceof Partitioning.Whole;
     }
 
     private boolean isOwnStage(Baseline.Checkpoint checkpoint) {

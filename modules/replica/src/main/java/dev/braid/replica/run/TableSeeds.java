@@ -1,7 +1,7 @@
 package dev.braid.replica.run;
 
-import dev.braid.operators.plan.LatestTable;
-import dev.braid.operators.plan.Stage;
+import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.TableBranch;
 import dev.braid.replica.flow.FrameEnvelope;
 import dev.braid.replica.flow.Producer;
 import dev.braid.replica.table.AsOf;
@@ -17,7 +17,7 @@ final class TableSeeds {
     /** As with a snapshot, what catch-up hasn't brought by then comes as live traffic. */
     private static final long HURRY_NANOS = 3_000_000_000L;
 
-    private record Share(LatestTable table, String trio, TableFetch fetch) {}
+    private record Share(TableBranch table, String trio, TableFetch fetch) {}
 
     private final Assignment assignment;
     private final long startNanos;
@@ -34,17 +34,17 @@ final class TableSeeds {
             listener.gone(0);
         });
         if (!origin.state().isEmpty()) return;
-        for (LatestTable table : assignment.tables)
-            for (String trio : assignment.zonesFeeding(edge(table))) {
+        QueryPlan plan = assignment.query().plan();
+        for (TableBranch table : assignment.tables)
+            for (String trio : assignment.zonesFeeding(table.edgeFromSites(plan))) {
                 var name = TableName.of(assignment.code.tableOf(table), table.branch(), trio);
-                String stream =
-                        Objects.requireNonNull(assignment.query().plan().stages().get(table.siteStage()).stream());
+                String stream = Objects.requireNonNull(plan.stages().get(table.siteStage()).stream());
                 // Even at its first window, a table has the older rows that its reader has waited for.
                 var asOf = new AsOf(
                         Math.max(window, name.firstWindow()),
-                        assignment.query().plan().latenessWindows(table.siteStage()));
-                if (asOf.arrivedBefore()
-                        <= Math.max(name.firstWindow(), assignment.dataflow().firstRows(trio, stream))) continue;
+                        plan.latenessWindows(table.siteStage()) - table.latenessOfShares(plan));
+                long firstRows = assignment.dataflow().firstRows(trio, stream) - table.latenessOfShares(plan);
+                if (asOf.arrivedBefore() <= Math.max(name.firstWindow(), firstRows)) continue;
                 var fetch = new TableFetch(
                         assignment.context.streams(),
                         name,
@@ -101,16 +101,12 @@ final class TableSeeds {
         shares.clear();
     }
 
-    private static Computation.Seed seed(LatestTable table, byte[] part) {
+    private static Computation.Seed seed(TableBranch table, byte[] part) {
         return new Computation.Seed(
                 table.operator(), true, () -> FrameEnvelope.decode(part).payload());
     }
 
-    private Stage.Edge edge(LatestTable table) {
-        return assignment.stage.inputs().get(table.edge());
-    }
-
-    private Producer producer(LatestTable table, String trio) {
+    private Producer producer(TableBranch table, String trio) {
         return assignment
                 .dataflow()
                 .producers(assignment.query(), table.siteStage(), trio, table.stage())

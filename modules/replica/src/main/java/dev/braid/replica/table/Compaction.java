@@ -88,6 +88,7 @@ final class Compaction {
                 || (next < asOf.arrivedBefore() && next >= log.sealedBefore())) return;
         busy = true;
         if (changes != null) merge(requests.remove(), changes);
+        else if (!source.takesLateRows() && next < window()) log.read(next, source.stream(), this::gather, this::fail);
         else if (next < window()) log.readWithArrivals(next, source.stream(), this::gather, this::fail);
         else if (next < asOf.arrivedBefore()) log.readArrivals(next, source.stream(), this::gatherAwaited, this::fail);
         else
@@ -139,7 +140,9 @@ final class Compaction {
         if (worker.isStopped()) return;
         work(
                 () -> {
-                    gathering().changes().add(gathering().runner().run(sealed.window(), sealed.batches()));
+                    gathering()
+                            .changes()
+                            .add(sealed.window(), gathering().runner().run(sealed.window(), sealed.batches()));
                     if (source.takesLateRows())
                         gathering()
                                 .runner()
@@ -179,7 +182,7 @@ final class Compaction {
         Compactor compactor = source.newCompactor();
         for (byte[] part : older) compactor.add(FrameEnvelope.decode(part).payload());
         compactor.add(newer);
-        compactor.forgetDeletions(window());
+        compactor.forgetBefore(window());
         room.resize(encodedBytes + compactor.heapBytes());
         byte[] part = new FrameEnvelope(Coverage.COMPLETE, compactor.frames(1).getFirst()).encode();
         room.resize(changesBytes);

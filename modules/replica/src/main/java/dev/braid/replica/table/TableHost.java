@@ -13,9 +13,9 @@ import dev.braid.cluster.Trio;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SealedLog;
 import dev.braid.operators.CompiledQuery;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
+import dev.braid.operators.plan.TableBranch;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.overlay.StreamKey;
 import dev.braid.platform.Platform;
@@ -86,8 +86,8 @@ public final class TableHost {
                 keep(keyed, site, log, compiler, wanted).follow(mates, catalog.keepWindows());
 
             for (Query query : catalog.queries())
-                for (LatestTable table :
-                        catalog.keepsTables(query) ? code.apply(query).sharedTables() : List.<LatestTable>of()) {
+                for (TableBranch table :
+                        catalog.keepsTables(query) ? code.apply(query).sharedTables() : List.<TableBranch>of()) {
                     QueryCode whole = code.apply(query).ofWholeTable(table);
                     Stage stage = whole.query().plan().stages().get(table.siteStage());
                     // A site that doesn't ingest the stream keeps an empty share, which it needs if it ever does.
@@ -96,7 +96,8 @@ public final class TableHost {
                     if (trio.keepsTables() != (stage.keyedTable() != null)) continue;
                     Table read = code.apply(query).tableOf(table);
                     var name = TableName.of(read, table.branch(), trio.name());
-                    long first = Math.max(name.firstWindow(), flow.firstSeal(trio.name()));
+                    long lateness = table.latenessOfShares(query.plan());
+                    long first = Math.max(name.firstWindow(), flow.firstSeal(trio.name()) - lateness);
                     var source = new TableSource(table, whole, query.logStreamOf(table.siteStage()), site, first);
                     tableFor(name, source, log).follow(mates, catalog.keepWindows());
                     wanted.computeIfAbsent(name, _ -> new ArrayList<>()).add(new Reader(query, read));
@@ -107,6 +108,7 @@ public final class TableHost {
         wanted.forEach(this::noteMisled);
         wanted.forEach((name, readers) -> Objects.requireNonNull(tables.get(name))
                 .readBehind(readers.stream()
+                        .filter(reader -> !reader.table().isOfPanes())
                         .map(reader -> reader.query().plan().latenessWindows())
                         .filter(lateness -> lateness > 0)
                         .distinct()
@@ -122,7 +124,7 @@ public final class TableHost {
             Map<TableName, List<Reader>> wanted) {
         var name = TableName.of(keyed.table(), 0, Topology.TABLES);
         wanted.put(name, new ArrayList<>());
-        if (tables.get(name) instanceof TrioTable kept && kept.log.equals(log)) return kept;
+        if (tables.get(name) instanceof TrioTable kept && kept.trioLog.equals(log)) return kept;
 
         QueryPlan plan = keyed.definition().plan();
         long first = name.firstWindow();
@@ -130,7 +132,7 @@ public final class TableHost {
         return tableFor(
                 name,
                 new TableSource(
-                        LatestTable.of(plan).getFirst(), new QueryCode(owner, compiler), keyed.stream(), site, first),
+                        TableBranch.of(plan).getFirst(), new QueryCode(owner, compiler), keyed.stream(), site, first),
                 log);
     }
 
@@ -153,7 +155,7 @@ public final class TableHost {
         if (misled.contains(query.id()))
             return StopReasons.stateLost(
                     "an earlier release stored its table and another under one name, so their rows may be mixed");
-        for (LatestTable table : code.sharedTables())
+        for (TableBranch table : code.sharedTables())
             for (String trio : code.tableOf(table).isKeyed() ? List.of(Topology.TABLES) : query.trios())
                 if (tables.get(TableName.of(code.tableOf(table), table.branch(), trio)) instanceof TrioTable kept
                         && kept.failure() != null) return kept.failure();
@@ -174,7 +176,7 @@ public final class TableHost {
 
     private TrioTable tableFor(TableName name, TableSource source, SealedLog log) {
         TrioTable table = tables.get(name);
-        if (table != null && table.log.equals(log)) return table;
+        if (table != null && table.trioLog.equals(log)) return table;
         if (table != null) table.close();
         table = new TrioTable(platform, streams, meter, memory, name, source, log, _ -> lost.run());
         tables.put(name, table);
@@ -183,12 +185,12 @@ public final class TableHost {
 
     private void attach(SealedLog log) {
         log.watch(() -> {
-            for (TrioTable table : List.copyOf(tables.values())) if (table.log.equals(log)) table.proceed();
+            for (TrioTable table : List.copyOf(tables.values())) if (table.trioLog.equals(log)) table.proceed();
         });
         log.retain(wish -> {
             long from = wish;
             for (TrioTable table : tables.values())
-                if (table.log.equals(log)) from = Math.min(from, table.logNeededFrom(wish));
+                if (table.trioLog.equals(log)) from = Math.min(from, table.logNeededFrom(wish));
             return from;
         });
     }

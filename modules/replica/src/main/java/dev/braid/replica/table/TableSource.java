@@ -4,7 +4,7 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.operators.Compactor;
 import dev.braid.operators.SiteRunner;
-import dev.braid.operators.plan.LatestTable;
+import dev.braid.operators.plan.TableBranch;
 import dev.braid.replica.flow.QueryCode;
 
 /**
@@ -12,10 +12,14 @@ import dev.braid.replica.flow.QueryCode;
  *
  * @param firstWindow the first that both the table and the trio have
  */
-record TableSource(LatestTable table, QueryCode code, String stream, Site site, long firstWindow) {
-    /** A change to a table with a primary key that turns out late is made again. */
+record TableSource(TableBranch table, QueryCode code, String stream, Site site, long firstWindow) {
+    /** A change to a table with a primary key that turns out late is made again, and a pane has what its log counts. */
     boolean takesLateRows() {
-        return !site.name().equals(Topology.TABLES);
+        return !table.isOfPanes() && !site.name().equals(Topology.TABLES);
+    }
+
+    long latenessWindows() {
+        return table.latenessOfShares(code.query().plan());
     }
 
     SiteRunner newRunner() {

@@ -42,7 +42,8 @@ final class TrioTable {
 
     private static final long NONE = -1;
 
-    final SealedLog log;
+    final SealedLog trioLog;
+    private final SealedLog log;
 
     private final Loop loop;
     private final FrameStreams streams;
@@ -78,7 +79,8 @@ final class TrioTable {
         this.memory = memory;
         this.name = name;
         this.source = source;
-        this.log = log;
+        trioLog = log;
+        this.log = log.delayedBy(source.latenessWindows());
         this.lost = lost;
         checkpoints = new TableCheckpoints(platform, name);
     }

@@ -85,7 +85,7 @@ public final class ResultCheck {
         return query.name().equals(name) && window >= query.firstWindow() && window < query.endWindow();
     }
 
-    /** No version begins a table afresh while an earlier one of any query still reads it. */
+    /** No version begins a table afresh while an earlier one of any query still reads it. Panes are one query's own. */
     private void checkTablesGoOn(Query query) {
         for (Query earlier : catalog.queries()) {
             boolean precedes = earlier.name().equals(query.name()) && earlier.endWindow() == query.firstWindow();
@@ -97,7 +97,8 @@ public final class ResultCheck {
                 for (TableUse other : earlier.tables())
                     if (use.table().id().equals(other.table().id())
                             && use.table().firstWindow() > other.table().firstWindow()
-                            && (precedes || use.table().firstWindow() == query.firstWindow()))
+                            && (precedes
+                                    || (!use.table().isOfPanes() && use.table().firstWindow() == query.firstWindow())))
                         throw new Violation("table-emptied", query.name() + " at window " + query.firstWindow());
         }
     }

@@ -3,8 +3,10 @@ package dev.braid.sql.algebra;
 import dev.braid.frame.Type;
 import dev.braid.operators.plan.AggregateCall;
 import dev.braid.operators.plan.Expr;
+import dev.braid.operators.plan.Rollup;
 import dev.braid.sql.algebra.Rel.Calc;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +23,7 @@ final class AggregateRewrite {
     private record Grouping(Rel input, List<Expr> keys, Set<AggregateCall> bulkyCalls) {}
 
     /** An aggregate's rows, and the definitions of the columns that it reads. */
-    private record Source(Rel rows, List<Expr> columns, List<Expr> gates, int oldest, int newest) {}
+    private record Source(Rel rows, List<Expr> columns, List<Expr> gates, Rollup bounds) {}
 
     private final Optimizer optimizer;
     private final Map<Grouping, List<AggregateCall>> sharedCalls = new HashMap<>();
@@ -32,7 +34,10 @@ final class AggregateRewrite {
 
     Calc rewrite(Rel.Aggregate aggregate, List<Expr> filters, List<Expr> columns) {
         int keyCount = aggregate.keys().size();
-        List<Expr> below = Lists.filter(filters, filter -> keyCount > 0 && Exprs.readsOnly(filter, c -> c < keyCount));
+        // Panes are known by the plan of their input, so the query around them leaves that alone.
+        boolean ofPanes = isLongWindow(aggregate.input());
+        List<Expr> below =
+                Lists.filter(filters, filter -> !ofPanes && keyCount > 0 && Exprs.readsOnly(filter, c -> c < keyCount));
         List<Expr> above = Lists.filter(filters, filter -> !below.contains(filter));
         List<Integer> wanted = Lists.filter(Exprs.used(Lists.concat(above, columns)), column -> column >= keyCount);
         List<AggregateCall> ownCalls =
@@ -52,7 +57,7 @@ final class AggregateRewrite {
                 ? List.of(Exprs.NOTHING)
                 : Exprs.canonical(Lists.map(varying, onSource));
         List<AggregateCall> needed = Lists.map(inputCalls, call -> Exprs.map(call, onSource));
-        List<AggregateCall> calls = shared(source.rows(), keys, needed);
+        List<AggregateCall> calls = ofPanes ? ownCalls(keys, needed) : shared(source.rows(), keys, needed);
 
         Function<Expr.Ref, Expr> onResult = ref -> {
             if (ref.column() >= keyCount)
@@ -61,7 +66,7 @@ final class AggregateRewrite {
             return Exprs.isConstant(key) ? key : new Expr.Ref(keys.indexOf(onSource.apply(key)), ref.type());
         };
         return new Calc(
-                new Rel.Aggregate(source.rows(), keys, calls, source.oldest(), source.newest()),
+                new Rel.Aggregate(source.rows(), keys, calls, source.bounds()),
                 Lists.concat(source.gates(), Lists.map(above, filter -> Exprs.mapRefs(filter, onResult))),
                 Lists.map(columns, column -> Exprs.mapRefs(column, onResult)));
     }
@@ -74,9 +79,25 @@ final class AggregateRewrite {
             if (!keyed && !input.filters().isEmpty())
                 throw span.at().refuse("this window doesn't end every second: add GROUP BY window_start, window_end");
             Calc each = Calc.of(span.input());
-            return new Source(rowsOf(each), each.columns(), input.filters(), span.oldest(), span.newest());
+            return new Source(
+                    rowsOf(each),
+                    each.columns(),
+                    input.filters(),
+                    span.isLong() ? span.bounds() : Rollup.bySeconds(span.oldest(), span.newest()));
         }
-        return new Source(rowsOf(input), input.input().columnRefs(), List.of(), 0, 0);
+        return new Source(rowsOf(input), input.input().columnRefs(), List.of(), Rollup.bySeconds(0, 0));
+    }
+
+    private static boolean isLongWindow(Rel rel) {
+        return rel instanceof Calc calc ? isLongWindow(calc.input()) : rel instanceof Rel.Span span && span.isLong();
+    }
+
+    private static List<AggregateCall> ownCalls(List<Expr> keys, List<AggregateCall> needed) {
+        if (needed.isEmpty() && keys.isEmpty()) return List.of(AggregateCall.of(AggregateCall.Kind.COUNT, Type.BIGINT));
+        return needed.stream()
+                .distinct()
+                .sorted(Comparator.comparing(AggregateCall::toString))
+                .toList();
     }
 
     private static Rel rowsOf(Calc calc) {

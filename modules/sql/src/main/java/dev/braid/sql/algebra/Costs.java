@@ -4,6 +4,7 @@ import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Match;
 import dev.braid.operators.plan.Operator.JoinKind;
 import dev.braid.operators.plan.Operator.Ranking;
+import dev.braid.operators.plan.Rollup;
 import java.util.List;
 
 /**
@@ -13,6 +14,11 @@ import java.util.List;
 public final class Costs {
     /** A replica with no twin replays this much before it can answer. */
     public static final int MAX_WINDOW_SECONDS = 3600;
+
+    /** A window that reaches back further than that is rolled up into at most so many panes. */
+    public static final int MAX_PANES = 3600;
+
+    public static final int MAX_LONG_WINDOW_SECONDS = 31 * 24 * 3600;
 
     static final int MAX_SECONDS_OF_ROWS = 60;
     private static final int MAX_OPERATORS = 300;
@@ -34,14 +40,21 @@ public final class Costs {
         return left;
     }
 
-    /** Checks an optimized relation, and returns how many seconds back it reads. */
+    /** Checks an optimized relation, and returns how many seconds a replica of it replays. */
     public static int check(Rel rel) {
         int seconds = rel.inputs().stream().mapToInt(Costs::check).max().orElse(0);
         if (rel instanceof Rel.Join join) checkJoin(join);
-        if (rel instanceof Rel.Aggregate aggregate) seconds += aggregate.oldest();
+        if (rel instanceof Rel.Aggregate aggregate) {
+            if (aggregate.isLong()) checkPanes(aggregate.bounds());
+            else seconds += aggregate.oldest();
+        }
         if (rel instanceof Rel.Sequence sequence)
             seconds += sequence.succession().historyWindows();
         if (rel instanceof Rel.Span span) {
+            if (span.isLong())
+                throw span.at()
+                        .refuse(
+                                "a window of over an hour keeps only sums, so GROUP BY its rows straight away. Join or rank them before or after that, and compare them with THIS_SECOND() or the window's bounds in HAVING");
             seconds += span.oldest();
             if (span.oldest() > MAX_SECONDS_OF_ROWS && !hasFewRows(span.input()))
                 throw span.at()
@@ -52,6 +65,14 @@ public final class Costs {
             throw new TooLargeException(
                     "together, the windows here reach back over " + MAX_WINDOW_SECONDS + " seconds");
         return seconds;
+    }
+
+    private static void checkPanes(Rollup rollup) {
+        if (rollup.oldest() >= 2 * MAX_LONG_WINDOW_SECONDS)
+            throw new TooLargeException("with its delay, a window here reaches back over 62 days");
+        if (rollup.oldest() / rollup.paneWindows() > 2 * MAX_PANES)
+            throw new TooLargeException("with its delay, a window here has over " + 2 * MAX_PANES
+                    + " steps to keep; give it a longer slide");
     }
 
     private static void checkJoin(Rel.Join join) {

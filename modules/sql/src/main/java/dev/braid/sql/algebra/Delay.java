@@ -3,6 +3,7 @@ package dev.braid.sql.algebra;
 import dev.braid.frame.Type;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Op;
+import dev.braid.operators.plan.Rollup;
 import dev.braid.sql.script.Position;
 import dev.braid.wire.Windows;
 
@@ -22,8 +23,11 @@ public final class Delay {
 
     /** Delays the rows that an aggregate reads, where it can, rather than keep a copy of each second's result. */
     private Rel apply(Rel rel) {
+        if (rel instanceof Rel.Span span && span.bounds().rounds())
+            throw at.refuse(
+                    "this window's start is rounded, so it can't be paired by its bounds; give it a longer slide, or use LAGGED with a delay");
         if (rel instanceof Rel.Span span)
-            return new Rel.Span(span.input(), span.oldest() + windows, span.newest() + windows, span.at());
+            return new Rel.Span(span.input(), span.bounds().delayed(windows), span.at());
         if (rel instanceof Rel.Calc calc)
             return new Rel.Calc(
                     apply(calc.input()),
@@ -34,7 +38,7 @@ public final class Delay {
                     apply(aggregate.input()),
                     Lists.map(aggregate.keys(), this::earlier),
                     Lists.map(aggregate.calls(), call -> Exprs.map(call, this::earlier)));
-        return new Rel.Span(rel, windows, windows, at);
+        return new Rel.Span(rel, Rollup.bySeconds(windows, windows), at);
     }
 
     private Expr earlier(Expr expr) {

@@ -163,7 +163,7 @@ public final class Optimizer {
         List<Integer> kept = Exprs.used(Lists.concat(above, columns));
         Calc input = narrowed(span.input(), Lists.filter(filters, Exprs::isTimeless), kept);
         return new Calc(
-                new Rel.Span(input.orInput(), span.oldest(), span.newest(), span.at()),
+                new Rel.Span(input.orInput(), span.bounds(), span.at()),
                 Lists.map(above, filter -> Exprs.narrow(filter, kept)),
                 Lists.map(columns, column -> Exprs.narrow(column, kept)));
     }
@@ -199,7 +199,7 @@ public final class Optimizer {
         return switch (rel) {
             case Rel.Scan scan -> column >= scan.siteColumn();
             case Calc calc -> calc.columns().get(column) instanceof Expr.Ref ref && isPlace(calc.input(), ref.column());
-            case Rel.Aggregate(Rel input, List<Expr> keys, var _, var _, var _) ->
+            case Rel.Aggregate(Rel input, List<Expr> keys, var _, var _) ->
                 column < keys.size() && keys.get(column) instanceof Expr.Ref ref && isPlace(input, ref.column());
             case Rel.Join join ->
                 column < join.left().width()

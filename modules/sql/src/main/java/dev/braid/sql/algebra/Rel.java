@@ -8,6 +8,7 @@ import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Match;
 import dev.braid.operators.plan.Operator.JoinKind;
 import dev.braid.operators.plan.Operator.Ranking;
+import dev.braid.operators.plan.Rollup;
 import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.plan.Succession;
 import dev.braid.sql.script.Position;
@@ -90,8 +91,21 @@ public sealed interface Rel {
         }
     }
 
-    /** All of the input's rows from window W - {@code oldest} to W - {@code newest}. */
-    record Span(Rel input, int oldest, int newest, Position at) implements Rel {
+    /** All of the input's rows of some windows. */
+    record Span(Rel input, Rollup bounds, Position at) implements Rel {
+        public int oldest() {
+            return bounds.oldest();
+        }
+
+        public int newest() {
+            return bounds.newest();
+        }
+
+        /** Whether it must be rolled up into panes. A shorter one is kept second by second, and is never rounded. */
+        public boolean isLong() {
+            return oldest() > Costs.MAX_WINDOW_SECONDS;
+        }
+
         @Override
         public List<Type> types() {
             return input.types();
@@ -103,10 +117,23 @@ public sealed interface Rel {
         }
     }
 
-    /** The keys and then the calls, over the input's rows from window W - {@code oldest} to W - {@code newest}. */
-    record Aggregate(Rel input, List<Expr> keys, List<AggregateCall> calls, int oldest, int newest) implements Rel {
+    /** The keys and then the calls, over the input's rows of some windows. */
+    record Aggregate(Rel input, List<Expr> keys, List<AggregateCall> calls, Rollup bounds) implements Rel {
         public Aggregate(Rel input, List<Expr> keys, List<AggregateCall> calls) {
-            this(input, keys, calls, 0, 0);
+            this(input, keys, calls, Rollup.bySeconds(0, 0));
+        }
+
+        public int oldest() {
+            return bounds.oldest();
+        }
+
+        public int newest() {
+            return bounds.newest();
+        }
+
+        /** As {@link Span#isLong}. */
+        public boolean isLong() {
+            return oldest() > Costs.MAX_WINDOW_SECONDS;
         }
 
         @Override

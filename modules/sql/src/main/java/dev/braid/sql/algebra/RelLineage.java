@@ -63,7 +63,7 @@ public final class RelLineage {
             case Rel.Values _, Rel.Latest _ -> false;
             case Rel.Span span -> grouped && ordersWindows(span.input(), expr, true);
             case Rel.Calc calc -> ordersWindows(calc.input(), calc.columns().get(column), grouped);
-            case Rel.Aggregate(Rel input, List<Expr> keys, List<AggregateCall> calls, var _, var _) ->
+            case Rel.Aggregate(Rel input, List<Expr> keys, List<AggregateCall> calls, var _) ->
                 column < keys.size()
                         ? ordersWindows(input, keys.get(column), true)
                         : expr.type().equals(Type.TIMESTAMP)
@@ -96,7 +96,7 @@ public final class RelLineage {
             case Rel.Scan _ -> column == 0;
             case Rel.Values _, Rel.Span _, Rel.Latest _ -> false;
             case Rel.Calc calc -> isRowTime(calc.input(), calc.columns().get(column));
-            case Rel.Aggregate(Rel input, List<Expr> keys, List<AggregateCall> calls, var _, var _) -> {
+            case Rel.Aggregate(Rel input, List<Expr> keys, List<AggregateCall> calls, var _) -> {
                 if (column < keys.size()) yield isRowTime(input, keys.get(column));
                 // The other aggregates that give a timestamp pick one of their first argument's values.
                 AggregateCall call = calls.get(column - keys.size());

@@ -220,9 +220,11 @@ public final class TimeBounds {
 
     /** Only what {@link Costs} would accept. */
     private static String adviceFor(long seconds) {
+        if (seconds > Costs.MAX_LONG_WINDOW_SECONDS)
+            return "No window reaches back over 31 days, so keep the results of a shorter TUMBLE and combine them";
         if (seconds > Costs.MAX_WINDOW_SECONDS)
-            return "No window reaches back over %d s, so store the results of a shorter TUMBLE and combine them"
-                    .formatted(Costs.MAX_WINDOW_SECONDS);
+            return "In place of the condition, read the rows FROM HOP(TABLE t, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '%d' SECOND), and group them straight away"
+                    .formatted(seconds);
         String windows = ("FROM HOP(TABLE t, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '%d' SECOND), "
                         + "or FROM LAGGED(TABLE t, DESCRIPTOR(ts), INTERVAL '%d' SECOND) to leave out this second")
                 .formatted(Math.min(seconds + 1, Costs.MAX_WINDOW_SECONDS), seconds);

@@ -3,6 +3,7 @@ package dev.braid.sql.bind;
 import dev.braid.frame.Type;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Op;
+import dev.braid.operators.plan.Rollup;
 import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.plan.Succession;
 import dev.braid.sql.algebra.Costs;
@@ -13,10 +14,14 @@ import dev.braid.sql.algebra.Rel.Calc;
 import dev.braid.sql.algebra.RelLineage;
 import dev.braid.sql.script.Position;
 import dev.braid.wire.Windows;
+import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -48,6 +53,10 @@ final class WindowBinder {
                     "(TABLE t, DESCRIPTOR(ts), [DESCRIPTOR(key, ...),] gap, greatest length)"),
             LATEST,
             new Parameters(List.of("DATA", "TIMECOL", "KEY"), 3, "(TABLE t, DESCRIPTOR(ts), DESCRIPTOR(key, ...))"));
+
+    /** In seconds, by how far back a window reaches at most. */
+    private static final NavigableMap<Integer, Integer> ROUNDED_PANES =
+            new TreeMap<>(Map.of(2 * 3600, 60, 24 * 3600, 15 * 60, Integer.MAX_VALUE, 3600));
 
     private final SqlCall call;
     private final String usage;
@@ -106,19 +115,52 @@ final class WindowBinder {
 
     /** The {@code size} seconds that end {@code delay} before this one does, if such a window ends then. */
     private Relation window(int size, int delay, int slide) {
-        Rel rows =
-                size + delay == 1 ? input.rel() : new Rel.Span(input.rel(), size + delay - 1, delay, SqlNodes.at(call));
-        Expr start = secondsFromNow(1 - delay - size);
-        List<Expr> gates = List.of();
         long offset = arguments.containsKey("OFFSET") ? Literals.intervalMillis(argument("OFFSET")) : 0;
         if (offset % Windows.LENGTH_MILLIS != 0) throw SqlNodes.refuse(call, "the offset must be whole seconds");
-        if (slide > 1) {
-            Expr sinceOffset = Expr.call(Op.SUBTRACT, Type.BIGINT, start, Expr.of(offset));
-            Expr phase = Expr.call(Op.MOD, Type.BIGINT, sinceOffset, Expr.of(Windows.startMillis(slide)));
-            gates = List.of(Exprs.test(Op.EQUAL, phase, Expr.of(0)));
+        var bounds = new Rollup(
+                size + delay - 1,
+                delay,
+                paneWindows(size, delay, slide),
+                slide,
+                Math.floorMod(offset / Windows.LENGTH_MILLIS, slide));
+        Rel rows = size + delay == 1 ? input.rel() : new Rel.Span(input.rel(), bounds, SqlNodes.at(call));
+        Expr start = secondsFromNow(1 - delay - size);
+        Expr end = secondsFromNow(1 - delay);
+        List<Expr> gates =
+                slide == 1 ? List.of() : List.of(Exprs.test(Op.EQUAL, phase(start, offset, slide), Expr.of(0)));
+        if (bounds.rounds()) {
+            start = rounded(start, bounds);
+            if (!bounds.countsOpenPane()) end = rounded(end, bounds);
         }
-        List<Expr> columns = Lists.concat(rows.columnRefs(), List.of(start, secondsFromNow(1 - delay)));
+        List<Expr> columns = Lists.concat(rows.columnRefs(), List.of(start, end));
         return new Relation(new Calc(rows, gates, columns), Lists.concat(input.names(), BOUNDS));
+    }
+
+    /** The longest pane that no bound lies within, unless that would make too many. */
+    private int paneWindows(int size, int delay, int slide) {
+        int oldest = size + delay - 1;
+        int exact = BigInteger.valueOf(size).gcd(BigInteger.valueOf(slide)).intValue();
+        if (oldest / exact <= Costs.MAX_PANES) return exact;
+        int pane = Objects.requireNonNull(ROUNDED_PANES.ceilingEntry(oldest)).getValue();
+        if (delay > 1 && size % pane != 0)
+            throw SqlNodes.refuse(
+                    call,
+                    "a window that lies so far back moves in steps of " + pane
+                            + " s, so its size must be a multiple of that");
+        return pane;
+    }
+
+    private static Expr rounded(Expr time, Rollup bounds) {
+        return Expr.call(
+                Op.SUBTRACT,
+                Type.TIMESTAMP,
+                time,
+                phase(time, Windows.startMillis(bounds.offset()), bounds.paneWindows()));
+    }
+
+    private static Expr phase(Expr time, long offsetMillis, int periodWindows) {
+        Expr sinceOffset = Expr.call(Op.SUBTRACT, Type.BIGINT, time, Expr.of(offsetMillis));
+        return Expr.call(Op.MOD, Type.BIGINT, sinceOffset, Expr.of(Windows.startMillis(periodWindows)));
     }
 
     private static Expr secondsFromNow(int seconds) {
@@ -135,8 +177,8 @@ final class WindowBinder {
     /** Checks that a relation can be kept for so long. */
     static int seconds(long millis, Rel kept, Position at) {
         if (RelLineage.streams(kept).isEmpty()) throw at.refuse("a window needs the rows of a stream");
-        if (millis <= 0 || millis % Windows.LENGTH_MILLIS != 0 || Windows.of(millis) > Costs.MAX_WINDOW_SECONDS)
-            throw at.refuse("windows are measured in whole seconds, from 1 to " + Costs.MAX_WINDOW_SECONDS);
+        if (millis <= 0 || millis % Windows.LENGTH_MILLIS != 0 || Windows.of(millis) > Costs.MAX_LONG_WINDOW_SECONDS)
+            throw at.refuse("windows are measured in whole seconds, from 1 second to 31 days");
         return (int) Windows.of(millis);
     }
 

@@ -119,7 +119,8 @@ final class Distributor {
                 && hasSequence(step)
                 && Slicing.of(step.then(new Operator.Finish(0))).isEmpty())
             step = inOwnStage(step).then(merge);
-        if (aggregate.oldest() > 0) step = span(step, aggregate.oldest(), aggregate.newest());
+        if (aggregate.isLong()) step = step.then(new Operator.Panes(0, aggregate.bounds()));
+        else if (aggregate.oldest() > 0) step = span(step, aggregate.oldest(), aggregate.newest());
         return step.then(new Operator.Finish(0), aggregate.width());
     }
 
@@ -245,6 +246,7 @@ final class Distributor {
         if (step.scope() != Scope.GLOBAL || step.isEdge() || step.isConstant() || ofWinners.contains(step))
             return false;
         return step.operator() instanceof Operator.Slide
+                || step.operator() instanceof Operator.Panes
                 || step.operator() instanceof Operator.Sequence
                 || step.operator() instanceof Operator.Join
                 || step.operator() instanceof Operator.JoinAggregate

@@ -66,15 +66,22 @@ final class ProgramWriter {
     private int history(PlanStep step) {
         if (step.isEdge()) return 0;
         if (step.operator() instanceof Operator.Latest) return isKeptAtSites(step) ? 0 : Stage.UNBOUNDED;
+        if (step.operator() instanceof Operator.Panes) return isSumOfSites(step.input()) ? 0 : Stage.UNBOUNDED;
         long below = step.inputs().stream().mapToInt(this::history).max().orElse(0);
         int own = step.operator().historyWindows() - lagBelow(step);
         return (int) Math.min(Stage.UNBOUNDED, below + own);
     }
 
-    /** Whether a runner can be seeded with this table: see {@link dev.braid.operators.plan.LatestTable}. */
+    /** Whether a runner can be seeded with this table: see {@link dev.braid.operators.plan.TableBranch}. */
     private static boolean isKeptAtSites(PlanStep latest) {
         PlanStep changes = latest.input().input();
         return changes.comesFromSites() || changes.isUnionOfSites();
+    }
+
+    private static boolean isSumOfSites(PlanStep step) {
+        boolean onlyCombines =
+                step.isEdge() || step.operator() instanceof Operator.Merge || step.operator() instanceof Operator.Union;
+        return step.comesFromSites() || (onlyCombines && step.inputs().stream().allMatch(ProgramWriter::isSumOfSites));
     }
 
     private int write(PlanStep step) {

@@ -112,6 +112,8 @@ final class Slicing {
 
     private boolean divide(PlanStep step, SliceKey key) {
         if (step.isEdge()) return keysByEdge.computeIfAbsent(step, _ -> key).equals(key);
+        // A short prefix would be in every slice's panes, and count again when those are merged.
+        if (step.operator() instanceof Operator.Panes && key.by() == SliceBy.COVERAGE) return false;
         if (match(step) != null)
             return divide(step.input(), key) && divide(step.inputs().getLast(), keyOfRight(step, key));
         SliceKey below = key.at(Lists.map(key.columns(), column -> below(step, column)));
@@ -174,7 +176,7 @@ final class Slicing {
             case Operator.Latest latest -> latest.keys().contains(column) ? column : -1;
             case Operator.TopN top -> top.groups().contains(column) ? column : -1;
             case Operator.Sequence sequence -> sequence.groups().contains(column) ? column : -1;
-            case Operator.Filter _, Operator.Slide _, Operator.Union _ -> column;
+            case Operator.Filter _, Operator.Slide _, Operator.Panes _, Operator.Union _ -> column;
             default -> -1;
         };
     }
