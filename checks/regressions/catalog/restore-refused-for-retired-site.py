@@ -14,7 +14,7 @@ say("every disk is lost, and syd is not up yet, so it is left out of the file, a
 c.stop()
 c.wipe(*c.ports)
 c.file["sites"].remove(c.site("syd"))
-del c.ports["syd-1"]
+c.nodes.remove("syd-1")
 c.save()
 c.form()
 restore = c.command("catalog", "restore", "backup.json")

@@ -13,7 +13,7 @@ in_background(lambda: any(c.call(n, "/v1/streams/s/batches", {"source": "p", "ro
 
 def calling(node):
     """Only to choose the moment, which chance would otherwise do."""
-    path = node + "/function-calls"
+    path = node + "/data/function-calls"
     with contextlib.suppress(OSError):
         return os.path.getmtime(path) > killed and text_of(path).split("\n")[0]
 

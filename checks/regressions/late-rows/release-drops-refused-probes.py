@@ -3,8 +3,7 @@
 The control leaves the release out. It mounts three tmpfs volumes in a mount namespace of its own."""
 from rig import *
 
-if "--inside" not in sys.argv:
-    os.execvp("unshare", ["unshare", "--mount", *(["--map-root-user"] if os.geteuid() else []), sys.executable, "-B", *sys.argv, "--inside"])
+own_network()
 NODES = ["a-1", "a-2", "a-3"]
 
 
