@@ -9,6 +9,11 @@ public record Partition(long query, int stage, String zone, int slice, int slice
         return new Partition(otherQuery, stage, zone, slice, slices);
     }
 
+    /** The same share of another zone. */
+    public Partition in(String otherZone) {
+        return new Partition(query, stage, otherZone, slice, slices);
+    }
+
     public KeyRange range() {
         return new KeyRange(slice, slices);
     }

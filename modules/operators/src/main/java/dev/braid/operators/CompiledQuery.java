@@ -37,6 +37,9 @@ public interface CompiledQuery {
         return slice(stage, frame, KeyRange.ALL.split(slices));
     }
 
+    /** One frame that gives a consumer the same result as these of a site stage do, whole or of one range. */
+    byte[] combine(int stage, List<byte[]> frames);
+
     /** The rows in a frame of the final stage. */
     Rows resultRows(byte[] frame);
 

@@ -30,6 +30,7 @@ import dev.braid.replica.protocol.StatusPoller;
 import dev.braid.replica.resources.LoadShedder;
 import dev.braid.replica.resources.MemoryBudget;
 import dev.braid.replica.resources.WorkMeter;
+import dev.braid.replica.run.Combiners;
 import dev.braid.replica.run.InputBudget;
 import dev.braid.replica.run.StageContext;
 import dev.braid.replica.site.SiteStages;
@@ -86,6 +87,7 @@ public final class ReplicaHost implements Replicas {
     private final Map<LogView, SiteStages> trios = new LinkedHashMap<>();
     private final FencedStreams streams;
     private final TableHost tables;
+    private final Combiners combiners;
     private final SharedStreams shared =
             new SharedStreams(this::openReplica, (partition, next) -> retired.merge(partition, next, Math::max));
     private final KeptCheckpoints keptCheckpoints;
@@ -133,6 +135,7 @@ public final class ReplicaHost implements Replicas {
                 new InputBudget(),
                 memory,
                 new FrameCache.Budget(heapBytes));
+        combiners = new Combiners(context);
         keptCheckpoints = new KeptCheckpoints(
                 platform,
                 self,
@@ -322,6 +325,7 @@ public final class ReplicaHost implements Replicas {
         if (!kept.containsAll(directories)) WindowStore.deleteAllBut(platform.disk(), StageReplica.DIRECTORY, kept);
         directories = kept;
         followTrios(flow);
+        combiners.follow(flow, partition -> usable(partition) != null);
     }
 
     private StageReplica start(Dataflow flow, Query query, Partition partition) {
@@ -398,7 +402,18 @@ public final class ReplicaHost implements Replicas {
         if (name == null) return null;
         FrameStreams.Source source = openReplica(name, outlet);
         for (SiteStages stages : trios.values()) if (source == null) source = stages.open(name, outlet);
+        if (source == null) source = openCombiner(name, outlet);
         return source != null ? source : shared.open(name, outlet);
+    }
+
+    private FrameStreams.@Nullable Source openCombiner(StreamName name, FrameStreams.Outlet outlet) {
+        if (!(usable(name.partition()) instanceof Query query)) return null;
+        return combiners.open(
+                Objects.requireNonNull(dataflow),
+                name,
+                codeOf(query),
+                outlet,
+                reason -> giveUp(query.finalPartition(), Failure.broken(reason)));
     }
 
     private FrameStreams.@Nullable Source openReplica(StreamName name, FrameStreams.Outlet outlet) {
@@ -415,6 +430,9 @@ public final class ReplicaHost implements Replicas {
             context.fetches().receive(from, answer);
         else if (replica != null) replica.receive(from, message);
         else if (message instanceof ReplicaMessage.StandIn) standIn(message.partition());
+        else if (message instanceof ReplicaMessage.Ask ask
+                && combiners.status(ask.partition()) instanceof ReplicaMessage.Status status)
+            context.send(from, Messenger.Priority.CONTROL, status);
         else if (message instanceof ReplicaMessage.Ask ask
                 && failures.of(ask.partition()) instanceof Failure failure
                 && failure.isPause()

@@ -30,6 +30,10 @@ class RandomFaultsTest {
     private SplittableRandom random;
     private long healedMillis;
 
+    static LongStream fewerSeeds() {
+        return seeds().limit(Math.ceilDiv(seeds().count(), 4));
+    }
+
     static LongStream seeds() {
         long first = Long.getLong("braid.firstSeed", 0);
         return LongStream.range(first, first + Long.getLong("braid.seeds", 8));
@@ -38,7 +42,18 @@ class RandomFaultsTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void everyWindowIsRightAndComesOnceTheFaultsHeal(long seed) {
-        rig = new Rig(seed);
+        run(seed, new Rig(seed));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("fewerSeeds")
+    void soItIsWhereTriosAreReadInGroups(long seed) {
+        run(seed, new Rig(seed, 15));
+        assertThat(rig.knobs.values()).anyMatch(knobs -> knobs.combined > 0);
+    }
+
+    private void run(long seed, Rig given) {
+        rig = given;
         random = rig.world.forkRandom();
         int stateBytes = random.nextBoolean() ? 2000 : 300_000;
         rig.knobs.values().forEach(knobs -> knobs.stateBytes = stateBytes);

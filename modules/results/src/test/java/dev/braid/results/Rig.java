@@ -83,6 +83,11 @@ final class Rig {
     long relayBytesPerSecond = Long.MAX_VALUE;
 
     Rig(long seed) {
+        this(seed, 0);
+    }
+
+    /** The further sites are in region a, and have names from {@code aA} on. With 15, its stages read their trios in groups. */
+    Rig(long seed, int furtherSites) {
         world = new World(seed);
         random = world.forkRandom();
         var sites = new ArrayList<Site>();
@@ -90,6 +95,8 @@ final class Rig {
             sites.add(site(region + "1", region, List.of("pings"), true));
             sites.add(site(region + "2", region, List.of("pings", "routes"), false));
         }
+        for (int i = 0; i < furtherSites; i++)
+            sites.add(site("a" + (char) ('A' + i), "a", List.of("pings", "routes"), false));
         topology = new Topology(sites);
         for (Node node : topology.nodes()) {
             knobs.put(node.id().name(), new ToyQuery.Knobs());

@@ -56,6 +56,7 @@ final class ToyQuery implements CompiledQuery {
         final long[] heapBytesBySalt = new long[2];
         long siteRunners;
         long siteRuns;
+        long combined;
         long freshStarts;
         long restores;
     }
@@ -184,6 +185,16 @@ final class ToyQuery implements CompiledQuery {
                             .array();
                 })
                 .toList();
+    }
+
+    @Override
+    public byte[] combine(int stage, List<byte[]> frames) {
+        knobs.combined++;
+        long[] sums = new long[KEYS];
+        Arrays.setAll(
+                sums,
+                key -> frames.stream().mapToLong(frame -> decode(frame)[key]).sum());
+        return encode(sums, frames.stream().mapToInt(frame -> frame.length).sum());
     }
 
     @Override

@@ -64,6 +64,7 @@ public final class ReferenceRun {
     private long wholeFrom;
     private List<List<Output>> latest = List.of();
     private long window;
+    private boolean combinesSites;
 
     /** The regions are all that inputs will name. Input before {@code firstWindow} counts as empty. */
     public ReferenceRun(QueryPlan plan, Collection<String> regions, long firstWindow) {
@@ -178,6 +179,11 @@ public final class ReferenceRun {
         }
     }
 
+    /** Has stages read the sites' frames as one from now on, or no longer, which changes no result. */
+    void combineSites(boolean combines) {
+        combinesSites = combines;
+    }
+
     private StageRunner runner(int stage, String region, int slice) {
         return runners.computeIfAbsent(List.of(stage, region, slice), _ -> query.stageRunner(stage, window));
     }
@@ -250,14 +256,20 @@ public final class ReferenceRun {
         for (int input = 0; input < stage.inputs().size(); input++) {
             Stage.Edge edge = stage.inputs().get(input);
             if (edge.lagWindows() >= outputs.size()) continue;
+            var frames = new ArrayList<byte[]>();
             for (Output output : outputs.get(edge.lagWindows()).get(edge.from())) {
                 if (edge.sameRegion() && !output.region().equals(region)) continue;
                 UnaryOperator<byte[]> share = rows -> edge.sliced() && count > 1
                         ? query.slice(edge.from(), rows, count).get(slice)
                         : rows;
-                runner.accept(input, share.apply(output.frame()));
+                frames.add(share.apply(output.frame()));
                 for (byte[] late : output.late()) runner.acceptLate(input, share.apply(late));
             }
+            boolean combined = combinesSites
+                    && frames.size() > 1
+                    && plan.stages().get(edge.from()).scope() == Stage.Scope.SITE;
+            for (byte[] frame : combined ? List.of(query.combine(edge.from(), frames)) : frames)
+                runner.accept(input, frame);
         }
     }
 }

@@ -53,6 +53,7 @@ final class Agreement {
             if (!same(rows, expected))
                 throw new AssertionError("in window %d\n%s\n%s\ngave     %s\nexpected %s\nby %s"
                         .formatted(window, script, PlanText.describe(plan), rows, expected, oracle));
+            sliced.combineSites(window % 3 != 0);
             if (window % 2 == 1) sliced.reslice(1 + (int) (window * 3 % 5));
             assertThat(TestData.values(sliced.next(data.inputs(window))))
                     .as(() -> "sliced: " + script + "\n" + PlanText.describe(plan))

@@ -204,6 +204,7 @@ class SharedPlanTest {
                 together.reslice(count);
                 for (ReferenceRun own : alone) own.reslice(count);
             }
+            together.combineSites(window % 2 == 1);
             together.next(data.inputs(window));
             for (int i = 0; i < family.size(); i++) {
                 if (alone.get(i).window() != window) continue;

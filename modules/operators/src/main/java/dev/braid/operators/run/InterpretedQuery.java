@@ -20,6 +20,7 @@ import dev.braid.operators.codec.FrameWriter;
 import dev.braid.operators.codec.LateFrame;
 import dev.braid.operators.history.PaneSet;
 import dev.braid.operators.history.PanesCompactor;
+import dev.braid.operators.node.CanonicalFrames;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.Slicer;
 import dev.braid.operators.node.WindowContext;
@@ -167,6 +168,11 @@ public final class InterpretedQuery implements CompiledQuery {
             shares.add(Slicer.slice(producer.section(i), producer.program().sliceKey(i), sections.get(i), ranges, its));
         }
         return producer.joined(shares);
+    }
+
+    @Override
+    public byte[] combine(int stage, List<byte[]> frames) {
+        return Limits.lifted(() -> CanonicalFrames.combined(prepare(stage).output(), frames));
     }
 
     @Override

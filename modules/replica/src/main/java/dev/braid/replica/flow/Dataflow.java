@@ -200,12 +200,12 @@ public final class Dataflow {
      * Every consumer picks the same two members, so the third computes nothing, and stages take turns at who that is.
      * Members borrowed from other sites come last.
      */
-    private Producer trioProducer(Partition partition) {
+    public Producer trioProducer(Partition partition) {
         Trio trio = catalog.topology().trio(partition.zone());
         var members = new ArrayList<>(trio.members());
         Collections.rotate(members, (int) (partition.query() + partition.stage()));
         members.sort(Comparator.comparing(member -> !siteOf(member).name().equals(trio.site())));
-        return new Producer(partition, members, members, List.of(), List.of(trio.site()), true);
+        return new Producer(partition.with(KeyRange.ALL), members, members, List.of(), List.of(trio.site()), true);
     }
 
     private static boolean isSiteStage(Query query, int stage) {

@@ -44,6 +44,17 @@ public record FrameEnvelope(Coverage coverage, byte[] payload, List<byte[]> late
         return new FrameEnvelope(new Coverage(missing), in.raw(in.remaining()), late);
     }
 
+    /** One frame that stands for several trios' frames of a window. */
+    public static byte[] combine(List<byte[]> frames, Function<List<byte[]>, byte[]> combiner) {
+        List<FrameEnvelope> parts = frames.stream().map(FrameEnvelope::decode).toList();
+        return new FrameEnvelope(
+                        parts.stream().map(FrameEnvelope::coverage).reduce(Coverage.COMPLETE, Coverage::merge),
+                        combiner.apply(
+                                parts.stream().map(FrameEnvelope::payload).toList()),
+                        parts.stream().flatMap(part -> part.late.stream()).toList())
+                .encode();
+    }
+
     /** One for each slice of its consumer. */
     public List<FrameEnvelope> divide(Function<byte[], List<byte[]>> slicer) {
         return ofParts(

@@ -63,6 +63,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     private final long rightFrom;
     private final TableSeeds seeds;
     private final List<ZoneInput> inputs;
+    private final List<GroupInput> groups;
     private final List<Freeze> freezes = new ArrayList<>();
     private Loop.@Nullable Timer timer;
     private @Nullable Prefetch prefetch;
@@ -130,6 +131,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         finishedNanos = loop.nanos();
         this.prefetch = prefetch;
         inputs = prefetch == null ? assignment.openInputs(next, this) : prefetch.handOver(next, this);
+        groups = GroupInput.among(inputs, assignment);
         seeds = new TableSeeds(assignment, origin, this);
         pace(pace);
         connect();
@@ -220,8 +222,9 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         if (!busy && awaitsUpkeep()) perform(next < limit() ? Goal.FEED : Goal.UPKEEP);
     }
 
-    /** Has other nodes stand in for producers whose replicas are all silent. */
-    public void seekStandIns() {
+    /** Goes round combiners that are late, and has other nodes stand in for producers whose replicas are all silent. */
+    public void reviewProducers() {
+        groups.forEach(GroupInput::review);
         for (ZoneInput input : inputs) {
             boolean late = input.window() == next && assignment.liveEdge() > next - input.edge.lagWindows();
             input.reviewStandIns(assignment.context.poller(), late && next < limit());

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a run reads from one zone over one edge. Windows are counted as the consumer's, so with the edge's lag added. A
@@ -41,6 +42,8 @@ final class ZoneInput {
     private final BooleanSupplier isProtected;
     private final List<Slice> slices = new ArrayList<>();
     private Listener listener;
+    private @Nullable GroupInput group;
+    private long lastFrameBytes;
     private long window;
     private long allowedBefore;
     private long heldBytes;
@@ -76,6 +79,10 @@ final class ZoneInput {
         }
         close();
         for (Producer producer : producers) slices.add(new Slice(producer));
+    }
+
+    private KeyRange range() {
+        return edge.sliced() ? consumer.range() : KeyRange.ALL;
     }
 
     private static List<KeyRange> rangesOf(Stream<Producer> producers) {
@@ -126,6 +133,7 @@ final class ZoneInput {
         window++;
         var frames = new ArrayList<byte[]>(slices.size());
         for (Slice slice : slices) frames.add(slice.removeFirst());
+        frames.remove(GroupInput.NO_FRAME);
         return frames;
     }
 
@@ -168,13 +176,43 @@ final class ZoneInput {
         slices.forEach(Slice::tellPace);
     }
 
+    void belongTo(GroupInput its) {
+        group = its;
+    }
+
+    long lastFrameBytes() {
+        return lastFrameBytes;
+    }
+
+    /** Whether its producers may send more than they have. */
+    boolean isAsking() {
+        return fetchedBefore() < allowedBefore;
+    }
+
+    void subscribeAgain() {
+        slices.forEach(Slice::subscribeAgain);
+    }
+
+    /** Takes a trio's next frame, of which the listener hears only from {@link #announce}. */
+    void add(byte[] frame) {
+        slices.getFirst().add(frame);
+    }
+
+    void announce() {
+        listener.arrived(this);
+    }
+
+    private @Nullable GroupInput combinedIn() {
+        return group != null && group.isCombined() ? group : null;
+    }
+
     void listen(Listener successor) {
         listener = successor;
     }
 
     void addHoldUps(StatusPoller poller, Set<String> sites) {
         for (Slice slice : slices)
-            if (slice.frames.isEmpty()) sites.addAll(poller.holdUps(slice.producer, window - edge.lagWindows()));
+            if (slice.frames.isEmpty()) sites.addAll(poller.holdUps(slice.source(), window - edge.lagWindows()));
     }
 
     void reviewStandIns(StatusPoller poller, boolean late) {
@@ -198,6 +236,17 @@ final class ZoneInput {
             subscribe();
         }
 
+        void add(byte[] frame) {
+            frames.add(frame);
+            heldBytes += frame.length;
+            lastFrameBytes = frame.length;
+        }
+
+        /** Its producer, or what a group has put in the place of that. */
+        Producer source() {
+            return combinedIn() instanceof GroupInput its ? its.sourceOf(ZoneInput.this, producer, range()) : producer;
+        }
+
         byte[] removeFirst() {
             heldBytes -= frames.getFirst().length;
             return frames.removeFirst();
@@ -211,11 +260,11 @@ final class ZoneInput {
 
         private void subscribe() {
             // A shared job gives each member's streams under the member's own name.
-            Partition own = producer.partition().of(consumer.query());
-            StreamName name =
-                    edge.sliced() ? new StreamName(own, consumer.slice(), consumer.slices()) : StreamName.whole(own);
+            Producer source = source();
+            Partition own = producer.partition().in(source.partition().zone()).of(consumer.query());
+            var name = new StreamName(own, range().slice(), range().slices());
             subscription =
-                    streams.subscribe(name.key(), window + frames.size() - edge.lagWindows(), producer.senders(), this);
+                    streams.subscribe(name.key(), window + frames.size() - edge.lagWindows(), source.senders(), this);
             tellPace();
             if (allowedBefore > 0) subscription.allowBefore(allowedBefore - edge.lagWindows());
         }
@@ -246,7 +295,7 @@ final class ZoneInput {
         /** Only one stand-in goes first. With two racing, a restarted replica would get no want to tell it where to start. */
         private void tellSenders() {
             var senders = new ArrayList<>(standIns);
-            senders.addAll(Math.min(1, senders.size()), producer.senders());
+            senders.addAll(Math.min(1, senders.size()), source().senders());
             subscription.senders(senders);
         }
 
@@ -255,9 +304,13 @@ final class ZoneInput {
             long expected = window + frames.size() - edge.lagWindows();
             if (frameWindow != expected)
                 throw new IllegalStateException(producer + " gave window " + frameWindow + ", not " + expected);
-            frames.add(frame);
-            heldBytes += frame.length;
-            listener.arrived(ZoneInput.this);
+            if (combinedIn() instanceof GroupInput its) {
+                its.combinerGave(frame);
+                return;
+            }
+            add(frame);
+            if (group != null) group.trioGave();
+            announce();
         }
 
         @Override
@@ -267,7 +320,8 @@ final class ZoneInput {
 
         @Override
         public void gone(long frameWindow) {
-            listener.gone(frameWindow + edge.lagWindows());
+            if (combinedIn() instanceof GroupInput its) its.readEachTrio();
+            else listener.gone(frameWindow + edge.lagWindows());
         }
     }
 }

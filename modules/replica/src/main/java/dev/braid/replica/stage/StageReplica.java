@@ -246,7 +246,7 @@ public final class StageReplica {
         if (live != null) {
             if (onTime) live.pace(Pace.LIVE);
             live.upkeep();
-            if (!woken) live.seekStandIns();
+            if (!woken) live.reviewProducers();
             trimSpool(live.next());
             calm &= live.next() >= assignment.limit()
                     || loop.wallMillis() < assignment.query().plan().dueMillis(live.next()) + EXPECTED_MILLIS;
