@@ -121,6 +121,13 @@ final class Loads {
         return share == 0 || used < EMPTY_SHARE_OF_HEAP || used + share <= ROOMY_SHARE_OF_HEAP;
     }
 
+    /** Whether a node would still be clearly less busy than each of some others is now. */
+    boolean wouldRelieve(NodeId node, Partition partition, List<NodeId> others) {
+        double after = busy.getOrDefault(node, 0.0) + busyOf(partition) + PlacementInput.LOAD_NOISE;
+        return hasHeap(node, partition)
+                && others.stream().allMatch(other -> after < facts.loads().getOrDefault(other, 0.0));
+    }
+
     boolean isNoBusier(NodeId node, NodeId than) {
         return facts.loads().getOrDefault(node, 0.0)
                 <= facts.loads().getOrDefault(than, 0.0) + PlacementInput.LOAD_NOISE;

@@ -29,12 +29,11 @@ public final class MovePlanner {
 
     /** Which nodes new slices may go to. */
     public enum Hosts {
+        /** Or that would still be clearly less busy than those of the old slices. */
         WITH_ROOM,
         /** However busy, and if possible with heap to spare and one slice each. */
         WITH_HEAP,
-        ANY,
-        /** Any, but one slice each if there are enough, since sharing a heap would gain nothing. */
-        DISTINCT
+        ANY
     }
 
     private final PlacementInput facts;
@@ -239,10 +238,12 @@ public final class MovePlanner {
             Slot slot = layout.slotsOf(query, partition).getFirst();
             var chooser = new NodeChooser(layout, slot, List.of());
             List<NodeId> chosen = (switch (hosts) {
-                        case WITH_ROOM -> chooser.chooseWithRoom(List.of());
+                        case WITH_ROOM ->
+                            chooser.chooseToRelieve(olds.stream()
+                                    .flatMap(old -> layout.nodesOf(old).stream())
+                                    .toList());
                         case WITH_HEAP -> chooser.chooseWithHeap();
                         case ANY -> chooser.choose(List.of());
-                        case DISTINCT -> chooser.chooseApartFromOtherSlices();
                     })
                     .nodes();
             if (chosen.size() < slot.copies()) {

@@ -38,6 +38,9 @@ final class NodeChooser {
     private static final double AWAY_FROM_CONSOLES = 30;
     private static final double TWINS_IN_ONE_REGION = 15;
 
+    /** Only a lone site holds both twins, and it does so on two machines if it has them. */
+    private static final double TWINS_ON_ONE_MACHINE = ON_A_WEAK_POINT;
+
     /**
      * A final replica that dies with one of its producers can't stand in for the final beside the other. So they share a
      * node only if its site has no other.
@@ -142,10 +145,12 @@ final class NodeChooser {
                         || (fits.test(node) && Collections.frequency(otherSlices, node) < MOST_SLICES_ON_A_NODE));
     }
 
-    /** The best nodes that have no other slice of the zone, or if there are too few, the best of all. */
-    Choice chooseApartFromOtherSlices() {
-        Choice choice = choose(List.of(), node -> !otherSlices.contains(node));
-        return choice.nodes().size() < slot.copies() ? choose(List.of()) : choice;
+    /** For a slice of what runs on these nodes. */
+    Choice chooseToRelieve(List<NodeId> old) {
+        Choice roomy = chooseWithRoom(List.of());
+        return roomy.nodes().size() == slot.copies()
+                ? roomy
+                : chooseAmong(List.of(), node -> layout.loads().wouldRelieve(node, slot.partition(), old));
     }
 
     Choice choose(List<NodeId> kept, Predicate<NodeId> allowed) {
@@ -205,7 +210,7 @@ final class NodeChooser {
             if (!usable.isEmpty()) usableBySite.add(usable);
         }
         usableBySite = atHome(usableBySite);
-        int perSite = wide ? MOST_TRIED_AT_A_SITE : usableBySite.size() > 1 ? 1 : 2;
+        int perSite = wide ? MOST_TRIED_AT_A_SITE : usableBySite.size() > 1 ? 1 : Integer.MAX_VALUE;
         var candidates = new ArrayList<Candidate>();
         for (List<NodeId> usable : usableBySite) {
             usable.sort(Comparator.<NodeId>comparingDouble(this::loadMillis).thenComparing(node -> node));
@@ -272,10 +277,14 @@ final class NodeChooser {
                 + MEAN_HEALTHY * sumHealthy / slot.consoles().length
                 + one.ownMillis()
                 + other.ownMillis()
-                + (slot.copies() == 1 ? 0 : closeness(one.site(), other.site()));
+                + (slot.copies() == 1 ? 0 : closeness(one, other));
     }
 
-    private double closeness(Site one, Site other) {
+    private double closeness(Candidate first, Candidate second) {
+        Site one = first.site();
+        Site other = second.site();
+        if (one.name().equals(other.name()) && layout.shareAMachine(first.node(), second.node()))
+            return TWINS_ON_ONE_MACHINE;
         if (other.name().equals(starvingPairs.get(one.name())) || one.name().equals(starvingPairs.get(other.name())))
             return STARVING_THE_FINALS;
         return slot.stage().scope() == Stage.Scope.GLOBAL && one.region().equals(other.region())

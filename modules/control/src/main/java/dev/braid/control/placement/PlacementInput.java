@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param weights the measured share of a node that each partition takes, where known
  * @param heapShares the measured share of a heap that each partition's state takes, where known
  * @param loads how busy each node is, from 0 to 1, where known
+ * @param machines a number that is equal for the nodes on one machine, where known
  */
 public record PlacementInput(
         ClusterState state,
@@ -20,7 +21,8 @@ public record PlacementInput(
         Map<NodeId, Condition> conditions,
         Map<Partition, Double> weights,
         Map<Partition, Double> heapShares,
-        Map<NodeId, Double> loads) {
+        Map<NodeId, Double> loads,
+        Map<NodeId, Long> machines) {
     /** The load above which a node sheds work. */
     public static final double OVERLOADED = 0.8;
 
@@ -49,11 +51,15 @@ public record PlacementInput(
 
     /** Before anything has been measured. */
     public static PlacementInput guess(ClusterState state) {
-        return new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), Map.of(), Map.of(), Map.of());
+        return new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
     }
 
     public PlacementInput of(ClusterState other) {
-        return new PlacementInput(other, delays, conditions, weights, heapShares, loads);
+        return new PlacementInput(other, delays, conditions, weights, heapShares, loads, machines);
+    }
+
+    boolean shareAMachine(NodeId one, NodeId other) {
+        return machines.containsKey(one) && machines.get(one).equals(machines.get(other));
     }
 
     Condition condition(NodeId node) {

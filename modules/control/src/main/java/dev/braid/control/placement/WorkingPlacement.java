@@ -408,6 +408,10 @@ public final class WorkingPlacement {
         return !one.name().equals(other.name()) || (hasOneSite() && !Dataflow.guards(topology(), query, one.name()));
     }
 
+    boolean shareAMachine(NodeId one, NodeId other) {
+        return facts.shareAMachine(one, other);
+    }
+
     boolean hasOneSite() {
         return sitesLeft <= 1;
     }

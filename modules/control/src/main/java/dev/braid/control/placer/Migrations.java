@@ -22,7 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,16 +72,17 @@ final class Migrations {
                 .keySet()
                 .removeIf(copy ->
                         state.moves().stream().noneMatch(move -> move.joiners().contains(copy)));
-        finishUrgentSplits(state, draft);
+
         for (Move move : state.moves()) {
             if (!draft.moves.contains(move)) continue;
-            if (isPointless(move, state)) {
+            boolean awaitsJoiners = !sizing.hasLostItsDonors(move, state);
+            if (awaitsJoiners && isPointless(move, state)) {
                 LOG.info("Giving up the move of {} to {}", state.describe(move.partition()), nodes(move.joiners()));
                 draft.cancel(move);
                 reconciler.ended(move, false);
                 continue;
             }
-            if (!areEnough(move, state, joiner -> mayServe(joiner, move, state, draft))) {
+            if (awaitsJoiners && !areEnough(move, state, joiner -> mayServe(joiner, move, state, draft))) {
                 if (isRace(move, state)) settleRace(move, state, draft);
                 continue;
             }
@@ -94,25 +94,6 @@ final class Migrations {
                     nodes(move.leavers()));
             draft.finish(move);
             reconciler.ended(move, true);
-        }
-    }
-
-    /** The twin of a replica that has given up for its size holds as much, so consumers may as well wait on the new slices. */
-    private void finishUrgentSplits(ClusterState state, Draft draft) {
-        Set<ReplicaId> outgrown = sizing.outgrown();
-        for (Move move : List.copyOf(draft.moves)) {
-            if (outgrown.stream()
-                            .noneMatch(copy -> move.splits(copy.partition())
-                                    && draft.replicas.stream()
-                                            .anyMatch(replica ->
-                                                    ReplicaId.of(replica).equals(copy)))
-                    || !mayRetireLeavers(move, state)) continue;
-            LOG.warn(
-                    "{} and its other slices now run on {}, since the stage has outgrown a limit",
-                    state.describe(move.partition()),
-                    nodes(move.joiners()));
-            draft.finish(move);
-            sizing.noteUrgentSplit(draft.version);
         }
     }
 

@@ -162,9 +162,13 @@ public final class NodeFitness {
             weights.merge(replica.partition(), Math.min(1, weight), Math::min);
         }
         var loads = new HashMap<NodeId, Double>();
-        for (Node node : state.topology().nodes()) loads.put(node.id(), view.load(node.id()));
+        var machines = new HashMap<NodeId, Long>();
+        for (Node node : state.topology().nodes()) {
+            loads.put(node.id(), view.load(node.id()));
+            machines.put(node.id(), view.machineOf(node.id()));
+        }
         return new PlacementInput(
-                state, view.links().snapshot(state.topology()), conditions(), weights, heapShares, loads);
+                state, view.links().snapshot(state.topology()), conditions(), weights, heapShares, loads, machines);
     }
 
     /** The failures worth remembering, worst first. */

@@ -162,24 +162,18 @@ final class Reconciler {
 
     private boolean mayBegin(ClusterState state, Sizing.Resize resize) {
         Partition keys = resize.keys();
-        if (resize.motive() == Sizing.Motive.OUTGROWN)
-            return state.moves().stream().noneMatch(move -> move.splits(keys));
         if (state.moves().stream().anyMatch(move -> move.reslices(keys))) return false;
         if (backoffs.get(StageZone.of(keys)) instanceof Backoff backoff && loop.nanos() - backoff.untilNanos() < 0)
             return false;
         return switch (resize.motive()) {
-            case OUTGROWN, OVERLOADED, ORDERED, FULL -> true;
+            case FULL, ORDERED -> true;
             case HOT -> !incidents.wasStrained();
             case COOL -> incidents.isCalm();
         };
     }
 
     private static Need needOf(Sizing.Resize resize) {
-        return switch (resize.motive()) {
-            case OUTGROWN, OVERLOADED -> Need.OUTAGE;
-            case ORDERED, FULL, HOT -> Need.CAPACITY;
-            case COOL -> Need.OPTIONAL;
-        };
+        return resize.motive() == Sizing.Motive.COOL ? Need.OPTIONAL : Need.CAPACITY;
     }
 
     private static Plan plan(
@@ -190,9 +184,8 @@ final class Reconciler {
         var resizes = new ArrayList<Needed>();
         for (Sizing.Resize resize : wanted) {
             MovePlanner.Hosts hosts = switch (resize.motive()) {
-                case OUTGROWN -> MovePlanner.Hosts.DISTINCT;
                 case FULL -> MovePlanner.Hosts.WITH_HEAP;
-                case OVERLOADED, ORDERED -> MovePlanner.Hosts.ANY;
+                case ORDERED -> MovePlanner.Hosts.ANY;
                 case HOT, COOL -> MovePlanner.Hosts.WITH_ROOM;
             };
             if (planner.reslice(resize.query(), resize.keys(), resize.parts(), resize.reason(), hosts)

@@ -5,6 +5,7 @@ import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.Node;
+import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
@@ -35,8 +36,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Says which slices to split or merge, one key range at a time, so that each could take twice its load with nothing moved. A slice's
  * <i>heat</i> is its work or size as a share of what leaves that room. One that is hot is split when its turn comes, and neighbours that
- * have long been cool are merged, but never below what an operator has asked for. Only a load that has risen far past that room has a
- * slice split at once.
+ * have long been cool are merged, but never below what an operator has asked for.
  */
 public final class Sizing {
     static final int MOST_SLICES = 64;
@@ -47,26 +47,22 @@ public final class Sizing {
     private static final double HOT_SHARE_OF_HEAP = 1.0 / 6;
 
     private static final double HOT_PERCENT_OF_LIMIT = 40;
-    /** With this much work a slice soon falls behind, beside ingest and its own upkeep. */
-    private static final double OVERLOADED_NANOS = 5e8;
     /** Merged slices must stay well below hot. */
     private static final double MERGED_HEAT = 0.4;
     /** A replica that needs over a second for each second's window never catches up. */
     private static final long HOPELESS_WORK_NANOS = Seconds.nanos(1);
-    /** An urgent split stalls the query, so one should be enough. */
-    private static final int URGENT_SPLIT_FACTOR = 4;
+    /** A slice that has given up has no size to measure. It had reached three times its share, and was growing. */
+    private static final double OUTGROWN_HEAT = 4;
 
-    private static final int OVERLOADED_FOR_SECONDS = 5;
     private static final int LARGEST_SPLIT_FACTOR = 8;
     private static final long PROBATION_NANOS = Seconds.nanos(600);
 
     /** In the order of need. */
     enum Motive {
-        OUTGROWN,
-        OVERLOADED,
-        ORDERED,
+
         /** Hot for its state. Waiting for calm or for idle nodes would only let it outgrow its heap. */
         FULL,
+        ORDERED,
         HOT,
         COOL
     }
@@ -100,7 +96,6 @@ public final class Sizing {
     private final Map<ReplicaId, Long> crowdedOut = new LinkedHashMap<>();
     private List<Resize> wanted = List.of();
     private long knownBeforeId;
-    private long splitInVersion;
 
     Sizing(Loop loop, ClusterView view, ClusterState state) {
         this.loop = loop;
@@ -118,17 +113,18 @@ public final class Sizing {
         return outgrown.keySet();
     }
 
+    /** Whether a replica that a move splits is among them. Its twin holds as much, so there will be nobody to catch up with. */
+    boolean hasLostItsDonors(Move move, ClusterState state) {
+        return outgrown.keySet().stream()
+                .anyMatch(copy -> move.splits(copy.partition())
+                        && state.replicasOf(copy.partition()).stream()
+                                .map(ReplicaId::of)
+                                .anyMatch(copy::equals));
+    }
+
     /** Those of them that serve, are paused for memory and will not be split, with what they held. */
     Map<ReplicaId, Long> crowdedOut() {
         return crowdedOut;
-    }
-
-    /** A node that has not heard of this version may still hold what it frees. */
-    void noteUrgentSplit(long version) {
-        splitInVersion = version;
-        outgrown = Map.of();
-        crowdedOut.clear();
-        wanted = List.of();
     }
 
     /** Call once a second. Also stops a query that no slicing can help, if it is new or is over a limit. */
@@ -210,17 +206,12 @@ public final class Sizing {
         if (query == null || !query.isOpen()) return null;
         SliceHeat history = heatOf(slice);
         SliceHeat.Sample now = history.latest();
-        // A new query that never fitted doesn't get to crowd the nodes of those that do.
-        boolean overloaded = Math.min(now.work(), history.least(OVERLOADED_FOR_SECONDS)) >= OVERLOADED_NANOS / HOT_NANOS
-                && !isOnProbation(query);
-        double heat = overloaded ? history.least(OVERLOADED_FOR_SECONDS) : history.lasting();
+        double heat = history.lasting();
         if (heat <= 1) return null;
-        Motive motive = overloaded ? Motive.OVERLOADED : now.size() > now.work() ? Motive.FULL : Motive.HOT;
+        Motive motive = now.size() > now.work() ? Motive.FULL : Motive.HOT;
         // Its producers are then the bottleneck, and more slices would only give them more to do.
         if (motive == Motive.HOT && (effort.awaitsLateInput() || readsLateTrio(state, query, slice))) return null;
-        int factor = 2;
-        while (factor < heat && factor < LARGEST_SPLIT_FACTOR) factor *= 2;
-        int parts = history.mayGainBySplit() ? partsUpTo(factor, slice, mostSlices(state)) : 1;
+        int parts = history.mayGainBySplit() ? partsFor(heat, slice, mostSlices(state)) : 1;
         if (parts > 1 && query.plan().stages().get(slice.stage()).splittable())
             return new Resize(query, slice, parts, motive, heat, effort.describe());
         if (effort.report().workNanosPerWindow() > HOPELESS_WORK_NANOS && isOnProbation(query))
@@ -232,8 +223,10 @@ public final class Sizing {
         return null;
     }
 
-    /** Fewer parts if those would be smaller than one of so many slices needs to be. */
-    private static int partsUpTo(int parts, Partition slice, int slices) {
+    /** Enough to leave none hot, or fewer if those would be smaller than one of so many slices needs to be. */
+    private static int partsFor(double heat, Partition slice, int slices) {
+        int parts = 2;
+        while (parts < heat && parts < LARGEST_SPLIT_FACTOR) parts *= 2;
         return Math.min(parts, Math.min(Math.ceilDiv(slices, slice.slices()), MOST_SLICES / slice.slices()));
     }
 
@@ -291,11 +284,10 @@ public final class Sizing {
         // More slices than the nodes can hold at once take turns, which is slow, but gets a protected query through.
         boolean fillsItsNode =
                 view.report(copy.node()) instanceof NodeReport node && report.stateBytes() > node.heapBytes() / 3;
-        int parts =
-                partsUpTo(URGENT_SPLIT_FACTOR, slice, isProtected && fillsItsNode ? MOST_SLICES : mostSlices(state));
+        int parts = partsFor(OUTGROWN_HEAT, slice, isProtected && fillsItsNode ? MOST_SLICES : mostSlices(state));
         boolean neverFitted = isOnProbation(query) && !inheritsTable(query, slice.stage());
         if (parts > 1 && query.plan().stages().get(slice.stage()).canBeResliced() && !neverFitted)
-            return new Resize(query, slice, parts, Motive.OUTGROWN, 0, failure.reason());
+            return new Resize(query, slice, parts, Motive.FULL, OUTGROWN_HEAT, failure.reason());
         boolean splitting = draft.moves.stream().anyMatch(move -> move.splits(slice));
         // A shared job is dissolved instead, so that only the member that doesn't fit is paused.
         boolean isJob = state.catalog().findJob(query.id()) != null;
@@ -336,14 +328,28 @@ public final class Sizing {
     }
 
     private Map<ReplicaId, Replicas.Report> findOutgrown(ClusterState state) {
-        long leastVersion = Math.min(splitInVersion, state.catalog().version());
+
         var reports = new LinkedHashMap<ReplicaId, Replicas.Report>();
         for (Node node : state.topology().nodes())
-            if (view.report(node.id()) instanceof NodeReport report && report.version() >= leastVersion)
+            if (view.report(node.id()) instanceof NodeReport report && !isAboutToFreeMemory(state, node.id(), report))
                 for (Replicas.Report replica : report.replicas())
                     if (replica.failure() instanceof Failure failure && failure.isOfSize())
                         reports.putIfAbsent(new ReplicaId(replica.partition(), node.id()), replica);
         return reports;
+    }
+
+    private static boolean isAboutToFreeMemory(ClusterState state, NodeId node, NodeReport report) {
+        if (report.version() >= state.catalog().version()) return false;
+        List<Partition> placed =
+                state.replicasOn(node).stream().map(Replica::partition).toList();
+        return report.replicas().stream().anyMatch(held -> held.stateBytes() > 0 && !placed.contains(held.partition()));
+    }
+
+    /** Twins that are equally slow are level with each other too, so one that works for half of the time is late by itself. */
+    private boolean awaitsLateInput(Replica replica, Replicas.Report report) {
+        return report.caughtUp()
+                && report.workNanosPerWindow() < HOPELESS_WORK_NANOS / 2
+                && view.windowsBehind(ReplicaId.of(replica), report.nextWindow()) > Lag.ON_TIME_WINDOWS;
     }
 
     /** A slice is as hot as its cooler twin, since one slow machine is another matter. */
@@ -355,12 +361,7 @@ public final class Sizing {
             if (node != null && report != null && (report.workNanosPerWindow() > 0 || report.caughtUp()))
                 slices.merge(
                         replica.partition(),
-                        new Effort(
-                                report,
-                                node.heapBytes(),
-                                report.caughtUp()
-                                        && view.windowsBehind(ReplicaId.of(replica), report.nextWindow())
-                                                > Lag.ON_TIME_WINDOWS),
+                        new Effort(report, node.heapBytes(), awaitsLateInput(replica, report)),
                         (a, b) -> a.sample().heat() <= b.sample().heat() ? a : b);
         }
         return slices;
