@@ -27,11 +27,13 @@ public final class Zones {
     /** The trios whose rows a new version with this plan can need, sorted. */
     public static List<String> trios(Topology topology, QueryPlan plan) {
         var trios = new ArrayList<String>();
-        for (Trio trio : topology.trios()) {
-            Site site = topology.site(trio.site());
-            if (plan.stages().stream().anyMatch(stage -> reads(Query.NEXT_ID, stage, site))) trios.add(trio.name());
-        }
+        for (Trio trio : topology.trios()) if (reads(plan, topology.site(trio.site()))) trios.add(trio.name());
         return List.copyOf(trios);
+    }
+
+    private static boolean reads(QueryPlan plan, Site site) {
+        for (Stage stage : plan.stages()) if (reads(Query.NEXT_ID, stage, site)) return true;
+        return false;
     }
 
     /** A stage's zones, sorted: trios for a site stage, regions for a region stage, and else one empty name. */

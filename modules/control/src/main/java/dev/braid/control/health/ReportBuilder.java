@@ -33,6 +33,9 @@ public final class ReportBuilder {
     private static final int MOST_WARNINGS = 6;
     private static final int MOST_DETOURS = 12;
 
+    /** A node measures links at a fixed rate, however many sites there are. It repeats its older findings only now and then. */
+    private static final long RECENT_LINK_MILLIS = 25_000, DETAILS_PER_ALL_LINKS = 8;
+
     /** So that one long pause is soon forgotten. */
     private final Platform platform;
 
@@ -53,6 +56,7 @@ public final class ReportBuilder {
     private Supplier<List<Warning>> historyWarnings = List::of;
     private Predicate<String> isCopyingRows = _ -> false;
     private long version;
+    private long detailsSinceAllLinks;
     private boolean awaited;
 
     public ReportBuilder(
@@ -84,6 +88,11 @@ public final class ReportBuilder {
     }
 
     /** Call once the components have been given this version. */
+    /** A new placer has heard nothing yet. */
+    void repeatAllLinks() {
+        detailsSinceAllLinks = 0;
+    }
+
     void follow(ClusterState state) {
         version = state.catalog().version();
         lentSeats = state.triosOf(self).stream()
@@ -194,8 +203,11 @@ public final class ReportBuilder {
         for (Routes.Flow flow : routes.flows())
             if (detours.size() < MOST_DETOURS && flow.paths().stream().anyMatch(path -> !path.isEmpty()))
                 detours.add(flow);
-        return new NodeReport.Details(
-                warnings.subList(0, Math.min(warnings.size(), MOST_WARNINGS)), routes.links(), detours);
+        boolean allLinks = detailsSinceAllLinks++ % DETAILS_PER_ALL_LINKS == 0;
+        List<Routes.Link> links = routes.links().stream()
+                .filter(link -> allLinks || link.ageMillis() < RECENT_LINK_MILLIS)
+                .toList();
+        return new NodeReport.Details(warnings.subList(0, Math.min(warnings.size(), MOST_WARNINGS)), links, detours);
     }
 
     /** Warnings are read elsewhere, among those of other nodes. */

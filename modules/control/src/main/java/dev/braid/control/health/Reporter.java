@@ -78,7 +78,10 @@ public final class Reporter {
             mate.heardNanos = loop.nanos();
             group.put(node, mate);
         }
-        if (newPlacer) detailedNanos = loop.nanos() - 2 * periodNanos;
+        if (newPlacer) {
+            detailedNanos = loop.nanos() - 2 * periodNanos;
+            reportBuilder.repeatAllLinks();
+        }
         if (newPlacer || reportBuilder.isAwaited()) loop.defer(() -> report(true));
     }
 

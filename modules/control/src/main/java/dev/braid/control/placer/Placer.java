@@ -15,6 +15,7 @@ import dev.braid.control.lifecycle.RegionalFeeds;
 import dev.braid.control.lifecycle.Sharing;
 import dev.braid.control.lifecycle.Stops;
 import dev.braid.control.lifecycle.StoredTexts;
+import dev.braid.control.messaging.ReportGroups;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.placement.PlacementInput;
 import dev.braid.control.table.Baselines;
@@ -52,7 +53,8 @@ public final class Placer {
                 reconciler::apply,
                 new Migrations(loop, view, fitness, catchUps, incidents, sizing, reconciler)::advance);
 
-        final List<Passes.Pass> everySecond = List.of(
+        /** These look at every site and query, so they run only twice in a period of the reports: each second, up to 100 sites. */
+        final List<Passes.Pass> periodic = List.of(
                 new StoredTexts(loop, planner)::review,
                 querySites::renewVersions,
                 querySites::openGainedStreams,
@@ -74,6 +76,7 @@ public final class Placer {
                 (state, draft) -> SiteSilences.advance(state, draft, view));
 
         boolean owesReview;
+        long ticksToNextRound;
     }
 
     private final Loop loop;
@@ -153,7 +156,11 @@ public final class Placer {
         term.incidents.tick();
         term.catchUps.tick(store.state());
         term.fitness.tick();
-        term.passes.schedule(term.everySecond);
+        if (--term.ticksToNextRound <= 0) {
+            term.ticksToNextRound =
+                    Math.ceilDiv(ReportGroups.periodNanos(store.state().topology()), Seconds.nanos(2));
+            term.passes.schedule(term.periodic);
+        }
         term.owesReview = true;
         work();
     }

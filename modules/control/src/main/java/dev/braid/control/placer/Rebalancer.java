@@ -25,7 +25,9 @@ import java.util.stream.Stream;
  * in the background, where no repair or split waits for it.
  */
 final class Rebalancer {
-    private static final long REVIEW_NANOS = Seconds.nanos(10);
+    /** The time between searches grows as their cost does, from 200 nodes on. */
+    private static final long LEAST_REVIEW_NANOS = Seconds.nanos(10), REVIEW_NANOS_PER_NODE = Seconds.nanos(0.05);
+
     private static final long LASTING_NANOS = Seconds.nanos(20);
     private static final double CLEAR_GAIN_MILLIS = 25;
     private static final double GAIN_OVER_NOISE = 5;
@@ -58,7 +60,10 @@ final class Rebalancer {
             return;
         }
         boolean changed = reviewedVersion != state.catalog().version() && !improvableSince.isEmpty();
-        if (planning || (!changed && loop.nanos() - reviewedNanos < REVIEW_NANOS)) return;
+        long reviewNanos = Math.max(
+                LEAST_REVIEW_NANOS,
+                REVIEW_NANOS_PER_NODE * state.topology().nodes().size());
+        if (planning || (!changed && loop.nanos() - reviewedNanos < reviewNanos)) return;
         reviewedVersion = state.catalog().version();
         reviewedNanos = loop.nanos();
         PlacementInput facts = fitness.facts();
