@@ -16,6 +16,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [filing](filing.md) | The index in arrays, and where a small batch's time still goes |
 | [ticks](ticks.md) | Blocks, ticks and a trio that sleeps; the shape for shards and buckets |
 | [moving-buckets](moving-buckets.md) | Adding and retiring trios, and moving sources between them |
+| [heirs](heirs.md) | A disk that is lost while a new member copies the history |
 | [lent-seats](lent-seats.md) | Surviving a second death in a trio: a spare sooner, or an epoch in the catalog |
 | [one-round-receipts](one-round-receipts.md) | A receipt after one round of syncs, and why two old disks can't be noticed |
 | [ingest-agreement](ingest-agreement.md) | How a trio agrees on a window's batches |
@@ -104,6 +105,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [requests](requests.md) | What a request costs, Netty's transports, timers, and one connection for many sources |
 | [cold-start](cold-start.md), [warm-start](warm-start.md) | Starting under full load, and what the JVM's cache should learn |
 | [shards](shards.md) | Client loops and divided site stages; what is still serial, and how to divide that |
+| [large-machines](large-machines.md) | The question for twelve machines of 8 cores |
 | [scale](scale.md) | What held on separate machines, and what did not |
 
 ## Bugs

@@ -61,16 +61,23 @@ as in `nodes replace`, which already copies all three. The machines are free in 
 | Run | On time | Worst window | Note |
 | --- | --- | --- | --- |
 | 1 | 100% | 1.4 s | A step missed its moment, so the last kill didn't happen. |
-| 2 | 91% | 4.6 s | Its cores were shared with simulations. A probe with one batch in flight was given up on at its own trio, and stayed late for ten windows more than the lab allows, with receipts at 459 ms at p99. We take that for starvation, and have not proved it. |
+| 2 | 91% | 4.6 s | Its cores were shared with simulations. A probe with one batch in flight was given up on at its own trio, and stayed late for ten windows more than the lab allows, with receipts at 459 ms at p99. See below. |
 | 3, with the seed of 2, on three cores of its own | 96% | 6.5 s | No late row. A probe fell silent while two of the site's nodes were down, three windows before the move, and its wait took that long. |
 | 4, likewise, with a new seed | 100% | 1.1 s | |
+
+**Run 2's late rows have nothing to do with moves.** The probe had dropped out, as the scenario plans, and was slow to return. It sends one batch of 250 ms at a time, so with receipts of r ms a backlog of D takes D·r/(250 − r) to send,
+and a late batch takes two rounds of syncs. We let 12 probes of one trio drop out for 12 s, with no move. With receipts of 25 ms all were on time within one window. With the trio stopped for 110 ms in every 125,
+two were late for 22 windows more, which was to the end of the run, and the other ten for 5. So such a probe can't return while a round takes over half of its batches' span, though it could keep up if it were awaited. One round would need the notice to be written before the batch is safe from rivals.
+
+**Run 3's wait follows the table of waits.** A tenth of the lab's probes declare nothing, and a dozen fall silent in a run. By that arithmetic about one run in four has such a silence beside a kill. The run's records are gone, so we can't say that this was the one.
+
+`EverydayMovesTest` then timed every window around a move, with the trios on six nodes or on the same three: calm, through a fault, with a probe's death, and with both. In 4,000 seeds no row was late.
+Two had a late window, since the test had made a probe hedge too slowly to keep up.
 
 A site of two trios that release 0.4 had written was opened, and retired one in 21 s. With that trio's nodes off, all 80 batches got their receipts again and were exported, and the table had every row.
 
 ## Limits
 
-- **A seat moves before its heir has the history,** as in `nodes replace`. A disk that is lost during that copy leaves the trio in doubt until an operator accepts it, which one simulator run in about 400 with a move drew. Giving the seat back is no cure by then, since the heir has acknowledged batches.
-  The heir should copy first, as a fourth member with no vote.
 - A move needs all six members. One with a dead member waits for its repair.
 - "Half of the sources" is judged in each trio, so a move at a tiny site can leave a trio with one source, whose death then holds it for 5 minutes.
 - A source that dies between its placeholder and its batch is missed at both trios.

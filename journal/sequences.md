@@ -52,3 +52,9 @@ CPU time of a window through all stages, with 400,000 pings and 40,000 route cha
 
 `files.py` checks that input against DuckDB through `braid run`, and `cluster.py` a light load on real nodes under faults. `outside.py` has the tasks of Nexmark's queries 11 and 21 and of Arroyo's `session_window`, which agree.
 Query 21 needed `REGEXP_MATCHES`, since Flink's `REGEXP_EXTRACT` gives null where DuckDB's and ours give `''`. The rest of those suites was not run again.
+
+## The late route
+
+One run of `checks/sequences/cluster.py` had a late routing change, and we first put that down to its restarts. But the script then refused any late batch after its first twelve receipts, before it compared windows, and that run got as far as the comparison.
+So the row was in one of a source's first batches, which no window waits for: the rig's first batch has rows, and the second can end while it is on its way. The script now holds every receipt against its source's `open_from`.
+Three more runs on a crowded machine had no late batch. Nor had 1,000 seeds of `RestartedSiteTest`, which plays the same senders and restarts with stalling nodes.
