@@ -116,6 +116,10 @@ public record Query(
         return changed(copy -> copy.tables = uses);
     }
 
+    public Query with(QueryPlan given) {
+        return changed(copy -> copy.plan = given);
+    }
+
     public Query with(Priority given) {
         return changed(copy -> copy.priority = given);
     }
@@ -297,6 +301,7 @@ public record Query(
 
     /** The parts that change in a version's life. */
     private final class Copy {
+        QueryPlan plan = plan();
         long endWindow = endWindow();
 
         @Nullable

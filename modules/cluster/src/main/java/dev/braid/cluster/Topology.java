@@ -1,5 +1,7 @@
 package dev.braid.cluster;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,6 +27,7 @@ public final class Topology {
     private final List<Node> nodeList;
     private final List<String> regions;
 
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public Topology(Collection<Site> sites) {
         for (Site site : sites) {
             if (this.sites.put(site.name(), site) != null)
@@ -48,6 +51,12 @@ public final class Topology {
 
     public List<Site> sites() {
         return siteList;
+    }
+
+    /** What the constructor needs to make it again. */
+    @JsonValue
+    Collection<Site> allSites() {
+        return new TreeMap<>(sites).values();
     }
 
     public List<Trio> trios() {

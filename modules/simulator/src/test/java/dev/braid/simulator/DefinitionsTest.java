@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.catalog.QueryCodec;
+import dev.braid.control.catalog.PlanIdentity;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.simulator.cluster.DrawnGeography;
@@ -89,7 +89,7 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, kind VARCHAR);
     }
 
     private static void assertSame(QueryPlan one, QueryPlan other) {
-        assertThat(QueryCodec.isSamePlan(one, other)).isTrue();
+        assertThat(PlanIdentity.isSame(one, other)).isTrue();
     }
 
     @Test

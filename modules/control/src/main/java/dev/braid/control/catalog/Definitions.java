@@ -6,7 +6,6 @@ import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import dev.braid.wire.Digest;
-import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -32,12 +31,11 @@ public record Definitions(List<Definition> all, SortedMap<Digest, Integer> bindi
 
     /** The same for all of a query's versions, until its text or something that it reads is replaced. */
     public static Digest key(String sql, QueryPlan plan) {
-        var out = new WireWriter().text(sql);
+
         // A stage that has taken over a checkpointed table has a longer history than was planned.
         List<Stage> stages =
                 plan.stages().stream().map(Stage::withUnboundedHistory).toList();
-        QueryCodec.writePlan(out, new QueryPlan(plan.encodingVersion(), plan.output(), stages, plan.options()));
-        return Digest.of(out.toBytes());
+        return PlanIdentity.digest(sql, new QueryPlan(plan.encodingVersion(), plan.output(), stages, plan.options()));
     }
 
     public static Digest key(Query query) {

@@ -36,13 +36,14 @@ public final class EncodedCatalog {
     private final long clusterId;
     private final SortedMap<String, Section> sections;
     private final ClusterState state;
+    private final boolean isFormer;
 
     private EncodedCatalog(long clusterId, long version, SortedMap<String, Section> sections) {
         this.clusterId = clusterId;
         this.sections = sections;
-        state = StateCodec.read(version, new StateCodec.Sections() {
+        var stored = new Sections() {
             @Override
-            public <T> T read(String name, Function<WireReader, T> decoder) {
+            public <T> T read(String name, Function<byte[], T> decoder) {
                 return decode(name, decoder);
             }
 
@@ -50,7 +51,9 @@ public final class EncodedCatalog {
             public boolean has(String name) {
                 return sections.containsKey(name);
             }
-        });
+        };
+        isFormer = FormerCatalog.isOne(stored);
+        state = isFormer ? FormerCatalog.read(version, stored) : StateSections.join(version, stored);
     }
 
     /** Encodes the first state of a cluster, whose random id tells it from any other. */
@@ -60,7 +63,7 @@ public final class EncodedCatalog {
 
     /** Encodes a later state. */
     public EncodedCatalog next(ClusterState later) {
-        return encode(clusterId, later, sections);
+        return encode(clusterId, later, isFormer ? Map.of() : sections);
     }
 
     /** Null if the changes build on sections that the base doesn't have. */
@@ -139,7 +142,7 @@ public final class EncodedCatalog {
 
     /** The version that chose the present members. */
     public long membersSince() {
-        return section(StateCodec.MEMBERS).changedAt;
+        return section(StateSections.MEMBERS).changedAt;
     }
 
     public ClusterState state() {
@@ -149,18 +152,21 @@ public final class EncodedCatalog {
     private static EncodedCatalog encode(long clusterId, ClusterState state, Map<String, Section> earlier) {
         long version = state.catalog().version();
         var sections = new TreeMap<String, Section>();
-        StateCodec.write(state).forEach((name, out) -> {
-            byte[] bytes = out.toBytes();
-            Section old = earlier.get(name);
-            sections.put(name, old != null && Arrays.equals(old.bytes, bytes) ? old : new Section(version, bytes));
-        });
+        StateSections.cut(state)
+                .forEach((name, value) -> sections.put(name, sectionOf(value, version, earlier.get(name))));
         return new EncodedCatalog(clusterId, version, sections);
     }
 
+    private static Section sectionOf(Object value, long version, @Nullable Section old) {
+        if (old != null && value.equals(old.decoded)) return old;
+        byte[] bytes = Smile.write(value);
+        return old != null && Arrays.equals(old.bytes, bytes) ? old : new Section(version, bytes);
+    }
+
     @SuppressWarnings("unchecked") // A section's name fixes its decoder.
-    private <T> T decode(String name, Function<WireReader, T> decoder) {
+    private <T> T decode(String name, Function<byte[], T> decoder) {
         Section section = section(name);
-        if (section.decoded == null) section.decoded = decoder.apply(new WireReader(section.bytes));
+        if (section.decoded == null) section.decoded = decoder.apply(section.bytes);
         return (T) section.decoded;
     }
 

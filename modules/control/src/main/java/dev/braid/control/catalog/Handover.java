@@ -1,5 +1,7 @@
 package dev.braid.control.catalog;
 
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.braid.catalog.Query;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record Handover(String name, Purpose purpose, long earliestEnd, boolean urgent, long sinceVersion) {
     /** Why the version ends. A successor's windows and sites are settled with the end. */
+    @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+    @JsonSubTypes({
+        @JsonSubTypes.Type(Replace.class),
+        @JsonSubTypes.Type(Renew.class),
+        @JsonSubTypes.Type(Drop.class),
+        @JsonSubTypes.Type(Stop.class)
+    })
     public sealed interface Purpose {}
 
     /** @param text has the id 0 */

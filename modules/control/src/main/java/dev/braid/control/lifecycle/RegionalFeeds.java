@@ -5,7 +5,7 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
-import dev.braid.control.catalog.QueryCodec;
+import dev.braid.control.catalog.PlanIdentity;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Incidents;
 import dev.braid.control.health.Lag;
@@ -123,7 +123,7 @@ public final class RegionalFeeds {
         long now = view.present(plan);
         if (ended != null
                 && ((ended.firstWindow() <= now && ended.reach() >= now)
-                        || (ended.stoppedBecause() != null && QueryCodec.isSamePlan(ended.plan(), plan)))) return false;
+                        || (ended.stoppedBecause() != null && PlanIdentity.isSame(ended.plan(), plan)))) return false;
         List<String> trios = draft.triosFor(plan);
         return !trios.isEmpty() && trios.stream().allMatch(trio -> Lag.sealsOnTime(view, draft.topology.trio(trio)));
     }
@@ -146,7 +146,7 @@ public final class RegionalFeeds {
     private void update(ClusterState state, Draft draft, Query parent, Query feed, QueryPlan plan) {
         if (feed.priority() != parent.priority())
             draft.queries.replaceAll(query -> query.name().equals(feed.name()) ? query.with(parent.priority()) : query);
-        else if ((!QueryCodec.isSamePlan(feed.plan(), plan) || !hasHistoryOf(feed, parent))
+        else if ((!PlanIdentity.isSame(feed.plan(), plan) || !hasHistoryOf(feed, parent))
                 && handovers.mayPlan(state, feed, List.of()))
             new Replacements(view).follow(state, draft, feed, parent, plan);
     }

@@ -11,7 +11,7 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Handover;
 import dev.braid.control.catalog.Outliner;
 import dev.braid.control.catalog.PendingScript;
-import dev.braid.control.catalog.QueryCodec;
+import dev.braid.control.catalog.PlanIdentity;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
@@ -241,7 +241,7 @@ public final class ScriptEditor {
     public static boolean isSame(Query query, Planner.DeclaredQuery declared) {
         return query.sql().equals(declared.sql())
                 && declared.plans().stream()
-                        .anyMatch(plan -> QueryCodec.isSamePlan(unbounded(query.plan()), unbounded(plan)));
+                        .anyMatch(plan -> PlanIdentity.isSame(unbounded(query.plan()), unbounded(plan)));
     }
 
     /** A stage that has taken over a checkpointed table has a longer history than was planned. */

@@ -6,7 +6,7 @@ import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Handover;
-import dev.braid.control.catalog.QueryCodec;
+import dev.braid.control.catalog.PlanIdentity;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.table.TableChoice;
 import dev.braid.operators.plan.QueryPlan;
@@ -301,6 +301,6 @@ final class Successors {
     }
 
     private static boolean isSameText(Query one, Query other) {
-        return one.sql().equals(other.sql()) && QueryCodec.isSamePlan(one.plan(), other.plan());
+        return one.sql().equals(other.sql()) && PlanIdentity.isSame(one.plan(), other.plan());
     }
 }

@@ -1,0 +1,163 @@
+package dev.braid.control.catalog;
+
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.type.TypeFactory;
+import dev.braid.catalog.Catalog;
+import dev.braid.catalog.Feed;
+import dev.braid.catalog.KeyedTable;
+import dev.braid.catalog.Placement;
+import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
+import dev.braid.catalog.SharedJob;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Topology;
+import dev.braid.frame.Schema;
+import dev.braid.frame.StreamDefinition;
+import dev.braid.operators.plan.QueryPlan;
+import dev.braid.wire.Digest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** Cuts a state into sections, so that a change costs only those that it touches: a move rewrites a few hundred bytes, not every site and plan. */
+final class StateSections {
+    static final String MEMBERS = "members";
+
+    private static final TypeFactory TYPES = TypeFactory.defaultInstance();
+
+    /** A plan never changes, so it is stored apart from the rest of its version, which has this in its place. */
+    private static final QueryPlan NO_PLAN = new QueryPlan(0, new Schema(List.of()), List.of());
+
+    private record Job(long id, List<Long> members, List<Long> served) {}
+
+    private record Binding(Digest query, int place) {}
+
+    private final Sections sections;
+    private final List<Placement.Group> replicas = new ArrayList<>();
+
+    private StateSections(Sections sections) {
+        this.sections = sections;
+    }
+
+    static Map<String, Object> cut(ClusterState state) {
+        Catalog catalog = state.catalog();
+        var parts = new TreeMap<String, Object>();
+        parts.put("sites", catalog.topology());
+        parts.put(MEMBERS, catalog.members());
+        parts.put("streams", catalog.streams());
+        parts.put("queries", catalog.queries().stream().map(Query::id).toList());
+        parts.put("inputs", catalog.feeds());
+        parts.put("keep", catalog.keepWindows());
+        parts.put("safe", catalog.safeBeforeWindow());
+        parts.put("revoked", catalog.revokedTokens());
+        parts.put(
+                "jobs",
+                catalog.sharedJobs().stream()
+                        .map(job -> new Job(job.id(), job.members(), job.served()))
+                        .toList());
+        parts.put("tables", catalog.keyedTables());
+        parts.put("placer", state.placer());
+        parts.put("next-id", state.nextQueryId());
+        parts.put("definitions", state.definitions().all());
+        parts.put(
+                "bindings",
+                state.definitions().bindings().entrySet().stream()
+                        .map(bound -> new Binding(bound.getKey(), bound.getValue()))
+                        .toList());
+        parts.put("draining", state.draining());
+        parts.put("suspended", state.suspendedSites());
+        parts.put("moves", state.moves());
+        parts.put("handovers", state.handovers());
+        parts.put("scores", state.failureScores());
+        parts.put("expired", state.expiredBeforeWindow());
+        parts.put("slice-orders", state.sliceOrders());
+        parts.put("requests", state.servedRequests());
+        parts.put("silences", state.silences());
+        parts.put("forced", state.forcedSites());
+        parts.put("failures", state.failures());
+        parts.put("scripts", state.scripts());
+        for (Query query : catalog.queriesAndJobs()) {
+            parts.put("plan/" + query.id(), query.plan());
+            parts.put("query/" + query.id(), query.with(NO_PLAN));
+            parts.put("replicas/" + query.id(), catalog.placement().ofQuery(query.id()));
+        }
+        return parts;
+    }
+
+    static ClusterState join(long version, Sections sections) {
+        return new StateSections(sections).state(version);
+    }
+
+    private ClusterState state(long version) {
+        var bindings = new TreeMap<Digest, Integer>();
+        for (Binding binding : list("bindings", Binding.class)) bindings.put(binding.query(), binding.place());
+        return new ClusterState(
+                catalog(version),
+                one("placer", NodeId.class),
+                one("next-id", Long.class),
+                new Definitions(list("definitions", Definitions.Definition.class), bindings),
+                list("draining", NodeId.class),
+                list("suspended", String.class),
+                list("moves", Move.class),
+                list("handovers", Handover.class),
+                list("scores", FailureScore.class),
+                one("expired", Long.class),
+                list("slice-orders", SliceOrder.class),
+                list("requests", ServedRequest.class),
+                list("silences", SiteSilence.class),
+                list("forced", String.class),
+                sections.read(
+                        "failures", decoder(TYPES.constructMapType(TreeMap.class, Long.class, PendingStop.class))),
+                list("scripts", PendingScript.class));
+    }
+
+    private Catalog catalog(long version) {
+        List<Query> queries =
+                list("queries", Long.class).stream().map(this::query).toList();
+        List<SharedJob> jobs = list("jobs", Job.class).stream()
+                .map(job -> new SharedJob(query(job.id()), job.members(), job.served()))
+                .toList();
+        return new Catalog(
+                version,
+                one("sites", Topology.class),
+                list(MEMBERS, NodeId.class),
+                list("streams", StreamDefinition.class),
+                queries,
+                list("inputs", Feed.class),
+                new Placement(replicas),
+                one("keep", Long.class),
+                one("safe", Long.class),
+                list("revoked", String.class),
+                jobs,
+                list("tables", KeyedTable.class));
+    }
+
+    /** Also notes its replicas. */
+    private Query query(long id) {
+        replicas.add(sections.read("replicas/" + id, listDecoder(Replica.class).andThen(Placement.Group::new)));
+        QueryPlan plan = one("plan/" + id, QueryPlan.class);
+        Function<byte[], Query> bare = decoder(TYPES.constructType(Query.class));
+        return sections.read("query/" + id, bare.andThen(query -> query.with(plan)));
+    }
+
+    private <T> T one(String name, Class<T> type) {
+        return sections.read(name, decoder(TYPES.constructType(type)));
+    }
+
+    /** Empty if the catalog is older than the section. */
+    private <T> List<T> list(String name, Class<T> type) {
+        return sections.has(name) ? sections.read(name, listDecoder(type)) : List.of();
+    }
+
+    private static <T> Function<byte[], List<T>> listDecoder(Class<T> type) {
+        Function<byte[], List<T>> modifiable = decoder(TYPES.constructCollectionType(List.class, type));
+        return modifiable.andThen(List::copyOf);
+    }
+
+    @SuppressWarnings("unchecked") // The callers name the same type twice.
+    private static <T> Function<byte[], T> decoder(JavaType type) {
+        return bytes -> (T) Smile.read(bytes, type);
+    }
+}
