@@ -242,8 +242,8 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
-    public @Nullable CrashNote blameForExit(Thread exiting) {
-        return context.meter().taskOf(exiting) instanceof WorkMeter.Task task ? CrashNote.ofExit(task) : null;
+    public @Nullable CrashNote blameForExit(long threadId) {
+        return context.meter().taskOf(threadId) instanceof WorkMeter.Task task ? CrashNote.ofExit(task) : null;
     }
 
     @Override

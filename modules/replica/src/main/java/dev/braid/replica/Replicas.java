@@ -81,7 +81,7 @@ public interface Replicas {
     }
 
     /** The query to blame if a Java function is ending the process from this thread. Any thread may ask. */
-    default @Nullable CrashNote blameForExit(Thread exiting) {
+    default @Nullable CrashNote blameForExit(long threadId) {
         return null;
     }
 

@@ -69,7 +69,7 @@ public final class LastWords {
         if (marks instanceof CallMarks open) open.close();
         if (!(replicas instanceof Replicas running)) return;
         Thread.getAllStackTraces().forEach((thread, stack) -> {
-            if (isExiting(stack)) write(running.blameForExit(thread));
+            if (isExiting(stack)) write(running.blameForExit(thread.threadId()));
         });
     }
 

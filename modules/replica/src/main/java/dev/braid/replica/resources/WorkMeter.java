@@ -26,7 +26,7 @@ public final class WorkMeter {
     final Loop loop;
     final Runnable afterWork;
 
-    private final Map<Thread, Task> underWay = new LinkedHashMap<>();
+    private final Map<Long, Task> underWay = new LinkedHashMap<>();
     private Map<Long, Long> nanosByQuery = new HashMap<>();
     private long slowestNanos;
 
@@ -41,8 +41,8 @@ public final class WorkMeter {
         return underWay.values().stream().map(Task::code).toList();
     }
 
-    public synchronized @Nullable Task taskOf(Thread thread) {
-        return underWay.get(thread);
+    public synchronized @Nullable Task taskOf(long threadId) {
+        return underWay.get(threadId);
     }
 
     public Sample takeSample() {
@@ -53,11 +53,11 @@ public final class WorkMeter {
     }
 
     synchronized void began(Task task) {
-        underWay.put(Thread.currentThread(), task);
+        underWay.put(loop.threadId(), task);
     }
 
     synchronized void ended() {
-        underWay.remove(Thread.currentThread());
+        underWay.remove(loop.threadId());
     }
 
     void noteAwaited(long query, long workNanos, long turnaroundNanos) {
