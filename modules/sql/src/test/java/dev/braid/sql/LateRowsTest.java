@@ -8,6 +8,7 @@ import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.operators.Engine;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.StageTable;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,8 @@ class LateRowsTest {
                 + ") SELECT n, tag FROM LATEST(TABLE v, DESCRIPTOR(ts), DESCRIPTOR(n)) " + filter);
         runs.add(new ReferenceRun(plan, TestData.REGIONS, TestData.FIRST));
         runs.add(new ReferenceRun(plan, Engine.compile(plan), TestData.REGIONS, TestData.FIRST, 3));
+        for (StageTable table : StageTable.all(plan))
+            runs.getLast().startTable(table.stage(), table.operator(), TestData.FIRST, List.of(), _ -> List.of());
     }
 
     private String next(ReferenceRun.Input... inputs) {

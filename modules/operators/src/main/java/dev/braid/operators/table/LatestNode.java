@@ -115,9 +115,8 @@ public final class LatestNode extends TableNode implements Lookup, Seeded {
 
     /** Takes late rows, which count from this window on, or from the next. */
     public void acceptLate(byte[] frame, boolean fromNextWindow) {
-        if (scope.window() + (fromNextWindow ? 1 : 0) < firstWindow) return;
         if (fromNextWindow) lateForNextWindow.add(frame);
-        else storeLate(frame);
+        else if (scope.window() >= firstWindow) storeLate(frame);
     }
 
     private void storeLate(byte[] frame) {
@@ -129,7 +128,7 @@ public final class LatestNode extends TableNode implements Lookup, Seeded {
         super.advance();
         if (keys.size() >= sweepAtKeys) sweep();
         justArrived.clear();
-        lateForNextWindow.forEach(this::storeLate);
+        if (scope.window() + 1 >= firstWindow) lateForNextWindow.forEach(this::storeLate);
         justArrived.clear();
         lateForNextWindow.clear();
         inputWeight = 0;
