@@ -7,7 +7,7 @@ import dev.braid.control.witness.Ceilings;
 import dev.braid.control.witness.GatedStreams;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.TrioIngest;
-import dev.braid.ingest.transport.SiteMessenger;
+import dev.braid.ingest.transport.SiteMessengers;
 import dev.braid.operators.Engine;
 import dev.braid.operators.plan.Planner;
 import dev.braid.overlay.Identity;
@@ -36,8 +36,8 @@ public record Member(
     /** Call on the platform's loop. */
     public static Member start(Platform platform, ClusterFile file, NodeId self, Planner planner, long heapBytes) {
         var overlay = new Overlay(platform, self, file.topology(), file.secrets(), file.relayBytesPerSecond());
-        var siteMessenger = new SiteMessenger(platform, self, file.topology(), file.secrets(), overlay);
-        var ingest = new TrioIngest(platform, self, siteMessenger, file.retentionBytes());
+        var siteMessengers = new SiteMessengers(platform.loop(), self, file.topology(), file.secrets(), overlay);
+        var ingest = new TrioIngest(platform, self, siteMessengers::forLoop, file.retentionBytes());
         var ceilings = new Ceilings(platform.loop(), self);
         var gated = new GatedStreams(overlay, ceilings);
         var replicas = new ReplicaHost(platform, self, overlay, gated, ingest, Engine::compile, heapBytes);
@@ -47,7 +47,7 @@ public record Member(
         overlay.onIdentity(new Identity() {
             @Override
             public void metStranger(NodeId node) {
-                siteMessenger.partFrom(node);
+                siteMessengers.partFrom(node);
                 control.metStranger(node);
             }
 
@@ -64,14 +64,14 @@ public record Member(
         control.watch(catalog -> {
             overlay.topology(catalog.topology());
             overlay.catalog(control.clusterId(), catalog.version());
-            siteMessenger.topology(catalog.topology());
+            siteMessengers.topology(catalog.topology());
             ingest.catalog(catalog);
             replicas.catalog(catalog);
             results.catalog(catalog);
         });
         return new Member(ingest, replicas, results, control, overlay, overlay, secrets -> {
             overlay.secrets(secrets);
-            siteMessenger.secrets(secrets);
+            siteMessengers.secrets(secrets);
         });
     }
 

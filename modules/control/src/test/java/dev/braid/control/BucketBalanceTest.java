@@ -82,13 +82,13 @@ class BucketBalanceTest {
         for (int moves = 0; ; moves++) {
             assertThat(moves).isLessThan(20);
             window += Buckets.REST_WINDOWS;
-            BucketBalance.Choice choice = new BucketBalance(site, loads).next(site.trios(), window);
+            BucketBalance.Choice choice = new BucketBalance(site, loads).next(site.shards(), window);
             if (choice == null)
                 return site.trios().stream()
                         .map(trio -> site.buckets().ownedBy(trio.name()).count())
                         .toList();
             site = site.withBuckets(site.buckets()
-                    .planning(window, choice.from().name(), choice.to().name(), choice.buckets())
+                    .planning(window, choice.from(), choice.to(), choice.buckets())
                     .deciding(true));
         }
     }

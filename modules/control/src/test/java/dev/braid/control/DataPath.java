@@ -198,13 +198,14 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
                         present() - rig.sealLagWindows.applyAsLong(trio.name()),
                         rig.logsFitFromWindow,
                         null,
-                        List.of()))
+                        List.of(),
+                        1))
                 .toList();
     }
 
     @Override
-    public int release(String site) {
-        return rig.notStoring.size() > 1 && rig.notStoring.contains(self) ? 0 : 7;
+    public void release(String site, Consumer<Integer> reply) {
+        reply.accept(rig.notStoring.size() > 1 && rig.notStoring.contains(self) ? 0 : 7);
     }
 
     @Override

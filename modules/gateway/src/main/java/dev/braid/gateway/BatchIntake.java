@@ -19,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -114,8 +115,8 @@ final class BatchIntake {
         long window = BodyPreview.firstWindow(head, upload.binary);
         boolean isOld = window != BodyPreview.UNKNOWN_WINDOW && window < Windows.of(loop.wallMillis()) - 1;
         if (isOld && BodyPreview.source(head, upload.binary) instanceof String source)
-            inlet.ask(
-                    ingest -> ingest.isCatchingUp(upload.stream.name(), source),
+            inlet.<Boolean>ask(
+                    (ingest, answer) -> ingest.isCatchingUp(upload.stream.name(), source, window, answer),
                     isBacklog -> enqueue(upload, window, isBacklog));
         else enqueue(upload, window, false);
     }
@@ -213,9 +214,9 @@ final class BatchIntake {
             Digest fingerprint = !binary && isWorthNoting ? body.digest() : null;
             String site = siteInAddress != null ? siteInAddress : ownSite;
             if (fingerprint != null && (inlet.isDirect() || condition.isBeingHedged()))
-                inlet.<@Nullable Batch>ask(
-                        ingest -> ingest.findParsed(site, stream.name(), fingerprint),
-                        known -> take(known, site, fingerprint, offLoop, handedOver));
+                inlet.<Optional<Batch>>ask(
+                        (ingest, answer) -> ingest.findParsed(site, stream.name(), fingerprint, answer),
+                        known -> take(known.orElse(null), site, fingerprint, offLoop, handedOver));
             else take(null, site, fingerprint, offLoop, handedOver);
         }
 

@@ -3,6 +3,7 @@ package dev.braid.gateway;
 import dev.braid.cluster.Buckets;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Shard;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
@@ -100,7 +101,8 @@ record IngestTarget(String site, Buckets buckets, StreamDefinition stream) {
      * names no site for its own, so only a sender that named the site hears of it.
      */
     List<String> otherTrioOf(Topology topology, NodeId self, Batch batch, boolean namedSite, boolean secure) {
-        List<NodeId> members = topology.trio(Ingest.trioOf(buckets, batch)).members();
+        List<NodeId> members =
+                topology.trio(Shard.trioOf(Ingest.shardOf(buckets, batch))).members();
         if (members.contains(self)) return List.of();
         return members.stream()
                 .map(topology::node)

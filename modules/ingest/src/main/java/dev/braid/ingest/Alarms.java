@@ -9,12 +9,11 @@ import dev.braid.platform.Warning;
 import dev.braid.wire.Windows;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Tells whoever is on call what is wrong with this node's trios. It works that out only when asked. */
+/** Tells whoever is on call what is wrong with a member. It works that out only when asked. */
 final class Alarms {
     private static final int NAMED_SOURCES = 5;
 
@@ -25,9 +24,9 @@ final class Alarms {
         this.loop = loop;
     }
 
-    List<Warning> of(Collection<TrioMember> members) {
+    List<Warning> of(TrioMember member) {
         var found = new Findings();
-        for (TrioMember member : members) inspect(member, found);
+        inspect(member, found);
         firstSeen = found.seen;
         return found.warnings;
     }

@@ -70,8 +70,10 @@ final class Crossings {
             case PLACEHOLDER -> hold(offer, followed(offer, reply));
             case REFERRED_BACK -> takeBack(offer, followed(offer, reply));
             case BATCH -> {
-                if (moves.buckets().isUndivided()) saver.save(offer, UnaryOperator.identity(), followed(offer, reply));
-                else route(offer, reply);
+                if (moves.buckets().isUndivided()) {
+                    loads.sample(moves.buckets(), offer.batch());
+                    saver.save(offer, UnaryOperator.identity(), followed(offer, reply));
+                } else route(offer, reply);
             }
         }
     }

@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +61,7 @@ final class Forwarding {
 
     /** The large batch that ended the last page of each of those, if one did. It is on disk. */
     private final Map<Long, Batch> lastLarge = new HashMap<>();
-    /** By trio, oldest first. A batch that the trio stamps is left out, since it may be waiting for a seal. */
+    /** By shard, oldest first. A batch that the trio stamps is left out, since it may be waiting for a seal. */
     private final Map<String, SequencedSet<Save>> unanswered = new HashMap<>();
 
     private long forwardedBytes;
@@ -73,25 +74,25 @@ final class Forwarding {
         parcels = new Parcels(loop, calls);
     }
 
-    void save(Trio trio, Offer offer, Consumer<SaveOutcome> reply) {
+    void save(Trio trio, String shard, Offer offer, Consumer<SaveOutcome> reply) {
         if (offer.hops() == MOST_HOPS)
             reply.accept(new SaveOutcome.Unavailable("the site's nodes differ on which trio keeps this batch"));
         else if (forwardedBytes > MAX_FORWARDED_BYTES) {
             failedAt = readThrough.nowAt();
             reply.accept(new SaveOutcome.Overloaded("too many batches are being forwarded"));
-        } else new Save(trio, offer, reply).askNext();
+        } else new Save(trio, shard, offer, reply).askNext();
     }
 
     /** Tells a trio how far this node has read. A batch counts as read only once the trio has answered for it. */
-    WireWriter testify(String trio, Soundness reading) {
-        SequencedSet<Save> saves = unanswered.get(trio);
+    WireWriter testify(String shard, Soundness reading) {
+        SequencedSet<Save> saves = unanswered.get(shard);
         long heldMillis =
                 saves == null || saves.isEmpty() ? 0 : (loop.nanos() - saves.getFirst().arrivedNanos) / 1_000_000;
         long now = readThrough.nowAt();
         return reading.withForwarding(now - heldMillis, failedAt).write(now);
     }
 
-    void serveSave(TrioMember member, WireReader in, Consumer<WireWriter> reply) {
+    void serveSave(BiConsumer<Offer, Consumer<SaveOutcome>> shard, WireReader in, Consumer<WireWriter> reply) {
         long arrivedNanos = loop.nanos() - readThrough.lagNanos();
         String stream = in.text();
         boolean isParcel = in.bool();
@@ -108,7 +109,7 @@ final class Forwarding {
         var forwarded = new Forwarded(in.varint());
         int failoverMillis = in.bounded(Ingest.MOST_FAILOVER_MILLIS);
         Batch.Kin kin = Batch.Kin.read(in);
-        member.save(
+        shard.accept(
                 new Offer(in.oneOf(KINDS), stream, batch.with(kin), failoverMillis, forwarded, in.bounded(MOST_HOPS)),
                 answer);
     }
@@ -134,13 +135,13 @@ final class Forwarding {
                 .askNext();
     }
 
-    void serveExport(TrioMember member, int trios, WireReader in, Consumer<WireWriter> reply) {
+    void serveExport(Seat seat, int trios, WireReader in, Consumer<WireWriter> reply) {
         if (in.varint() < trios) {
             reply.accept(Outcomes.write(
                     new ExportOutcome.NotYet("this node has yet to hear of one of the site's trios"), 0));
             return;
         }
-        member.export(in.text(), in.i64(), in.i64(), in.bool(), outcome -> {
+        seat.export(in.text(), in.i64(), in.i64(), in.bool(), outcome -> {
             long id = loop.random().nextLong();
             if (outcome instanceof ExportOutcome.Pages pages) exports.put(id, pages);
             if (exports.size() > MAX_OPEN_EXPORTS)
@@ -280,6 +281,7 @@ final class Forwarding {
      */
     private final class Save {
         private final Trio trio;
+        private final String shard;
         private final Offer offer;
         private final Batch batch;
         private final long arrivedNanos;
@@ -291,7 +293,8 @@ final class Forwarding {
         private boolean ended;
 
         /** All forwarders try a source's members in the same order, so its hedges meet at one and cost a lookup there. */
-        Save(Trio trio, Offer offer, Consumer<SaveOutcome> reply) {
+        Save(Trio trio, String shard, Offer offer, Consumer<SaveOutcome> reply) {
+            this.shard = shard;
             this.trio = trio;
             this.offer = offer;
             batch = offer.batch();
@@ -303,9 +306,7 @@ final class Forwarding {
             untried.addAll(trio.members());
             Collections.rotate(untried, batch.source().hashCode());
             if (!batch.isStamped())
-                unanswered
-                        .computeIfAbsent(trio.name(), _ -> new LinkedHashSet<>())
-                        .add(this);
+                unanswered.computeIfAbsent(shard, _ -> new LinkedHashSet<>()).add(this);
             forwardedBytes += batch.bytes().length + FORWARDING_OVERHEAD_BYTES;
         }
 
@@ -323,25 +324,21 @@ final class Forwarding {
                 return;
             }
             long id = loop.random().nextLong();
-            parcels.send(
-                    new Calls.Target(member, trio.name(), Messenger.Priority.LIVE, SAVE_NANOS), id, batch, result -> {
-                        switch (result) {
-                            case DONE ->
-                                ask(
-                                        member,
-                                        thisAttempt,
-                                        new WireWriter()
-                                                .text(offer.stream())
-                                                .bool(true)
-                                                .i64(id));
-                            case NO_ROOM ->
-                                answered(
-                                        thisAttempt,
-                                        new SaveOutcome.Overloaded(
-                                                "too many large batches are on their way to trio " + trio.name()));
-                            case FAILED -> answered(thisAttempt, silence());
-                        }
-                    });
+            parcels.send(new Calls.Target(member, shard, Messenger.Priority.LIVE, SAVE_NANOS), id, batch, result -> {
+                switch (result) {
+                    case DONE ->
+                        ask(
+                                member,
+                                thisAttempt,
+                                new WireWriter().text(offer.stream()).bool(true).i64(id));
+                    case NO_ROOM ->
+                        answered(
+                                thisAttempt,
+                                new SaveOutcome.Overloaded(
+                                        "too many large batches are on their way to trio " + trio.name()));
+                    case FAILED -> answered(thisAttempt, silence());
+                }
+            });
         }
 
         private SaveOutcome silence() {
@@ -358,7 +355,7 @@ final class Forwarding {
             calls.call(
                     new Calls.Target(
                             member,
-                            trio.name(),
+                            shard,
                             Messenger.Priority.LIVE,
                             (repeatable ? SAVE_NANOS : STAMP_NANOS) + COPY_NANOS_PER_BYTE * batch.size()),
                     Calls.Request.SAVE,
@@ -398,7 +395,7 @@ final class Forwarding {
             }
             ended = true;
             if (!batch.isStamped() && unable) failedAt = readThrough.nowAt();
-            if (unanswered.get(trio.name()) instanceof SequencedSet<Save> saves) saves.remove(this);
+            if (unanswered.get(shard) instanceof SequencedSet<Save> saves) saves.remove(this);
             forwardedBytes -= batch.bytes().length + FORWARDING_OVERHEAD_BYTES;
             // Another member may have the batch still to read, and will judge it by a later time.
             reply.accept(

@@ -7,6 +7,7 @@ import dev.braid.frame.StreamDefinition;
 import dev.braid.platform.Warning;
 import dev.braid.wire.Digest;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +28,10 @@ public interface Ingest extends IngestCondition {
     }
 
     /**
-     * The name of the trio that keeps a batch. One-offs stay where their bucket began: what tells a resend from a new request isn't tied
+     * The name of the shard that keeps a batch. One-offs stay where their bucket began: what tells a resend from a new request isn't tied
      * to a time, so a move couldn't divide them.
      */
-    static String trioOf(Buckets buckets, Batch batch) {
+    static String shardOf(Buckets buckets, Batch batch) {
         if (buckets.isUndivided()) return buckets.founderOf(0);
         int bucket = buckets.bucketOf(batch.source());
         return batch.oneOff() == null ? buckets.ownerAt(bucket, batch.from()) : buckets.founderOf(bucket);
@@ -48,12 +49,24 @@ public interface Ingest extends IngestCondition {
         save(site, stream, batch, 0, reply);
     }
 
+    /** Saves a batch that no window waits for, in the time that the others leave. {@code taken} runs once its shard has it. */
+    default void saveBacklog(
+            String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply, Runnable taken) {
+        save(site, stream, batch, failoverMillis, reply);
+        taken.run();
+    }
+
+    /** Runs a task once the live batches so far have reached their shards. Until then they count as waiting among the {@link Readers}. */
+    default void whenTaken(Runnable task) {
+        task.run();
+    }
+
     /** Says which batch a request body with this fingerprint is, so that no member of its trio need parse it again. */
     default void noteParsed(String site, String stream, Digest fingerprint, Batch batch) {}
 
     /** The batch that a body with this fingerprint was lately found to be, if this node has it. */
-    default @Nullable Batch findParsed(String site, String stream, Digest fingerprint) {
-        return null;
+    default void findParsed(String site, String stream, Digest fingerprint, Consumer<Optional<Batch>> found) {
+        found.accept(Optional.empty());
     }
 
     /**
@@ -96,31 +109,31 @@ public interface Ingest extends IngestCondition {
     /** A source has hung up before its request was parsed. */
     default void brokenOff(String stream, String source) {}
 
-    /** Whether a source was given up on and has yet to reach the present, so that no window waits for its old batches. */
-    default boolean isCatchingUp(String stream, String source) {
-        return false;
+    /** Whether a source was given up on and has yet to reach the present, so that no window waits for its batches of an old window. */
+    default void isCatchingUp(String stream, String source, long window, Consumer<Boolean> reply) {
+        reply.accept(false);
     }
 
     /**
      * An operator's command: the site's trios that this node is in stop waiting for the sources that are silent now. Their
-     * rows for the held windows will be late. Returns how many sources those are.
+     * rows for the held windows will be late. Replies how many sources those are.
      */
-    default int release(String site) {
-        return 0;
+    default void release(String site, Consumer<Integer> reply) {
+        reply.accept(0);
     }
 
     /**
-     * An operator's command: a restarted node goes on after merging with one peer, if the other is out of reach. Returns
+     * An operator's command: a restarted node goes on after merging with one peer, if the other is out of reach. Replies with
      * the peers that it does without. If this node's disk is empty or old, that can lose acknowledged batches, and seal a
      * window differently from how the missing peer did.
      */
-    default List<NodeId> stopWaitingForDeadMembers() {
-        return List.of();
+    default void stopWaitingForDeadMembers(Consumer<List<NodeId>> reply) {
+        reply.accept(List.of());
     }
 
-    /** An operator's command: the trios here whose disks lack sealed windows give up their past. Returns their names. */
-    default List<String> acceptLoss() {
-        return List.of();
+    /** An operator's command: the trios here whose disks lack sealed windows give up their past. Replies with their names. */
+    default void acceptLoss(Consumer<List<String>> reply) {
+        reply.accept(List.of());
     }
 
     default List<TrioState> trios() {

@@ -4,8 +4,10 @@ import dev.braid.catalog.Catalog;
 import dev.braid.cluster.BucketMove;
 import dev.braid.cluster.Buckets;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Shard;
 import dev.braid.cluster.Trios;
 import dev.braid.ingest.closing.RequestWitness;
+import dev.braid.ingest.link.Caller;
 import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
@@ -43,7 +45,7 @@ final class Moves {
 
     private final Loop loop;
     private final Pulse pulse;
-    private final Calls calls;
+    private final Caller calls;
     private final Offer.Carrier carrier;
 
     private final String trio;
@@ -64,7 +66,7 @@ final class Moves {
     Moves(
             Loop loop,
             Pulse pulse,
-            Calls calls,
+            Caller calls,
             Offer.Carrier carrier,
             String trio,
             Catalog catalog,
@@ -194,7 +196,7 @@ final class Moves {
     }
 
     private void ask(String asked, BucketMove move, Consumer<Answer> answered) {
-        for (NodeId member : catalog.topology().trio(asked).members())
+        for (NodeId member : catalog.topology().trio(Shard.trioOf(asked)).members())
             calls.call(
                     new Calls.Target(member, asked, Messenger.Priority.LIVE, ASK_NANOS),
                     Calls.Request.MOVE,
@@ -230,6 +232,8 @@ final class Moves {
     }
 
     private Buckets bucketsIn(Catalog version) {
-        return version.topology().site(version.topology().trio(trio).site()).buckets();
+        return version.topology()
+                .site(version.topology().trio(Shard.trioOf(trio)).site())
+                .buckets();
     }
 }

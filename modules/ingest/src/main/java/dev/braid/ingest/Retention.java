@@ -1,6 +1,7 @@
 package dev.braid.ingest;
 
 import dev.braid.catalog.Catalog;
+import dev.braid.cluster.Shard;
 import dev.braid.ingest.copy.Admission;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.serve.SealedWindows;
@@ -30,8 +31,10 @@ final class Retention {
     private final Ledger ledger;
     private final SealedWindows sealed;
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
-    private long limitBytes = Long.MAX_VALUE;
-    private List<Retention> sharing = List.of();
+    private final LogBudget budget;
+    private final long limitBytes;
+    private final String trio;
+    private long firstShardKeepsFrom;
     private long keepWindows;
     private long stuckAtWindow;
     private long stuckSeconds;
@@ -40,17 +43,24 @@ final class Retention {
     /** Whether windows that should have gone are kept for a query. */
     private boolean isHeldBack;
 
-    Retention(Admission admission, Store store, Ledger ledger, SealedWindows sealed) {
+    Retention(Admission admission, Store store, Ledger ledger, SealedWindows sealed, LogBudget budget) {
+        this.budget = budget;
+        limitBytes = budget.limitBytes;
+        trio = Shard.trioOf(store.trio());
+        firstShardKeepsFrom = trio.equals(store.trio()) ? Long.MAX_VALUE : 0;
         this.sealed = sealed;
         this.admission = admission;
         this.store = store;
         this.ledger = ledger;
     }
 
-    /** The limit is for all of a node's logs together, this one among them. */
-    void limitTo(long bytes, List<Retention> logs) {
-        sharing = logs;
-        limitBytes = bytes;
+    /** A trio's first shard hears what its readers need. The others are told what that one keeps. */
+    void keepFrom(long window) {
+        firstShardKeepsFrom = window;
+    }
+
+    void retire() {
+        budget.forget(store.trio());
     }
 
     /** Call it once a second. It goes by the site's clock rather than by the seals, which a full disk holds up. */
@@ -58,11 +68,11 @@ final class Retention {
         long present = Windows.of(siteMillis);
         keepWindows = catalog.keepWindows();
         long needed = Math.min(
-                catalog.safeBeforeWindow(List.of(store.trio())),
-                ledger.progress().settledBefore() - 1);
+                catalog.safeBeforeWindow(List.of(trio)), ledger.progress().settledBefore() - 1);
+        budget.note(store.trio(), new LogBudget.Use(store.freedBefore(), ownBytesPerWindow()));
         fitsFromWindow = fitsFrom((long) (NOTICE_SHARE * limitBytes), present);
         long wanted = Math.max(present - keepWindows, fitsFrom(limitBytes, present));
-        ledger.keepFrom(sealed.neededFrom(Math.min(wanted, needed)));
+        ledger.keepFrom(Math.min(firstShardKeepsFrom, sealed.neededFrom(Math.min(wanted, needed))));
         isHeldBack = wanted - Math.max(ledger.oldestKept(), ledger.firstWindow()) > LEAST_RATE_WINDOWS;
         store.note(ledger.progress());
         ledger.trimMargin(present - keepWindows - Ledger.MARGIN_WINDOWS);
@@ -91,29 +101,21 @@ final class Retention {
     /** How soon the disk will be full at the present rate, if that is within hours and expiry won't prevent it. */
     @Nullable
     Duration untilDiskIsFull() {
-        long rate = bytesPerWindow();
+        long rate = budget.bytesPerWindow();
         if (rate == 0) return null;
         long free = Math.max(0, admission.spareBytes());
         long steadyBytes = Math.min(limitBytes, rate * (keepWindows + Ledger.MARGIN_WINDOWS));
-        boolean fills = isHeldBack || steadyBytes > bytes() + free;
+        boolean fills = isHeldBack || steadyBytes > budget.bytes() + free;
         return fills && free / rate < WARNING_WINDOWS ? Duration.ofSeconds(free / rate) : null;
     }
 
     /** How long batches will be kept, if the size limit cuts that short now or within hours. */
     @Nullable
     Duration shortenedTo() {
-        long rate = bytesPerWindow();
-        return rate > 0 && limitBytes / rate < keepWindows && (limitBytes - bytes()) / rate < WARNING_WINDOWS
+        long rate = budget.bytesPerWindow();
+        return rate > 0 && limitBytes / rate < keepWindows && (limitBytes - budget.bytes()) / rate < WARNING_WINDOWS
                 ? Duration.ofSeconds(limitBytes / rate)
                 : null;
-    }
-
-    private long bytes() {
-        return sharing.stream().mapToLong(log -> log.store.bytes()).sum();
-    }
-
-    private long bytesPerWindow() {
-        return sharing.stream().mapToLong(Retention::ownBytesPerWindow).sum();
     }
 
     private long ownBytesPerWindow() {
@@ -125,7 +127,7 @@ final class Retention {
 
     /** The shortest retention that can be set is kept whatever its size. */
     private long fitsFrom(long bytes, long present) {
-        long window = Store.fitsFrom(sharing.stream().map(log -> log.store).toList(), bytes);
+        long window = budget.fitsFrom(bytes);
         return window == 0 ? 0 : Math.min(window + Ledger.MARGIN_WINDOWS, present - LEAST_RATE_WINDOWS);
     }
 }

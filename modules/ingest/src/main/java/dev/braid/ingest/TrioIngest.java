@@ -3,18 +3,19 @@ package dev.braid.ingest;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Shard;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.Batch;
+import dev.braid.ingest.closing.Availability;
 import dev.braid.ingest.closing.Hearing;
 import dev.braid.ingest.closing.ReadThrough;
 import dev.braid.ingest.link.Calls;
-import dev.braid.ingest.link.Envelope;
-import dev.braid.ingest.link.Peer;
-import dev.braid.ingest.store.FormerLogs;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.overlay.Messenger;
+import dev.braid.platform.Beat;
+import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
 import dev.braid.wire.Digest;
@@ -23,146 +24,182 @@ import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Saves batches and seals windows in every trio that this node belongs to. It does nothing until it has a catalog. */
+/**
+ * Saves batches and seals windows in every trio that this node belongs to. It runs on the node's loop, and takes each batch and question to
+ * its shard. It does nothing until it has a catalog.
+ */
 public final class TrioIngest implements Ingest {
+    /** Gives each of the node's loops a messenger that leads to the loops with the same number at other nodes. */
+    public interface Messengers {
+        /** On the node's loop. */
+        Messenger forLoop(Platform platform, int number);
+    }
+
     private static final String NOT_OPENED = "the site opens once its nodes run and the queries are ready to count it";
     private static final String UNKNOWN = "this node doesn't know the site's trio yet";
     private static final long EXPIRY_NANOS = 60_000_000_000L;
 
-    private final Platform platform;
+    private final Loop loop;
     private final NodeId self;
-    private final Messenger messenger;
-    private final Calls calls;
     private final ReadThrough readThrough;
     private final Hearing hearing;
-    private final TreeMap<String, TrioMember> members = new TreeMap<>();
+    private final ShardLoop ownLoop;
+    private final ShardLoops loops;
+    private final TreeMap<String, Seat> seats = new TreeMap<>();
     private final Forwarding forwarding;
-    private final Alarms alarms;
-    private final FormerLogs formerLogs;
-    private final OptionalLong retentionBytes;
     private @Nullable Catalog catalog;
+    private boolean isChecking;
 
     /** @param retentionBytes the most that this node's logs may take together, if batches may go early for that */
-    public TrioIngest(Platform platform, NodeId self, Messenger messenger, OptionalLong retentionBytes) {
-        this.retentionBytes = retentionBytes;
-        this.platform = platform;
+    public TrioIngest(Platform platform, NodeId self, Messengers messengers, OptionalLong retentionBytes) {
         this.self = self;
-        this.messenger = messenger;
-        calls = new Calls(platform.loop(), messenger, self, this::serve);
-        readThrough = new ReadThrough(platform.loop());
-        hearing = new Hearing(platform.loop(), readThrough);
-        forwarding = new Forwarding(platform.loop(), calls, readThrough);
-        alarms = new Alarms(platform.loop());
-        formerLogs = new FormerLogs(platform.disk());
-        messenger.listen(Messenger.Channel.INGEST, this::receive);
+        loop = platform.loop();
+        readThrough = new ReadThrough(loop);
+        hearing = new Hearing(loop, readThrough);
+        var common = new ShardLoop.Common(self, hearing, new LogBudget(retentionBytes.orElse(Long.MAX_VALUE)));
+        ownLoop = new ShardLoop(
+                platform,
+                common,
+                messengers.forLoop(platform, Shard.FIRST),
+                readThrough,
+                ShardLoop.Ways.DIRECT,
+                this::serve);
+        loops = new ShardLoops(ownLoop, messengers);
+        forwarding = new Forwarding(loop, ownLoop.calls, readThrough);
+        hearing.watch(() -> tellAll(TrioMember::wake));
     }
 
-    /** Follows a new version: trios joined and left, members replaced, streams, graces and retention. */
+    /** Follows a new version: trios joined and left, shards added, members replaced, streams, graces and retention. */
     public void catalog(Catalog next) {
+        List<Trio> own = next.topology().trios().stream()
+                .filter(trio -> trio.members().contains(self))
+                .toList();
         if (catalog == null) {
-            formerLogs.load(next.topology().trios().stream()
-                    .filter(trio -> trio.members().contains(self))
-                    .map(Trio::name)
+            ownLoop.formerLogs.load(own.stream()
+                    .flatMap(trio -> next.topology().site(trio.site()).buckets().shardsOf(trio.name()).stream())
                     .toList());
             expireFormerLogs();
         }
         catalog = next;
         var current = new HashSet<String>();
-        for (Trio trio : next.topology().trios()) {
-            if (!trio.members().contains(self)) continue;
+        for (Trio trio : own) {
             long firstWindow = Long.MAX_VALUE;
             for (Feed feed : next.feeds())
                 if (feed.trio().equals(trio.name())) firstWindow = Math.min(firstWindow, feed.firstWindow());
             if (firstWindow == Long.MAX_VALUE) continue;
             current.add(trio.name());
-            TrioMember member = members.get(trio.name());
-            if (member != null) member.configure(trio, next);
-            else {
-                formerLogs.joined(trio.name());
-                member = new TrioMember(
-                        platform, self, messenger, calls, readThrough, hearing, this::carry, trio, next, firstWindow);
-                members.put(trio.name(), member);
-                member.start();
-            }
+            if (seats.get(trio.name()) instanceof Seat seat) seat.configure(trio, next);
+            else seats.put(trio.name(), new Seat(loops, this::carry, trio, next, firstWindow));
         }
-        for (String name : List.copyOf(members.keySet()))
-            if (!current.contains(name)) {
-                TrioMember former = Objects.requireNonNull(members.remove(name));
-                former.retire();
-                formerLogs.left(name, former.store);
-            }
-        List<Retention> logs =
-                members.values().stream().map(member -> member.retention).toList();
-        for (Retention log : logs) log.limitTo(retentionBytes.orElse(Long.MAX_VALUE), logs);
+        for (String name : List.copyOf(seats.keySet()))
+            if (!current.contains(name))
+                Objects.requireNonNull(seats.remove(name)).retire();
+        if (!isChecking) checkShards();
     }
 
     @Override
     public void save(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
+        var offer = new Offer(Offer.Kind.BATCH, stream, batch, failoverMillis, null, 0);
+        if (!(route(site, offer, reply) instanceof LocalShard shard)) return;
+        loops.offeredTo(shard.number);
+        shard.ask((member, outcome) -> member.take(offer, outcome), reply);
+    }
+
+    @Override
+    public void saveBacklog(
+            String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply, Runnable taken) {
+        var offer = new Offer(Offer.Kind.BATCH, stream, batch, failoverMillis, null, 0);
+        if (route(site, offer, reply) instanceof LocalShard shard)
+            shard.askAtLeisure((member, outcome) -> member.take(offer, outcome), reply, taken);
+        else taken.run();
+    }
+
+    @Override
+    public void whenTaken(Runnable task) {
+        loops.whenTaken(task);
+    }
+
+    /** The shard here for a source's batch. Null if it has been forwarded or refused instead. */
+    private @Nullable LocalShard route(String site, Offer offer, Consumer<SaveOutcome> reply) {
         hearing.heard();
         if (!(findSite(site) instanceof Site found)) {
             reply.accept(new SaveOutcome.Unavailable(UNKNOWN));
-            return;
+            return null;
         }
-        String trio = Ingest.trioOf(found.buckets(), batch);
-        TrioMember member = members.get(trio);
-        // A hedge says nothing of where the next batch will go.
-        if (member == null || batch.until() > member.roster.newestUntil(new SourceId(stream, batch.source())))
-            hearing.expectAnother(batch.until() - batch.from());
-        carry(trio, new Offer(Offer.Kind.BATCH, stream, batch, failoverMillis, null, 0), reply);
+        LocalShard shard = routeTo(Ingest.shardOf(found.buckets(), offer.batch()), offer, reply);
+        if (shard == null)
+            hearing.expectAnother(offer.batch().until() - offer.batch().from());
+        return shard;
     }
 
-    private void carry(String trio, Offer offer, Consumer<SaveOutcome> reply) {
-        if (members.get(trio) instanceof TrioMember member) member.save(offer, reply);
-        else if (!isOpened(trio)) reply.accept(new SaveOutcome.Unavailable(NOT_OPENED));
-        else forwarding.save(Objects.requireNonNull(catalog).topology().trio(trio), offer, reply);
+    private @Nullable LocalShard routeTo(String name, Offer offer, Consumer<SaveOutcome> reply) {
+        String trio = Shard.trioOf(name);
+        Seat seat = seats.get(trio);
+        if (seat == null && isOpened(trio))
+            forwarding.save(Objects.requireNonNull(catalog).topology().trio(trio), name, offer, reply);
+        else if (seat == null) reply.accept(new SaveOutcome.Unavailable(NOT_OPENED));
+        else if (!(seat.findShard(name) instanceof LocalShard shard))
+            reply.accept(new SaveOutcome.Unavailable(UNKNOWN));
+        else if (seat.isPartlyLost()) shard.ask((member, outcome) -> member.refuseAsLost(offer, outcome), reply);
+        else return shard;
+        return null;
+    }
+
+    private void carry(String name, Offer offer, Consumer<SaveOutcome> reply) {
+        if (!(routeTo(name, offer, reply) instanceof LocalShard shard)) return;
+        loops.offeredTo(shard.number);
+        shard.ask((member, outcome) -> member.save(offer, outcome), reply);
     }
 
     @Override
     public boolean isBeingHedged() {
-        for (TrioMember member : members.values()) if (member.intake.isBeingHedged()) return true;
+        for (Seat seat : seats.values()) if (seat.isBeingHedged()) return true;
         return false;
     }
 
     @Override
     public void noteParsed(String site, String stream, Digest fingerprint, Batch batch) {
-        TrioMember member =
-                findSite(site) instanceof Site found ? members.get(Ingest.trioOf(found.buckets(), batch)) : null;
-        if (member != null) member.noteParsed(fingerprint, member.intake.labelOf(stream, batch));
+        if (findSite(site) instanceof Site found
+                && findShard(Ingest.shardOf(found.buckets(), batch)) instanceof LocalShard shard)
+            shard.tell(member -> member.noteParsed(fingerprint, member.intake.labelOf(stream, batch)));
     }
 
     @Override
-    public @Nullable Batch findParsed(String site, String stream, Digest fingerprint) {
-        for (TrioMember member : members.values()) {
-            Batch batch = member.trio().site().equals(site) ? member.parsedBodies.find(stream, fingerprint) : null;
-            if (batch != null) return batch;
-        }
-        return null;
+    public void findParsed(String site, String stream, Digest fingerprint, Consumer<Optional<Batch>> found) {
+        LocalShard.askEach(
+                shardsAt(site),
+                member -> Optional.ofNullable(member.parsedBodies.find(stream, fingerprint)),
+                batches ->
+                        found.accept(batches.stream().flatMap(Optional::stream).findFirst()));
     }
 
     @Override
     public boolean isStartingTogether() {
-        for (TrioMember member : members.values()) if (!member.isStartingTogether()) return false;
-        return !members.isEmpty();
+        for (Seat seat : seats.values()) if (!seat.first().isStartingTogether()) return false;
+        return !seats.isEmpty();
     }
 
     @Override
     public boolean hasJustWoken() {
-        for (TrioMember member : members.values()) if (member.hasJustWoken()) return true;
+        for (Seat seat : seats.values()) if (seat.first().hasJustWoken()) return true;
         return false;
     }
 
     @Override
     public long oldestOpenWindow() {
         long oldest = Long.MAX_VALUE;
-        for (TrioMember member : members.values())
-            if (!member.trio().keepsTables()) oldest = Math.min(oldest, member.ledger.closedBefore());
+        for (Seat seat : seats.values())
+            if (!seat.trio().keepsTables()) oldest = Math.min(oldest, seat.oldestOpenWindow());
         return oldest;
     }
 
@@ -172,8 +209,8 @@ public final class TrioIngest implements Ingest {
         var parts = new ArrayList<Consumer<Consumer<ExportOutcome>>>();
         List<Trio> trios = openTrios(site);
         for (Trio trio : trios) {
-            TrioMember member = members.get(trio.name());
-            if (member != null) parts.add(opened -> member.export(stream, first, last, withArrivals, opened));
+            if (seats.get(trio.name()) instanceof Seat seat)
+                parts.add(opened -> seat.export(stream, first, last, withArrivals, opened));
             else parts.add(opened -> forwarding.export(trio, trios.size(), stream, first, last, withArrivals, opened));
         }
         if (parts.isEmpty()) reply.accept(new ExportOutcome.NotYet(findSite(site) == null ? UNKNOWN : NOT_OPENED));
@@ -182,37 +219,44 @@ public final class TrioIngest implements Ingest {
 
     @Override
     public void mayAwaitArrivals(String trio, String stream, Consumer<Boolean> reply) {
-        if (members.get(trio) instanceof TrioMember member && member.recovery.isReady())
-            member.exports.mayAwaitArrivals(stream, reply);
+        if (seats.get(trio) instanceof Seat seat && seat.isReady())
+            LocalShard.<Boolean>gather(
+                    seat.usedShards(),
+                    (member, answer) -> member.exports.mayAwaitArrivals(stream, answer),
+                    answers -> reply.accept(answers.contains(true)));
         else reply.accept(true);
     }
 
     @Override
     public @Nullable SealedLog sealedLog(String trio) {
-        TrioMember member = members.get(trio);
-        return member == null ? null : member.sealed;
+        return seats.get(trio) instanceof Seat seat ? seat.sealedLog() : null;
     }
 
     @Override
     public boolean ready() {
-        for (TrioMember member : members.values()) if (!member.recovery.isReady()) return false;
+        for (Seat seat : seats.values()) if (!seat.isReady()) return false;
         return catalog != null;
     }
 
+    /** Most faults strike all of a trio's shards, which then say the same. */
     @Override
     public List<Warning> warnings() {
-        return alarms.of(members.values());
+        var byProblem = new LinkedHashMap<String, Warning>();
+        for (Seat seat : seats.values())
+            for (LocalShard shard : seat.usedShards())
+                for (Warning warning : shard.warnings()) byProblem.putIfAbsent(warning.problem(), warning);
+        return List.copyOf(byProblem.values());
     }
 
     @Override
     public void readBy(Readers readers) {
-        readThrough.readBy(readers);
+        loops.readBy(readers);
     }
 
     @Override
     public void mayHaveStoodStill(long sinceNanos) {
-        long sinceAt = readThrough.nowAt() - (platform.loop().nanos() - sinceNanos) / 1_000_000;
-        for (TrioMember member : members.values()) member.availability.mayHaveStoodStill(sinceAt);
+        long millis = (loop.nanos() - sinceNanos) / 1_000_000, sinceAt = readThrough.nowAt() - millis;
+        if (Availability.isAStop(millis)) tellAll(member -> member.availability.wasStopped(sinceAt));
     }
 
     @Override
@@ -222,81 +266,99 @@ public final class TrioIngest implements Ingest {
 
     @Override
     public void turnedAway() {
-        for (TrioMember member : members.values()) member.availability.refusedUnknownSource();
+        tellAll(member -> member.availability.refusedUnknownSource());
     }
 
     @Override
     public void turnedAway(String stream, String source) {
-        for (TrioMember member : members.values()) member.witness.refused(new SourceId(stream, source));
+        tellOf(source, member -> member.witness.refused(new SourceId(stream, source)));
     }
 
     @Override
     public void brokenOff(String stream, String source) {
-        for (TrioMember member : members.values()) member.witness.brokenOff(new SourceId(stream, source));
+        tellOf(source, member -> member.witness.brokenOff(new SourceId(stream, source)));
     }
 
     @Override
-    public boolean isCatchingUp(String stream, String source) {
-        var id = new SourceId(stream, source);
-        for (TrioMember member : members.values()) if (member.roster.isCatchingUp(id)) return true;
-        return false;
+    public void isCatchingUp(String stream, String source, long window, Consumer<Boolean> reply) {
+        List<LocalShard> shards = seats.values().stream()
+                .map(seat -> seat.shardFor(source, window))
+                .toList();
+        // A body waits for the answer, and no marker may pass it.
+        for (LocalShard shard : shards) loops.offeredTo(shard.number);
+        LocalShard.askEach(
+                shards,
+                member -> member.roster.isCatchingUp(new SourceId(stream, source)),
+                answers -> reply.accept(answers.contains(true)));
     }
 
     @Override
-    public int release(String site) {
-        int released = 0;
-        for (TrioMember member : members.values()) if (member.trio().site().equals(site)) released += member.release();
-        return released;
+    public void release(String site, Consumer<Integer> reply) {
+        LocalShard.askEach(
+                shardsAt(site),
+                TrioMember::release,
+                counts ->
+                        reply.accept(counts.stream().mapToInt(Integer::intValue).sum()));
     }
 
     @Override
-    public List<NodeId> stopWaitingForDeadMembers() {
-        var skipped = new ArrayList<NodeId>();
-        for (TrioMember member : members.values()) {
-            NodeId peer = member.fencing.liftAlone();
-            if (peer == null) peer = member.recovery.stopWaiting();
-            if (peer != null) skipped.add(peer);
-        }
-        return skipped;
+    public void stopWaitingForDeadMembers(Consumer<List<NodeId>> reply) {
+        orderAll(TrioMember::stopWaiting, reply);
     }
 
     @Override
-    public List<String> acceptLoss() {
-        var reopened = new ArrayList<String>();
-        for (TrioMember member : members.values())
-            if (member.recovery.acceptLoss()) reopened.add(member.trio().name());
-        return reopened;
+    public void acceptLoss(Consumer<List<String>> reply) {
+        orderAll(
+                member ->
+                        member.recovery.acceptLoss() ? Optional.of(member.trio().name()) : Optional.empty(),
+                reply);
     }
 
     @Override
     public List<TrioState> trios() {
-        var states = new ArrayList<TrioState>();
-        for (TrioMember member : members.values()) {
-            var notStoring = new ArrayList<NodeId>();
-            if (!member.isStoring()) notStoring.add(self);
-            for (Peer peer : member.peers) if (!peer.isStoring()) notStoring.add(peer.id());
-            var fenced = new ArrayList<NodeId>();
-            for (Peer peer : member.peers) if (member.fencing.excuses(peer)) fenced.add(peer.id());
-            states.add(new TrioState(
-                    member.trio().name(),
-                    member.recovery.isReady(),
-                    member.hasMissedNothing(),
-                    notStoring,
-                    fenced,
-                    member.ledger.sealedBefore(),
-                    member.retention.fitsFromWindow(),
-                    member.moves.decision(),
-                    member.loads.microsPerSecond()));
-        }
-        return states;
+        return seats.values().stream().map(Seat::state).toList();
+    }
+
+    private void tellAll(Consumer<TrioMember> news) {
+        for (Seat seat : seats.values()) seat.tell(news);
+    }
+
+    private void tellOf(String source, Consumer<TrioMember> news) {
+        for (Seat seat : seats.values()) seat.tellOf(source, Windows.of(loop.wallMillis()), news);
+    }
+
+    private <T> void orderAll(Function<TrioMember, Optional<T>> order, Consumer<List<T>> effects) {
+        LocalShard.askEach(
+                seats.values().stream().flatMap(seat -> seat.shards().stream()).toList(),
+                order,
+                answers -> effects.accept(
+                        answers.stream().flatMap(Optional::stream).distinct().toList()));
+    }
+
+    private List<LocalShard> shardsAt(String site) {
+        return seats.values().stream()
+                .filter(seat -> seat.trio().site().equals(site))
+                .flatMap(seat -> seat.shards().stream())
+                .toList();
+    }
+
+    private @Nullable LocalShard findShard(String name) {
+        return seats.get(Shard.trioOf(name)) instanceof Seat seat ? seat.findShard(name) : null;
+    }
+
+    private void checkShards() {
+        isChecking = seats.values().stream().anyMatch(seat -> seat.shards().size() > 1);
+        if (!isChecking) return;
+        seats.values().forEach(Seat::check);
+        loop.schedule(Beat.nanosToNext(loop), this::checkShards);
     }
 
     /** The catalog's word keeps a fast clock from deleting early. */
     private void expireFormerLogs() {
-        platform.loop().schedule(EXPIRY_NANOS, this::expireFormerLogs);
+        loop.schedule(EXPIRY_NANOS, this::expireFormerLogs);
         if (catalog == null) return;
-        long present = Windows.of(platform.loop().wallMillis());
-        formerLogs.dropBefore(Math.min(present - catalog.keepWindows(), catalog.safeBeforeWindow()));
+        long window = Math.min(Windows.of(loop.wallMillis()) - catalog.keepWindows(), catalog.safeBeforeWindow());
+        for (ShardLoop each : loops.all()) each.toShard(() -> each.formerLogs.dropBefore(window));
     }
 
     /** The members of a trio that isn't would never answer. */
@@ -320,37 +382,26 @@ public final class TrioIngest implements Ingest {
         return topology.findSite(name) instanceof Site site && !site.trios().isEmpty() ? site : null;
     }
 
-    private void receive(NodeId from, byte[] message) {
-        var in = new WireReader(message);
-        switch (Envelope.read(in)) {
-            case SESSION -> {
-                TrioMember member = members.get(in.text());
-                if (member != null) member.receive(from, in);
+    private void serve(NodeId from, String name, Calls.Request request, WireReader in, Consumer<WireWriter> reply) {
+        Seat seat = seats.get(Shard.trioOf(name));
+        if (request == Calls.Request.READ_THROUGH) testify(name, reply);
+        else if (seat != null && seat.findShard(name) instanceof LocalShard shard)
+            switch (request) {
+                case PARCEL -> reply.accept(forwarding.parcels.receive(in));
+                case SAVE -> forwarding.serveSave((offer, outcome) -> carry(name, offer, outcome), in, reply);
+                case MOVE -> shard.serve((member, answer) -> answer.accept(member.moves.answer(in)), reply);
+                case EXPORT ->
+                    forwarding.serveExport(seat, openTrios(seat.trio().site()).size(), in, reply);
+                case EXPORT_PAGE -> forwarding.servePage(in, reply);
+                case EXPORT_RANGE -> forwarding.serveRange(in, reply);
+                default -> throw new IllegalArgumentException(request + " from " + from + " is for a member");
             }
-            case REQUEST -> calls.receiveRequest(from, in);
-            case REPLY -> calls.receiveReply(from, in);
-        }
     }
 
-    private void serve(NodeId from, String trio, Calls.Request request, WireReader in, Consumer<WireWriter> reply) {
-        // A node is asked how far it has read by trios that it isn't in, and any of its own can tell.
-        TrioMember member =
-                members.get(request == Calls.Request.READ_THROUGH && !members.isEmpty() ? members.firstKey() : trio);
-        if (member == null) return;
-        switch (request) {
-            case COMPARE -> reply.accept(member.compare(in));
-            case LIST -> reply.accept(member.pages.list(in));
-            case PULL -> member.pages.pull(in, reply);
-            case PIECE -> member.servePiece(in, reply);
-            case PARCEL -> reply.accept(forwarding.parcels.receive(in));
-            case EXPORT_RANGE -> forwarding.serveRange(in, reply);
-            case SAVE -> forwarding.serveSave(member, in, reply);
-            case READ_THROUGH -> readThrough.refresh(() -> reply.accept(forwarding.testify(trio, member.soundness())));
-            case FENCE -> member.fencing.answer(from, reply);
-            case MOVE -> reply.accept(member.moves.answer(in));
-            case EXPORT ->
-                forwarding.serveExport(member, openTrios(member.trio().site()).size(), in, reply);
-            case EXPORT_PAGE -> forwarding.servePage(in, reply);
-        }
+    /** A node is asked how far it has read by trios that it isn't in, and any of its own can tell. */
+    private void testify(String shard, Consumer<WireWriter> reply) {
+        if (seats.isEmpty()) return;
+        TrioMember member = seats.firstEntry().getValue().first();
+        readThrough.refresh(() -> reply.accept(forwarding.testify(shard, member.soundness())));
     }
 }

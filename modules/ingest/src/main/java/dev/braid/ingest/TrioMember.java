@@ -1,8 +1,10 @@
 package dev.braid.ingest;
 
+import dev.braid.lab.run.Run;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Shard;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.arrival.Announcer;
@@ -62,23 +64,29 @@ import dev.braid.platform.Beat;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
+import dev.braid.platform.Warning;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** This node's part in one trio: wires the components together, and gives each its turn in a pass. */
+/** This node's part in one shard of a trio: wires the components together, and gives each its turn in a pass. */
 final class TrioMember implements Peer.Handler {
     private static final Logger LOG = LoggerFactory.getLogger(TrioMember.class);
 
     /** A receipt or a seal that has waited for so long may be waiting for a message that is stuck. */
     private static final long OVERDUE_MILLIS = 60;
+
+    private static final String LOST = "this trio has lost disks, and with them perhaps batches that it had saved";
+    private static final String LEFT = "this node has left the trio";
 
     private static final long HELD_UP_NANOS = 20_000_000;
 
@@ -107,6 +115,10 @@ final class TrioMember implements Peer.Handler {
 
     private final Loop loop;
     private final NodeId self;
+    private final String name;
+    private final Hearing hearing;
+    private final Alarms alarms;
+    final OutageDetector outages;
     private final Messenger messenger;
     private final Pulse pulse;
     private final Ticker ticker;
@@ -136,30 +148,25 @@ final class TrioMember implements Peer.Handler {
     private Trio trio;
     private Catalog catalog;
     private long upkeepNanos;
+    private Runnable afterPass = () -> {};
     private boolean retired;
     private boolean trioHasStarted;
 
-    TrioMember(
-            Platform platform,
-            NodeId self,
-            Messenger messenger,
-            Calls calls,
-            ReadThrough readThrough,
-            Hearing hearing,
-            Offer.Carrier carrier,
-            Trio trio,
-            Catalog catalog,
-            long firstWindow) {
-        this.self = self;
-        this.messenger = messenger;
-        this.readThrough = readThrough;
+    TrioMember(ShardLoop on, OtherShards others, String name, Trio trio, Catalog catalog, long firstWindow) {
+        this.name = name;
         this.trio = trio;
         this.catalog = catalog;
-        String name = trio.name();
+        Platform platform = on.platform;
+        Calls calls = on.calls;
+        self = on.self;
+        messenger = on.messenger;
+        readThrough = on.readThrough;
+        hearing = on.hearing;
+        alarms = new Alarms(platform.loop());
         loop = platform.loop();
         pulse = new Pulse(loop);
         peers = new Peers(loop);
-        hearing.watch(pulse::wake);
+
         availability = new Availability(readThrough, hearing);
         store = new Store(platform, name, pulse::wake);
         ticker = new Ticker(loop, pulse, peers, store.log());
@@ -181,17 +188,17 @@ final class TrioMember implements Peer.Handler {
         recopying = new Recopying(loop, pulse, peers, store.log(), ledger, reconciler, history, refill);
         recovery = new Recovery(
                 loop, peers, store, ledger, roster, agreement, reconciler, history, fencing, refill, recopying);
-        forwarders = new Forwarders(calls, name, readThrough);
+        forwarders = new Forwarders(others, name, readThrough);
         witness = new RequestWitness(peers, ledger, roster, peerWatch);
         polls = new Polls(peers, pulse, roster, witness, forwarders, admission::supply, transfers::isBringing);
-        var outages = new OutageDetector(roster, this::isIndexNearlyFull);
+        outages = new OutageDetector(roster, this::isIndexNearlyFull, others);
         grace = new GracePeriod(loop, pulse, peers, ledger, roster, peerWatch, witness, polls, outages);
-        moves = new Moves(loop, pulse, calls, carrier, name, catalog, peers, ledger, witness, this::isStoring);
+        moves = new Moves(loop, pulse, others, others, name, catalog, peers, ledger, witness, this::isStoring);
         loads = new BucketLoads(loop, moves.buckets().count());
         crossings = new Crossings(
                 moves,
                 loads,
-                carrier,
+                others,
                 (offer, relabel, reply) -> saveTimed(offer.stream(), offer.batch(), relabel, reply),
                 peers,
                 store,
@@ -223,7 +230,7 @@ final class TrioMember implements Peer.Handler {
         exports =
                 new Exports(loop, pulse, peers, store, ledger, history, receipts, lateness, disputes, sealed, arrivals);
         pages = new PageServer(store);
-        retention = new Retention(admission, store, ledger, sealed);
+        retention = new Retention(admission, store, ledger, sealed, on.budget);
         scrubber = new Scrubber(loop, store);
         Metrics metrics = platform.metrics();
         sealDelay =
@@ -269,11 +276,7 @@ final class TrioMember implements Peer.Handler {
         recovery.configure(
                 trio.members(),
                 self.equals(trio.heir()),
-                catalog.feeds().stream()
-                        .filter(feed -> feed.trio().equals(trio.name()))
-                        .mapToLong(Feed::sealedBefore)
-                        .max()
-                        .orElse(0),
+                knownSealedBefore(),
                 moves.buckets().newestPlan());
         if (!changed) return;
         for (Peer peer : peers)
@@ -284,21 +287,46 @@ final class TrioMember implements Peer.Handler {
         }
     }
 
+    /** How far the catalog knows this shard to have sealed. It gets buckets only after its first seal, and from then on counts in its trio's. */
+    private long knownSealedBefore() {
+        long ofTrio = catalog.feeds().stream()
+                .filter(feed -> feed.trio().equals(trio.name()))
+                .mapToLong(Feed::sealedBefore)
+                .max()
+                .orElse(0);
+        for (Shard shard : catalog.topology().site(trio.site()).buckets().added()) {
+            if (!shard.name().equals(name)) continue;
+            if (shard.usedFromWindow() == Shard.UNUSED) return 0;
+            if (ofTrio <= shard.usedFromWindow()) return shard.firstWindow() + 1;
+        }
+        return ofTrio;
+    }
+
     /** This node has left the trio. */
     void retire() {
         retired = true;
         for (Peer peer : peers) peer.reset();
-        receipts.abandon("this node has left the trio");
+        receipts.abandon(LEFT);
         sealed.retire();
+        retention.retire();
     }
 
     Trio trio() {
         return trio;
     }
 
+    /** Saves a batch that its source has sent to this very node. */
+    void take(Offer offer, Consumer<SaveOutcome> reply) {
+        Batch batch = offer.batch();
+        // A hedge says nothing of where the next batch will go.
+        if (batch.until() > roster.newestUntil(offer.source())) hearing.expectAnother(batch.until() - batch.from());
+        save(offer, reply);
+    }
+
     void save(Offer offer, Consumer<SaveOutcome> reply) {
         peerWatch.wake();
-        if (!recovery.isReady()) reply.accept(new SaveOutcome.Unavailable(merging()));
+        if (retired) reply.accept(new SaveOutcome.Unavailable(LEFT));
+        else if (!recovery.isReady()) reply.accept(new SaveOutcome.Unavailable(merging()));
         else if (offer.batch().isStamped())
             stamper.save(
                     offer.stream(),
@@ -373,6 +401,17 @@ final class TrioMember implements Peer.Handler {
         return releaseHere();
     }
 
+    /** See {@link Ingest#stopWaitingForDeadMembers}. */
+    Optional<NodeId> stopWaiting() {
+        return Optional.ofNullable(fencing.liftAlone()).or(() -> Optional.ofNullable(recovery.stopWaiting()));
+    }
+
+    /** Some shard of the trio has lost its history. */
+    void refuseAsLost(Offer offer, Consumer<SaveOutcome> reply) {
+        witness.refused(offer.source());
+        reply.accept(new SaveOutcome.Unavailable(LOST));
+    }
+
     void receive(NodeId from, WireReader envelope) {
         Peer peer = peers.find(from);
         if (peer == null) return;
@@ -385,14 +424,58 @@ final class TrioMember implements Peer.Handler {
         peer.receive(envelope);
     }
 
-    void servePiece(WireReader request, Consumer<WireWriter> reply) {
-        Piece piece = Piece.read(request);
-        receipts.noteAskedFor(piece);
-        pages.piece(piece, request, reply);
+    void servePeer(NodeId from, Calls.Request request, WireReader in, Consumer<WireWriter> reply) {
+        switch (request) {
+            case COMPARE -> reply.accept(pages.compare(in, history.isWhole()));
+            case LIST -> reply.accept(pages.list(in));
+            case PULL -> pages.pull(in, reply);
+            case FENCE -> fencing.answer(from, reply);
+            case PIECE -> {
+                Piece piece = Piece.read(in);
+                receipts.noteAskedFor(piece);
+                pages.piece(piece, in, reply);
+            }
+            default -> throw new IllegalArgumentException(request + " is not between peers");
+        }
     }
 
-    WireWriter compare(WireReader request) {
-        return pages.compare(request, history.isWhole());
+    ShardState state() {
+        var notStoring = new ArrayList<NodeId>();
+        if (!isStoring()) notStoring.add(self);
+        for (Peer peer : peers) if (!peer.isStoring()) notStoring.add(peer.id());
+        var fenced = new ArrayList<NodeId>();
+        for (Peer peer : peers) if (fencing.excuses(peer)) fenced.add(peer.id());
+        boolean isAble = isStoring() && ledger.settledBefore() > ledger.firstWindow();
+        var standing = new TrioState(
+                name,
+                recovery.isReady(),
+                hasMissedNothing(),
+                notStoring,
+                fenced,
+                ledger.sealedBefore(),
+                retention.fitsFromWindow(),
+                moves.decision(),
+                loads.microsPerSecond(),
+                isAble ? 1 : 0);
+        return new ShardState(
+                trio.members(),
+                standing,
+                ledger.oldestKept(),
+                ledger.closedBefore(),
+                recovery.hasLostHistory(),
+                intake.isBeingHedged());
+    }
+
+    List<Warning> warnings() {
+        return alarms.of(this);
+    }
+
+    void afterEachPass(Runnable task) {
+        afterPass = task;
+    }
+
+    void wake() {
+        pulse.wake();
     }
 
     @Override
@@ -507,6 +590,7 @@ final class TrioMember implements Peer.Handler {
         boolean calm = isCalm();
         watchdog.follow(!calm);
         peerWatch.expectEventBy(calm ? upkeepNanos : loop.nanos() + Watchdog.PERIOD_NANOS);
+        afterPass.run();
     }
 
     /** Whether no timeout can come due before the next event. */
@@ -612,13 +696,12 @@ final class TrioMember implements Peer.Handler {
     }
 
     private String merging() {
-        if (recovery.hasLostHistory())
-            return "this trio has lost disks, and with them perhaps batches that it had saved";
+        if (recovery.hasLostHistory()) return LOST;
         return "this node has just started, and is " + recovery.activity();
     }
 
     private Peer newPeer(NodeId member, int slot) {
-        return new Peer(member, slot, trio.name(), loop, messenger, pulse, this);
+        return new Peer(member, slot, name, loop, messenger, pulse, this);
     }
 
     private final class Disputing implements Disputes.Context {

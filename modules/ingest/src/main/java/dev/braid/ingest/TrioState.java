@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param fitsFromWindow the log is about to outgrow its size unless earlier windows go, or 0
  * @param decision what became of a move of buckets that the catalog has only planned
  * @param bucketLoads the µs a second that each bucket costs this member, or empty if they cost next to nothing
+ * @param ableShards the shards up to this number have buckets, or are fit to be given some
  */
 public record TrioState(
         String trio,
@@ -24,7 +25,8 @@ public record TrioState(
         long sealedBefore,
         long fitsFromWindow,
         @Nullable Decision decision,
-        List<Integer> bucketLoads) {
+        List<Integer> bucketLoads,
+        int ableShards) {
     /** @param move the window of the move */
     public record Decision(long move, boolean agreed) {}
 }

@@ -73,7 +73,7 @@ class AwaitedSourcesTest {
             site.machine(2).kill();
             site.runToPhase(990).isolate(0);
             site.send(1, TestSite.STREAM, TestSite.batch("new", start + 500, start + 1000, true, 3), _ -> {});
-            site.run(150).machine(0).run(() -> site.ingest(0).release(TestSite.SITE));
+            site.run(150).machine(0).run(() -> site.release(0));
             site.machine(0).disk().syncNanos = 50_000_000;
             site.run(50).heal();
             site.run(millis).machine(1).kill();

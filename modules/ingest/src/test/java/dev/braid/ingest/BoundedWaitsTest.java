@@ -86,9 +86,7 @@ class BoundedWaitsTest {
         site.machine(0).disk().syncNanos = 100_000_000;
         site.machine(0).start();
         while (!site.ingest(0).ready()) site.run(1).send(1, TestSite.STREAM, probe.sent.get(9).batch, _ -> {});
-        assertThat(site.ingest(0).release(TestSite.SITE))
-                .as("silent sources that it awaits")
-                .isZero();
+        assertThat(site.release(0)).as("silent sources that it awaits").isZero();
     }
 
     @Test
@@ -111,7 +109,7 @@ class BoundedWaitsTest {
         site.machine(2).kill();
         site.runToPhase(990).isolate(0);
         site.send(1, TestSite.STREAM, TestSite.batch("new", start + 500, start + 1000, true, 3), _ -> {});
-        site.run(150).machine(0).run(() -> site.ingest(0).release(TestSite.SITE));
+        site.run(150).machine(0).run(() -> site.release(0));
         site.run(50).heal();
         TestSite.Sealed sealed = site.run(3000).windows().get(window);
         assertThat(sealed.batches()).hasSize(2);

@@ -120,8 +120,7 @@ class ClosingTest {
         site.addProbes(4, false);
         site.run(3000).probes.subList(0, 3).forEach(Probe::die);
         site.run(20_000);
-        assertThat(site.<Integer>await(reply ->
-                        site.machine(2).run(() -> reply.accept(site.ingest(2).release(TestSite.SITE)))))
+        assertThat(site.<Integer>await(reply -> site.machine(2).run(() -> reply.accept(site.release(2)))))
                 .isEqualTo(3);
         assertThat(site.run(1000).windows().lastKey()).isEqualTo(site.window() - 1);
         Promises.check(site);
@@ -157,8 +156,7 @@ class ClosingTest {
     }
 
     private int release() {
-        return site.await(reply ->
-                site.machine(2).run(() -> reply.accept(site.ingest(2).release(TestSite.SITE))));
+        return site.await(reply -> site.machine(2).run(() -> reply.accept(site.release(2))));
     }
 
     @Test

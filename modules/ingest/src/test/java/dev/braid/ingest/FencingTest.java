@@ -137,8 +137,8 @@ class FencingTest {
             site.trios.set(0, site.trio(TestSite.SITE, 0, 3, 2));
             site.publish();
         } else {
-            assertThat(site.ingest(0).stopWaitingForDeadMembers()).containsExactly(site.ids.get(1));
-            assertThat(site.run(1000).ingest(2).stopWaitingForDeadMembers()).containsExactly(site.ids.get(1));
+            assertThat(site.stopWaiting(0)).containsExactly(site.ids.get(1));
+            assertThat(site.run(1000).stopWaiting(2)).containsExactly(site.ids.get(1));
         }
         Promises.check(site);
     }
@@ -161,7 +161,7 @@ class FencingTest {
         site.machine(0).kill();
         site.machine(2).start();
         for (int node = 1; node < 3; node++)
-            assertThat(site.run(5000).ingest(node).stopWaitingForDeadMembers()).containsExactly(site.ids.get(0));
+            assertThat(site.run(5000).stopWaiting(node)).containsExactly(site.ids.get(0));
         long now = site.run(3000).world.millis();
         Batch batch = TestSite.batch("late", now - 100, now, true, 1);
         assertThat(site.save(1, batch)).isInstanceOf(SaveOutcome.Saved.class);

@@ -21,7 +21,7 @@ class LargeGreetingTest {
             site.run(1).send(0, TestSite.STREAM, TestSite.batch("s" + source, from, until, true, 1), _ -> {});
         site.run(1000).machine(2).kill();
         for (Machine machine : site.world.machines()) machine.disk().syncNanos = 50_000_000;
-        site.run(1000).ingest(0).release(TestSite.SITE);
+        site.run(1000).release(0);
         site.run(230).machine(2).start();
         site.run(20_000);
         assertThat(site.wires.largestSeenBytes).isLessThan(8 << 20);

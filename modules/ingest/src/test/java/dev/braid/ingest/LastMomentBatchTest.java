@@ -34,6 +34,6 @@ class LastMomentBatchTest {
     }
 
     private static void release(TestSite site) {
-        site.machine(2).run(() -> site.ingest(2).release(TestSite.SITE));
+        site.machine(2).run(() -> site.release(2));
     }
 }

@@ -17,7 +17,7 @@ class LongNamesTest {
             String name = source + "\u6e2c".repeat(3800);
             site.send(source % 3, TestSite.STREAM, TestSite.batch(name, now, now + 1, false, 0), outcomes::add);
         }
-        site.run(8000).ingest(0).release(TestSite.SITE);
+        site.run(8000).release(0);
         site.run(10_000);
         assertThat(site.wires.largestSeenBytes).isLessThan(20 << 20);
         assertThat(site.windows().lastKey()).isGreaterThan(site.window() - 3);

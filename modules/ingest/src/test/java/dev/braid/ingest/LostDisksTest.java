@@ -30,7 +30,7 @@ class LostDisksTest {
             assertThat(site.save(node, batch())).isInstanceOf(SaveOutcome.Unavailable.class);
         }
 
-        assertThat(site.ingest(1).acceptLoss()).containsExactly(TestSite.SITE);
+        assertThat(site.acceptLoss(1)).containsExactly(TestSite.SITE);
         long reopened = site.run(3000).window();
         assertThat(SavingTest.late(site.save(0, batch()))).isEmpty();
         site.run(3000).world.machines().forEach(Machine::losePower);
@@ -40,7 +40,7 @@ class LostDisksTest {
             assertThat(site.open(node, window, window)).isInstanceOf(ExportOutcome.Gone.class);
             assertThat(site.export(node, reopened, reopened + 1)).hasSize(1);
             assertThat(site.warnings(node)).isEmpty();
-            assertThat(site.ingest(node).acceptLoss()).isEmpty();
+            assertThat(site.acceptLoss(node)).isEmpty();
         }
     }
 
@@ -77,7 +77,7 @@ class LostDisksTest {
             assertThat(site.save(node, batch())).isInstanceOf(SaveOutcome.Unavailable.class);
         }
 
-        assertThat(site.ingest(askedToAccept).acceptLoss()).containsExactly(TestSite.SITE);
+        assertThat(site.acceptLoss(askedToAccept)).containsExactly(TestSite.SITE);
         site.run(3000);
         for (int node = 0; node < 3; node++) {
             long oldest = ((ExportOutcome.Gone) site.open(node, window, window + 1)).oldestWindow();
@@ -111,7 +111,7 @@ class LostDisksTest {
         // Going on by force seals the lost windows anew.
         if (askedToAccept < 0) site.windows().tailMap(window - 3).clear();
         if (askedToAccept < 0) site.goOnFromOneDisk(0);
-        else assertThat(site.ingest(askedToAccept).acceptLoss()).containsExactly(TestSite.SITE);
+        else assertThat(site.acceptLoss(askedToAccept)).containsExactly(TestSite.SITE);
         site.run(5000);
         for (int node = 0; node < 3; node++) {
             assertThat(site.warnings(node)).isEmpty();
@@ -292,7 +292,7 @@ class LostDisksTest {
             two.machine(node).disk().wipe();
         }
         two.world.machines().forEach(Machine::start);
-        assertThat(two.run(10_000).ingest(3).acceptLoss()).containsExactly("second");
+        assertThat(two.run(10_000).acceptLoss(3)).containsExactly("second");
         long oldest = ((ExportOutcome.Gone) two.run(5000).open(0, two.firstWindow, two.firstWindow)).oldestWindow();
         assertThat(two.open(0, oldest, oldest)).isInstanceOf(ExportOutcome.Pages.class);
     }

@@ -61,8 +61,8 @@ class RecoveryTest {
         site.run(1000).machine(0).start();
         assertThat(site.run(20_000).ingest(0).ready()).isFalse();
         assertThat(site.warnings(0)).containsExactly("ingest-merging");
-        assertThat(site.ingest(1).stopWaitingForDeadMembers()).isEmpty();
-        assertThat(site.ingest(0).stopWaitingForDeadMembers()).containsExactly(site.ids.get(2));
+        assertThat(site.stopWaiting(1)).isEmpty();
+        assertThat(site.stopWaiting(0)).containsExactly(site.ids.get(2));
         assertThat(site.run(500).ingest(0).ready()).isTrue();
         site.run(3000).machine(2).start();
         Promises.check(site);

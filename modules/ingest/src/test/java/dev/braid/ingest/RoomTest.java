@@ -78,7 +78,7 @@ class RoomTest {
         for (int node = 0; node < 3; node++)
             assertThat(site.warnings(node)).doesNotContain("ingest-waiting-for-sources");
         if (afterRoomIsBack) makeRoom();
-        assertThat(site.ingest(asked).release(TestSite.SITE)).isZero();
+        assertThat(site.release(asked)).isZero();
         makeRoom();
         Promises.check(site.run(30_000));
     }

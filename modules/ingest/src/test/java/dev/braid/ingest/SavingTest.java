@@ -28,12 +28,11 @@ class SavingTest {
         site.ingest(0).noteParsed(TestSite.SITE, TestSite.STREAM, Digest.of("body"), batch);
         SaveOutcome first = site.save(0, batch);
         assertThat(site.run(10)
-                        .ingest(1)
-                        .findParsed(TestSite.SITE, TestSite.STREAM, Digest.of("body"))
+                        .findParsed(1, TestSite.STREAM, Digest.of("body"))
+                        .orElseThrow()
                         .digest())
                 .isEqualTo(batch.digest());
-        assertThat(site.ingest(1).findParsed(TestSite.SITE, "other", Digest.of("body")))
-                .isNull();
+        assertThat(site.findParsed(1, "other", Digest.of("body"))).isEmpty();
         long before = site.wires.bytes;
         assertThat(site.save(1, batch)).isEqualTo(first);
         assertThat(site.wires.bytes - before).isLessThan(batch.bytes().length / 20);

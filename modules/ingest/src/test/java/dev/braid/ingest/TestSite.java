@@ -7,6 +7,7 @@ import dev.braid.catalog.Feed;
 import dev.braid.cluster.Buckets;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Shard;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
@@ -18,6 +19,7 @@ import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.frame.Type;
 import dev.braid.ingest.SealedLog.SealedWindow;
+import dev.braid.ingest.transport.OverlayRelay;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Warning;
 import dev.braid.wire.Digest;
@@ -32,6 +34,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -39,6 +42,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** One site's ingest nodes in the virtual world, which notes every window that any of them hands to a site stage. */
 final class TestSite {
@@ -67,6 +71,9 @@ final class TestSite {
     List<StreamDefinition> streams = List.of(StreamDefinition.withDefaultGraces(STREAM, SCHEMA));
     /** Null if the trios have always had their buckets. */
     Buckets buckets;
+
+    /** How many shards each trio has then always had. */
+    int shards = Integer.getInteger("ingest.shards", 1);
 
     long firstWindow = FIRST_WINDOW;
     long keepWindows = Catalog.DEFAULT_KEEP_WINDOWS;
@@ -116,7 +123,11 @@ final class TestSite {
             world.add("ams-" + i, "10.0.0." + i + ":7001", platform -> {
                 running.put(
                         index,
-                        new TrioIngest(platform, ids.get(index), wires.messenger(ids.get(index)), retentionBytes));
+                        new TrioIngest(
+                                platform,
+                                ids.get(index),
+                                new OverlayRelay(platform.loop(), wires.messenger(ids.get(index)))::forLoop,
+                                retentionBytes));
                 var queue = new ArrayDeque<Long>();
                 unparsed.put(index, queue);
                 loops.put(index, platform.loop());
@@ -133,7 +144,7 @@ final class TestSite {
     }
 
     Trio trioOf(String source) {
-        String name = buckets().finalOwner(buckets().bucketOf(source));
+        String name = Shard.trioOf(buckets().finalOwner(buckets().bucketOf(source)));
         return trios.stream()
                 .filter(trio -> trio.name().equals(name))
                 .findFirst()
@@ -141,9 +152,17 @@ final class TestSite {
     }
 
     private Buckets buckets() {
-        return buckets != null
-                ? buckets
-                : Buckets.dealtTo(trios.stream().map(Trio::name).toList());
+        if (buckets != null) return buckets;
+        Buckets dealt = Buckets.dealtTo(trios.stream().map(Trio::name).toList());
+        if (shards == 1) return dealt;
+        List<Shard> added = trios.stream()
+                .flatMap(trio -> IntStream.rangeClosed(2, shards)
+                        .mapToObj(number -> new Shard(trio.name(), number, firstWindow, 0)))
+                .toList();
+        List<String> owners = IntStream.range(0, dealt.count())
+                .mapToObj(bucket -> Shard.nameOf(dealt.founderOf(bucket), 1 + bucket / trios.size() % shards))
+                .toList();
+        return new Buckets(dealt.founders(), owners, List.of(), 1, added);
     }
 
     TestSite start() {
@@ -215,9 +234,25 @@ final class TestSite {
         }
     }
 
+    Optional<Batch> findParsed(int node, String stream, Digest fingerprint) {
+        return await(found -> ingest(node).findParsed(SITE, stream, fingerprint, found));
+    }
+
+    int release(int node) {
+        return this.<Integer>await(reply -> ingest(node).release(SITE, reply));
+    }
+
+    List<NodeId> stopWaiting(int node) {
+        return await(ingest(node)::stopWaitingForDeadMembers);
+    }
+
+    List<String> acceptLoss(int node) {
+        return await(ingest(node)::acceptLoss);
+    }
+
     /** The operator's word at one of two members that have started on empty disks. */
     void goOnFromOneDisk(int emptyNode) {
-        assertThat(run(1000).ingest(emptyNode).stopWaitingForDeadMembers()).hasSize(1);
+        assertThat(run(1000).stopWaiting(emptyNode)).hasSize(1);
     }
 
     /** Member 0 loses its disk, and member 1 does as soon as 0 has merged the live windows. Member 2 is started with 0. */
@@ -375,7 +410,7 @@ final class TestSite {
             queue.add(since);
             loop.schedule(parseMillis[node] * 1_000_000, () -> {
                 save.run();
-                queue.remove(since);
+                ingest(node).whenTaken(() -> queue.remove(since));
             });
         }
     }

@@ -33,9 +33,11 @@ final class Wires {
     /** Which nodes' batches never arrive, although their smaller messages do. */
     final Map<NodeId, Integer> largestBytes = new HashMap<>();
 
+    private record Address(NodeId node, Messenger.Channel channel) {}
+
     private final World world;
     private final SplittableRandom random;
-    private final Map<NodeId, Messenger.Handler> handlers = new HashMap<>();
+    private final Map<Address, Messenger.Handler> handlers = new HashMap<>();
     private final Map<List<NodeId>, Long> busyUntilNanos = new HashMap<>();
     private final Set<List<NodeId>> cuts = new HashSet<>();
 
@@ -56,7 +58,7 @@ final class Wires {
         return new Messenger() {
             @Override
             public void listen(Channel channel, Handler handler) {
-                handlers.put(self, handler);
+                handlers.put(new Address(self, channel), handler);
             }
 
             @Override
@@ -66,8 +68,8 @@ final class Wires {
                 largestSeenBytes = Math.max(largestSeenBytes, message.length);
                 if (message.length > largestBytes.getOrDefault(self, Integer.MAX_VALUE)) return true;
                 if (random.nextDouble() < lossShare) return true;
-                if (nanosPerByte == 0) carry(self, to, garbled(message), world.nanos());
-                else queue(self, to, message);
+                if (nanosPerByte == 0) carry(self, to, channel, garbled(message), world.nanos());
+                else queue(self, to, channel, message);
                 return true;
             }
 
@@ -78,11 +80,11 @@ final class Wires {
         };
     }
 
-    private void queue(NodeId from, NodeId to, byte[] message) {
+    private void queue(NodeId from, NodeId to, Messenger.Channel channel, byte[] message) {
         long sentNanos = Math.max(world.nanos(), busyUntilNanos.getOrDefault(List.of(from, to), world.nanos()))
                 + nanosPerByte * message.length;
         busyUntilNanos.put(List.of(from, to), sentNanos);
-        world.afterNanos(sentNanos - world.nanos(), () -> carry(from, to, message, sentNanos));
+        world.afterNanos(sentNanos - world.nanos(), () -> carry(from, to, channel, message, sentNanos));
     }
 
     private byte[] garbled(byte[] message) {
@@ -91,18 +93,19 @@ final class Wires {
     }
 
     /** Unlike the overlay's, these messages outlive a restart of either end, which is the harder case. */
-    private void carry(NodeId from, NodeId to, byte[] message, long sentNanos) {
+    private void carry(NodeId from, NodeId to, Messenger.Channel channel, byte[] message, long sentNanos) {
         world.afterNanos(extraNanos.getOrDefault(from, 0L) + delayNanos / 2 + random.nextLong(delayNanos), () -> {
             Machine machine = world.machine(to.name());
-            if (machine.isUp() && !cuts.contains(List.of(from, to))) machine.run(() -> deliver(from, to, message));
+            if (machine.isUp() && !cuts.contains(List.of(from, to)))
+                machine.run(() -> deliver(from, to, channel, message));
             else if (world.nanos() - sentNanos < PATIENCE_NANOS)
-                world.afterNanos(random.nextLong(4 * RETRY_NANOS), () -> carry(from, to, message, sentNanos));
+                world.afterNanos(random.nextLong(4 * RETRY_NANOS), () -> carry(from, to, channel, message, sentNanos));
         });
     }
 
-    private void deliver(NodeId from, NodeId to, byte[] message) {
+    private void deliver(NodeId from, NodeId to, Messenger.Channel channel, byte[] message) {
         try {
-            handlers.get(to).receive(from, message);
+            handlers.get(new Address(to, channel)).receive(from, message);
         } catch (MalformedException e) {
             if (garbleShare == 0) throw e;
         }

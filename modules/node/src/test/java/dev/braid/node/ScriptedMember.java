@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -134,8 +135,8 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
     }
 
     @Override
-    public Batch findParsed(String site, String stream, Digest fingerprint) {
-        return parsed.get(fingerprint);
+    public void findParsed(String site, String stream, Digest fingerprint, Consumer<Optional<Batch>> found) {
+        found.accept(Optional.ofNullable(parsed.get(fingerprint)));
     }
 
     @Override

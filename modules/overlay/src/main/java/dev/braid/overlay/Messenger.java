@@ -17,7 +17,9 @@ public interface Messenger {
         REPLICA,
         RESULTS,
         CONTROL,
-        HISTORY
+        HISTORY,
+        /** Ingest's further loops. */
+        SHARDS
     }
 
     /** What a message yields to. */

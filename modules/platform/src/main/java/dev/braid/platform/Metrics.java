@@ -32,7 +32,7 @@ public interface Metrics {
 
     Counter counter(String name, String help, String... labels);
 
-    /** The value is read on the loop. Registering the same name and labels again replaces it. */
+    /** The value is read on the node's own loop, so another may only offer a plain field. Registering the same name and labels again replaces it. */
     void gauge(String name, String help, DoubleSupplier value, String... labels);
 
     Timing timing(String name, String help, String... labels);

@@ -35,6 +35,9 @@ public final class SimulateCommand implements Tool {
     @Option(names = "--sites", description = "How many sites; 0 draws from 2 to 5. From 100 on, a site has four nodes.")
     int sites;
 
+    @Option(names = "--cores", description = "Cores of each machine, for shards; 0 gives every fourth seed six.")
+    int cores;
+
     @Option(names = "--storms", description = "How many spells of faults; 0 for a healthy run.")
     int storms = 2;
 
@@ -68,7 +71,7 @@ public final class SimulateCommand implements Tool {
         System.setProperty("org.slf4j.simpleLogger.showThreadName", "true");
         System.setProperty("org.slf4j.simpleLogger.showDateTime", "false");
         String sql = Files.readString(Path.of(System.getProperty("braid.home"), "examples", "lanternet.sql"));
-        var settings = new Simulation.Settings(sql, sites, storms, Duration.ofSeconds(stormSeconds), traced);
+        var settings = new Simulation.Settings(sql, sites, storms, Duration.ofSeconds(stormSeconds), traced, cores);
         var planner = new RememberingPlanner();
         var nextSeed = new AtomicLong(firstSeed);
         long startNanos = System.nanoTime();
@@ -119,7 +122,7 @@ public final class SimulateCommand implements Tool {
                 "seed " + seed + " FAILED: " + (failure instanceof Violation ? failure.getMessage() : failure));
         Stream.of(failure.getStackTrace()).limit(traced ? 40 : 6).forEach(frame -> System.out.println("  at " + frame));
         System.out.printf(
-                "  replay: bin/braid simulate --seed %d --sites %d --storms %d --storm-seconds %d --trace%n",
-                seed, sites, storms, stormSeconds);
+                "  replay: bin/braid simulate --seed %d --sites %d --cores %d --storms %d --storm-seconds %d --trace%n",
+                seed, sites, cores, storms, stormSeconds);
     }
 }

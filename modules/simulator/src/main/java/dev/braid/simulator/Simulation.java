@@ -1,6 +1,7 @@
 package dev.braid.simulator;
 
 import dev.braid.catalog.Query;
+import dev.braid.cluster.BucketMove;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
@@ -118,8 +119,13 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
      *
      * @param sites 0 to draw from 2 to 5
      * @param storms 0 for a healthy run as long as one storm
+     * @param cores of each machine, or 0 for six in every fourth seed and one in the others
      */
-    public record Settings(String sql, int sites, int storms, Duration stormLength, boolean traced) {}
+    public record Settings(String sql, int sites, int storms, Duration stormLength, boolean traced, int cores) {
+        public Settings(String sql, int sites, int storms, Duration stormLength, boolean traced) {
+            this(sql, sites, storms, stormLength, traced, 0);
+        }
+    }
 
     /** What a run that kept every promise went through. The delays are those of each window at each console site. */
     public record Outcome(long events, Census census, int batches, long[] delaysMillis, long bytesBetweenSites) {}
@@ -155,6 +161,8 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
                 ClusterFile.of(topology, secret, settings.sql() + SHORT_HISTORY + shapes),
                 planner,
                 random.nextInt(4) == 0 ? 300 : 150);
+        if (settings.cores() > 0) cluster.cores = settings.cores();
+        else if (seed % 4 == 0 && settings.storms() > 0 && settings.sites() <= SMALL_SITES) cluster.cores = 6;
     }
 
     public Outcome run() {
@@ -173,6 +181,8 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
         followNewQueries();
         world.runFor(Duration.ofSeconds(2));
 
+        // The storm may hit new shards, the moves that fill them, or full ones.
+        if (cluster.cores > 1) world.runFor(Duration.ofSeconds(random.nextInt(2 * BucketMove.LEAD_WINDOWS)));
         var tables = new TableCheck(cluster, deliveries);
         cluster.onChange(tables::check);
         var nemesis = new Nemesis(cluster, tables::survivesWithout);

@@ -32,9 +32,11 @@ final class IngestOrders {
         Site site = Call.site(context.state().topology(), Objects.requireNonNullElse(call.parameter("site"), ""));
         boolean inTouch = context.ingest().trios().stream()
                 .allMatch(trio -> trio.ready() && trio.notStoring().size() < 2);
-        call.answer(ApiJson.object()
-                .put("sources", context.ingest().release(site.name()))
-                .put("in_touch", inTouch));
+        context.ingest()
+                .release(
+                        site.name(),
+                        sources -> call.answer(
+                                ApiJson.object().put("sources", sources).put("in_touch", inTouch)));
     }
 
     void stopWaiting(Call call) {
@@ -43,9 +45,9 @@ final class IngestOrders {
                     409,
                     "if the disk of " + call.name()
                             + " is empty or old, batches that only it and the dead member held can be lost, and consoles may see two versions of a window. Starting the dead member is safer. Force it if you are sure");
-        List<NodeId> without = context.ingest().stopWaitingForDeadMembers();
-        call.confirm(call.name()
-                + (without.isEmpty() ? " was not waiting for a dead member" : " goes on without " + without));
+        context.ingest()
+                .stopWaitingForDeadMembers(without -> call.confirm(call.name()
+                        + (without.isEmpty() ? " was not waiting for a dead member" : " goes on without " + without)));
     }
 
     void acceptLoss(Call call) {
@@ -54,9 +56,12 @@ final class IngestOrders {
                     409,
                     "the trio of " + call.name()
                             + " would give up all its batches until now, even on disks that come back later. Force it if you are sure");
-        List<String> trios = context.ingest().acceptLoss();
-        if (trios.isEmpty()) throw new Refusal(409, call.name() + " does not show ingest-history-lost");
-        call.confirm("trio " + String.join(", ", trios) + " has given up its earlier windows, and takes batches again");
+        context.ingest()
+                .acceptLoss(trios -> call.attempt(() -> {
+                    if (trios.isEmpty()) throw new Refusal(409, call.name() + " does not show ingest-history-lost");
+                    call.confirm("trio " + String.join(", ", trios)
+                            + " has given up its earlier windows, and takes batches again");
+                }));
     }
 
     /** Trio by trio. */

@@ -65,8 +65,19 @@ public record NodeReport(
     /** What is wrong here, and what the network looks like from here. */
     public record Details(List<Warning> warnings, List<Routes.Link> links, List<Routes.Flow> detours) {}
 
-    /** See {@link TrioState}. */
-    public record BucketNews(TrioState.@Nullable Decision decision, List<Integer> loads) {}
+    /**
+     * See {@link TrioState}.
+     *
+     * @param isBusy whether the trio's load is worth more shards here
+     */
+    public record BucketNews(
+            TrioState.@Nullable Decision decision, List<Integer> loads, int ableShards, boolean isBusy) {
+        public static final BucketNews NONE = new BucketNews(null, List.of(), 1, false);
+    }
+
+    public BucketNews newsOf(String trio) {
+        return buckets.getOrDefault(trio, BucketNews.NONE);
+    }
 
     public boolean isSettled(String trio) {
         return settled || settledTrios.contains(trio);

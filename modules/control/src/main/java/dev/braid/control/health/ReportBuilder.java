@@ -5,6 +5,7 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
+import dev.braid.cluster.Trios;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.ReplicaId;
@@ -144,8 +145,8 @@ public final class ReportBuilder {
             // One that is merging stores nothing, which says nothing of its members' other trios.
             if (trio.ready()) notStoring.addAll(trio.notStoring());
             logFitsFrom = Math.max(logFitsFrom, trio.fitsFromWindow());
-            if (trio.decision() != null || !trio.bucketLoads().isEmpty())
-                buckets.put(trio.trio(), new NodeReport.BucketNews(trio.decision(), trio.bucketLoads()));
+            NodeReport.BucketNews news = newsOf(trio);
+            if (!news.equals(NodeReport.BucketNews.NONE)) buckets.put(trio.trio(), news);
         }
         boolean settled = hasTables && settledTrios.size() == sealedBefore.size();
         var reports = new ArrayList<Replicas.Report>();
@@ -184,6 +185,17 @@ public final class ReportBuilder {
                 Release.VERSION,
                 buckets,
                 platform.host().hardware());
+    }
+
+    /** A member's loads are of the batches that it takes itself, and its peers probably take as many. */
+    private NodeReport.BucketNews newsOf(TrioState trio) {
+        long micros = Trios.SIZE
+                * trio.bucketLoads().stream().mapToLong(Integer::longValue).sum();
+        return new NodeReport.BucketNews(
+                trio.decision(),
+                trio.bucketLoads(),
+                trio.ableShards(),
+                platform.host().isWorthMoreLoops(micros));
     }
 
     private NodeReport.Details details() {

@@ -128,12 +128,17 @@ final class ReportCodec {
                 out,
                 news.decision(),
                 (_, decision) -> out.varint(decision.move()).bool(decision.agreed()));
-        out.list(news.loads(), (_, load) -> out.varint(load));
+        out.list(news.loads(), (_, load) -> out.varint(load))
+                .varint(news.ableShards())
+                .bool(news.isBusy());
     }
 
     private static NodeReport.BucketNews readBuckets(WireReader in) {
         return new NodeReport.BucketNews(
-                Fields.readOptional(in, _ -> new TrioState.Decision(in.varint(), in.bool())), in.list(Fields::readInt));
+                Fields.readOptional(in, _ -> new TrioState.Decision(in.varint(), in.bool())),
+                in.list(Fields::readInt),
+                Fields.readInt(in),
+                in.bool());
     }
 
     private static void writeReplica(WireWriter out, Replicas.Report report) {

@@ -1,6 +1,7 @@
 package dev.braid.control.placement;
 
 import dev.braid.cluster.Buckets;
+import dev.braid.cluster.Shard;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import java.util.ArrayList;
@@ -9,58 +10,65 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses buckets to move from a site's heavier trios to its lightest. A bucket weighs its load and a little more, so one rule fills a
- * new trio, empties a retired one and relieves a hot one, and an idle site stays as it is.
+ * Chooses buckets to move from a site's heavier shards to its lightest. A bucket weighs its load and a little more, so one rule fills a
+ * new one, empties a retired trio and relieves a hot one, and an idle site stays as it is.
  */
 public final class BucketBalance {
-    public record Choice(Trio from, Trio to, List<Integer> buckets) {}
+    public record Choice(String from, String to, List<Integer> buckets) {}
 
     /** In µs a second. All of a site's buckets then weigh an eighth of a core, and less load than that moves little. */
     private static final long IDLE_WEIGHT = 1000;
 
-    /** A trio that weighs this share of another takes nothing from it. */
+    /** A shard that weighs this share of another takes nothing from it. */
     private static final double CLOSE_ENOUGH = 0.75;
 
     private final Buckets buckets;
     private final long[] loads;
+    private final List<String> retired;
     private final long mean;
 
     /** @param loads what each bucket costs its trio, in µs a second */
     public BucketBalance(Site site, long[] loads) {
         buckets = site.buckets();
         this.loads = loads;
-        mean = site.trios().stream().mapToLong(this::weight).sum()
-                / site.activeTrios().size();
+        retired = site.trios().stream().filter(Trio::retired).map(Trio::name).toList();
+        mean = site.shards().stream().mapToLong(this::weight).sum()
+                / site.shards().stream().filter(shard -> !isRetired(shard)).count();
     }
 
-    /** The next move among some of the trios, at a window. Null if none would help. */
-    public @Nullable Choice next(List<Trio> among, long window) {
-        Trio lightest = among.stream()
-                .filter(trio -> !trio.retired())
+    public boolean isRetired(String shard) {
+        return retired.contains(Shard.trioOf(shard));
+    }
+
+    /** The next move among some of the shards, at a window. Null if none would help. Within a trio, sources keep their nodes. */
+    public @Nullable Choice next(List<String> among, long window) {
+        String lightest = among.stream()
+                .filter(shard -> !isRetired(shard))
                 .min(Comparator.comparingLong(this::weight))
                 .orElse(null);
         if (lightest == null) return null;
         return among.stream()
-                .sorted(Comparator.comparing(Trio::retired)
+                .sorted(Comparator.comparing(this::isRetired)
+                        .thenComparing(shard -> Shard.trioOf(shard).equals(Shard.trioOf(lightest)))
                         .thenComparingLong(this::weight)
                         .reversed())
-                .map(trio -> new Choice(trio, lightest, surplus(trio, weight(lightest), window)))
+                .map(shard -> new Choice(shard, lightest, surplus(shard, weight(lightest), window)))
                 .filter(choice -> !choice.buckets.isEmpty())
                 .findFirst()
                 .orElse(null);
     }
 
-    private List<Integer> surplus(Trio trio, long lightest, long window) {
-        List<Integer> movable = buckets.ownedBy(trio.name())
+    private List<Integer> surplus(String shard, long lightest, long window) {
+        List<Integer> movable = buckets.ownedBy(shard)
                 .filter(bucket -> buckets.mayMove(bucket, window))
                 .boxed()
                 .sorted(Comparator.<Integer>comparingLong(this::weight).reversed())
                 .toList();
-        if (trio.retired()) {
+        if (isRetired(shard)) {
             List<Integer> share = fitting(movable, mean - lightest);
             return share.isEmpty() ? movable : share;
         }
-        long own = weight(trio);
+        long own = weight(shard);
         if (lightest >= CLOSE_ENOUGH * own) return List.of();
         List<Integer> toTheMean = fitting(movable, Math.min(own - mean, mean - lightest));
         return toTheMean.isEmpty() ? fitting(movable, (own - lightest) / 2) : toTheMean;
@@ -77,8 +85,8 @@ public final class BucketBalance {
         return chosen;
     }
 
-    private long weight(Trio trio) {
-        return buckets.ownedBy(trio.name()).mapToLong(this::weight).sum();
+    private long weight(String shard) {
+        return buckets.ownedBy(shard).mapToLong(this::weight).sum();
     }
 
     private long weight(int bucket) {

@@ -2,6 +2,7 @@ package dev.braid.control.placer;
 
 import dev.braid.cluster.BucketMove;
 import dev.braid.cluster.Buckets;
+import dev.braid.cluster.Shard;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
@@ -17,11 +18,11 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Plans moves of buckets between a site's trios, records what the trios make of them, and forgets those that no batch can precede. */
+/** Plans moves of buckets between a site's shards, records what those make of them, and forgets those that no batch can precede. */
 final class BucketMover {
     private static final Logger LOG = LoggerFactory.getLogger(BucketMover.class);
 
-    /** Every batch looks through its site's moves. With so many in the retention time, only an operator's changes add more. */
+    /** Every batch looks through its site's moves. With so many in the retention time, more come only to empty a retired trio or fill a new shard. */
     private static final int MOST_MOVES = 100;
 
     private final ClusterView view;
@@ -32,7 +33,7 @@ final class BucketMover {
 
     void advance(ClusterState state, Draft draft) {
         for (Site site : state.topology().sites()) {
-            if (site.trios().size() < 2) continue;
+            if (site.shards().size() < 2) continue;
             Buckets buckets = site.buckets();
             if (buckets.planned() instanceof BucketMove plan) buckets = withOutcome(state, site, plan);
             else if (hasExpiredMove(state, buckets)) buckets = buckets.forgettingOldestMove();
@@ -42,9 +43,10 @@ final class BucketMover {
     }
 
     private Buckets withOutcome(ClusterState state, Site site, BucketMove plan) {
+        String trio = Shard.trioOf(plan.oldTrio());
         // Only a trio that has lost its disks and given its past up can have let the vote go.
-        boolean voteIsLost = Lag.keptFrom(view, state.topology().trio(plan.oldTrio()))
-                > Math.max(plan.voteWindow(), firstWindowOf(state, plan.oldTrio()));
+        boolean voteIsLost = Lag.keptFrom(view, state.topology().trio(trio))
+                > Math.max(plan.voteWindow(), firstWindowOf(state, trio));
         return news(site)
                 .map(NodeReport.BucketNews::decision)
                 .filter(decision -> decision != null && decision.move() == plan.window())
@@ -58,6 +60,7 @@ final class BucketMover {
         if (buckets.moves().isEmpty()) return false;
         BucketMove oldest = buckets.moves().getFirst();
         return Stream.of(oldest.oldTrio(), oldest.newTrio())
+                .map(Shard::trioOf)
                 .allMatch(trio ->
                         Lag.keptFrom(view, state.topology().trio(trio)) > oldest.window() + Buckets.REST_WINDOWS);
     }
@@ -73,16 +76,21 @@ final class BucketMover {
         List<Trio> able = site.trios().stream().filter(this::canAgree).toList();
         for (Trio trio : able) present = Math.max(present, Lag.sealedBefore(view, trio));
         long window = Math.max(present + BucketMove.LEAD_WINDOWS, buckets.newestPlan() + 1);
-        if (!(new BucketBalance(site, loads(site)).next(able, window) instanceof BucketBalance.Choice choice))
-            return buckets;
-        if (buckets.moves().size() >= MOST_MOVES && !isOrdered(choice, buckets)) return buckets;
+        var balance = new BucketBalance(site, loads(site));
+        List<String> shards = able.stream()
+                .flatMap(trio -> buckets.shardsOf(trio.name()).stream().limit(ableShards(trio)))
+                .toList();
+        if (!(balance.next(shards, window) instanceof BucketBalance.Choice choice)) return buckets;
+        if (buckets.moves().size() >= MOST_MOVES
+                && !balance.isRetired(choice.from())
+                && buckets.ownedBy(choice.to()).findAny().isPresent()) return buckets;
         LOG.info(
                 "{} buckets are to move from {} to {} at window {}",
                 choice.buckets().size(),
-                choice.from().name(),
-                choice.to().name(),
+                choice.from(),
+                choice.to(),
                 window);
-        return buckets.planning(window, choice.from().name(), choice.to().name(), choice.buckets());
+        return buckets.planning(window, choice.from(), choice.to(), choice.buckets());
     }
 
     /** It need not seal on time, since one that is overloaded doesn't. */
@@ -93,10 +101,13 @@ final class BucketMover {
                         && !report.notStoring().contains(member));
     }
 
-    /** Whether a move empties a retired trio, or gives an empty one its first buckets. */
-    private static boolean isOrdered(BucketBalance.Choice choice, Buckets buckets) {
-        return choice.from().retired()
-                || buckets.ownedBy(choice.to().name()).findAny().isEmpty();
+    private int ableShards(Trio trio) {
+        return trio.members().stream()
+                .mapToInt(member -> view.report(member) instanceof NodeReport report
+                        ? report.newsOf(trio.name()).ableShards()
+                        : 0)
+                .min()
+                .orElseThrow();
     }
 
     private long[] loads(Site site) {

@@ -4,9 +4,8 @@ import dev.braid.frame.Batch;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.IngestCondition;
 import dev.braid.ingest.SaveOutcome;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 record DirectInlet(Ingest ingest) implements Inlet {
     @Override
@@ -30,13 +29,13 @@ record DirectInlet(Ingest ingest) implements Inlet {
     }
 
     @Override
-    public <T extends @Nullable Object> void ask(Function<Ingest, T> question, Consumer<T> answer) {
-        answer.accept(question.apply(ingest));
+    public <T> void ask(BiConsumer<Ingest, Consumer<T>> question, Consumer<T> answer) {
+        question.accept(ingest, answer);
     }
 
     @Override
     public void whenTaken(Runnable task) {
-        task.run();
+        ingest.whenTaken(task);
     }
 
     @Override
@@ -46,6 +45,6 @@ record DirectInlet(Ingest ingest) implements Inlet {
 
     @Override
     public void whenBacklogHasRoom(Runnable task) {
-        task.run();
+        whenTaken(task);
     }
 }

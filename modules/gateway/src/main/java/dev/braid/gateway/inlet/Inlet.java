@@ -4,9 +4,8 @@ import dev.braid.frame.Batch;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.IngestCondition;
 import dev.braid.ingest.SaveOutcome;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Ingest, as a loop that reads batches sees it. Calls reach ingest in order, and every callback runs on the caller's loop. */
 public interface Inlet {
@@ -15,7 +14,7 @@ public interface Inlet {
         return new DirectInlet(ingest);
     }
 
-    /** Whether a question is answered at once. */
+    /** Whether it is on the node's own loop. */
     boolean isDirect();
 
     /** On a client loop it may be a tenth of a second old. */
@@ -26,7 +25,7 @@ public interface Inlet {
 
     void tell(Consumer<Ingest> news);
 
-    <T extends @Nullable Object> void ask(Function<Ingest, T> question, Consumer<T> answer);
+    <T> void ask(BiConsumer<Ingest, Consumer<T>> question, Consumer<T> answer);
 
     /** Runs a task once ingest has had all earlier calls. */
     void whenTaken(Runnable task);

@@ -5,12 +5,14 @@ import dev.braid.ingest.Ingest;
 import dev.braid.ingest.IngestCondition;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.platform.Loop;
+import dev.braid.platform.Mailbox;
+import java.util.ArrayDeque;
 import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The inlet of a client loop. */
 public final class MailedInlet implements Inlet {
@@ -31,6 +33,7 @@ public final class MailedInlet implements Inlet {
     private LongSupplier oldestUntakenNanos;
     private int unansweredQuestions;
     private int backlogOnTheWay;
+    private final Queue<Runnable> awaitingRoom = new ArrayDeque<>();
     private boolean reportIsDue;
 
     // The node's loop's.
@@ -66,7 +69,7 @@ public final class MailedInlet implements Inlet {
 
     @Override
     public void save(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
-        live.post(saving(site, stream, batch, failoverMillis, reply));
+        live.post(() -> ingest.save(site, stream, batch, failoverMillis, mailed(reply)));
     }
 
     @Override
@@ -75,33 +78,32 @@ public final class MailedInlet implements Inlet {
     }
 
     @Override
-    public <T extends @Nullable Object> void ask(Function<Ingest, T> question, Consumer<T> answer) {
+    public <T> void ask(BiConsumer<Ingest, Consumer<T>> question, Consumer<T> answer) {
         unansweredQuestions++;
-        live.post(() -> {
-            T value = question.apply(ingest);
-            back.post(() -> {
-                unansweredQuestions--;
-                answer.accept(value);
-            });
-        });
+        live.post(() -> question.accept(
+                ingest,
+                value -> back.post(() -> {
+                    unansweredQuestions--;
+                    answer.accept(value);
+                })));
     }
 
     @Override
     public void whenTaken(Runnable task) {
-        live.post(() -> back.post(task));
+        live.post(() -> ingest.whenTaken(() -> back.post(task)));
     }
 
     @Override
     public void saveBacklog(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
         backlogOnTheWay++;
-        backlog.post(saving(site, stream, batch, failoverMillis, reply));
-        backlog.post(() -> back.post(this::backlogTaken));
+        backlog.post(() -> ingest.saveBacklog(
+                site, stream, batch, failoverMillis, mailed(reply), () -> back.post(this::backlogTaken)));
     }
 
     @Override
     public void whenBacklogHasRoom(Runnable task) {
         if (backlogOnTheWay < MOST_BACKLOG_ON_THE_WAY) task.run();
-        else backlog.post(() -> back.post(task));
+        else awaitingRoom.add(task);
     }
 
     /** On the node's loop. It may leave out bodies that were read after the last marker. */
@@ -129,13 +131,14 @@ public final class MailedInlet implements Inlet {
         }));
     }
 
-    private Runnable saving(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
-        return () ->
-                ingest.save(site, stream, batch, failoverMillis, outcome -> back.post(() -> reply.accept(outcome)));
+    private Consumer<SaveOutcome> mailed(Consumer<SaveOutcome> reply) {
+        return outcome -> back.post(() -> reply.accept(outcome));
     }
 
     private void backlogTaken() {
         backlogOnTheWay--;
+        while (backlogOnTheWay == 0 && !awaitingRoom.isEmpty())
+            awaitingRoom.remove().run();
     }
 
     private Runnable report() {

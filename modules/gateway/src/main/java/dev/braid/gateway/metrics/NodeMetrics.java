@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.DoubleAdder;
 import java.util.function.DoubleSupplier;
 
 /**
- * A node's figures. They are declared on its loop, and any thread may count. Prometheus's classes are loaded, and gauges read, only at a
+ * A node's figures. Any thread may declare and count. Prometheus's classes are loaded, and gauges read, only at a
  * scrape.
  */
 public final class NodeMetrics implements Metrics {
@@ -69,27 +69,27 @@ public final class NodeMetrics implements Metrics {
     private final Map<String, Family> families = new TreeMap<>();
 
     @Override
-    public Counter counter(String name, String help, String... labels) {
+    public synchronized Counter counter(String name, String help, String... labels) {
         return (Counter) series(name, help).computeIfAbsent(List.of(labels), _ -> new Total());
     }
 
     @Override
-    public void gauge(String name, String help, DoubleSupplier value, String... labels) {
+    public synchronized void gauge(String name, String help, DoubleSupplier value, String... labels) {
         series(name, help).put(List.of(labels), new Reading(value));
     }
 
     @Override
-    public Timing timing(String name, String help, String... labels) {
+    public synchronized Timing timing(String name, String help, String... labels) {
         return (Timing) series(name, help).computeIfAbsent(List.of(labels), _ -> new Distribution());
     }
 
     /** Removes every series of a name, for gauges whose labels come and go. */
-    public void forget(String name) {
+    public synchronized void forget(String name) {
         families.remove(name);
     }
 
     /** Reads every figure. */
-    public Scrape scrape() {
+    public synchronized Scrape scrape() {
         return new Scrape(families.values());
     }
 

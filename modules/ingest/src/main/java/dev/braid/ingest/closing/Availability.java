@@ -47,9 +47,9 @@ public final class Availability {
         shutOut(readThrough.at(), nowAt() + RETRY_AFTER_MILLIS);
     }
 
-    /** Some of the node's requests may have gone unread since then. */
-    public void mayHaveStoodStill(long sinceAt) {
-        if (nowAt() - sinceAt > PeerWatch.FAILURE_MILLIS) wasStopped(sinceAt);
+    /** Whether sources may abandon requests that go unread for so long. */
+    public static boolean isAStop(long millis) {
+        return millis > PeerWatch.FAILURE_MILLIS;
     }
 
     public Soundness soundness() {
@@ -111,7 +111,7 @@ public final class Availability {
     }
 
     /** The process has stood still since then, for so long that sources may have abandoned their requests. */
-    void wasStopped(long sinceAt) {
+    public void wasStopped(long sinceAt) {
         wasDown(sinceAt);
         stoppedAt = nowAt();
     }

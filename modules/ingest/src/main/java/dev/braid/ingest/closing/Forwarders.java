@@ -2,6 +2,7 @@ package dev.braid.ingest.closing;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.ingest.closing.Evidence.Standing;
+import dev.braid.ingest.link.Caller;
 import dev.braid.ingest.link.Calls;
 import dev.braid.overlay.Messenger;
 import dev.braid.wire.WireWriter;
@@ -25,12 +26,12 @@ public final class Forwarders {
         }
     }
 
-    private final Calls calls;
+    private final Caller calls;
     private final String trio;
     private final ReadThrough readThrough;
     private List<Forwarder> all = List.of();
 
-    public Forwarders(Calls calls, String trio, ReadThrough readThrough) {
+    public Forwarders(Caller calls, String trio, ReadThrough readThrough) {
         this.calls = calls;
         this.trio = trio;
         this.readThrough = readThrough;

@@ -96,10 +96,9 @@ public final class GracePeriod {
     /** An outage that no window is waiting in can still make a source back off until one does. */
     public void tick() {
         if (!isWatchful()) return;
-        availability.readThrough.refresh(() -> {
-            survey();
+        availability.readThrough.refresh(() -> survey(() -> {
             if (!isRunning() && Windows.endMillis(ledger.judgedBefore()) <= peers.siteMillis()) pulse.wake();
-        });
+        }));
     }
 
     /** Looks at the sources again in the next pass. */
@@ -236,15 +235,14 @@ public final class GracePeriod {
         if (due) {
             lookAt = now + LOOK_MILLIS;
             if (checkingSinceAt != NOT_CHECKING) peerWatch.checkLink(checkingSinceAt);
-            survey();
-            reconsider();
+            survey(this::reconsider);
         }
         measureIn(checkingSinceAt == NOT_CHECKING ? lookAt - now : Math.min(MARKER_MILLIS, lookAt - now));
     }
 
-    private void survey() {
+    private void survey(Runnable done) {
         peerWatch.wake();
-        outages.survey(ledger.judgedBefore(), peers.siteMillis());
+        outages.survey(ledger.judgedBefore(), peers.siteMillis(), done);
         askPastQuietPeer();
     }
 

@@ -9,6 +9,8 @@ import java.util.List;
  * Notices when a node stops hearing from sources, as in a cut between it and all of its senders. Each new batch leads it to
  * expect another one a span later. It is <i>deaf</i>, until the next request, once two of those have failed to come in a
  * silence of {@link #LEAST_CUT_MILLIS}. One alone may be a source that has died, and takes {@link #BRIEF_CUT_MILLIS}.
+ *
+ * <p>It runs on the node's loop. Any shard's loop may ask it, and say what to expect.
  */
 public final class Hearing {
     /** A shorter cut loses no more than one segment, which TCP sends again after 200 ms. */
@@ -54,7 +56,7 @@ public final class Hearing {
     }
 
     /** Notes a batch that a source has sent to this very node. */
-    public void heard() {
+    public synchronized void heard() {
         long silentSinceAt = requestAt;
         requestAt = readThrough.nowAt();
         if (requestAt - silentSinceAt >= LEAST_CUT_MILLIS) quietUntilAt = requestAt;
@@ -66,7 +68,7 @@ public final class Hearing {
     }
 
     /** The source that was just heard will probably send its next batch here too. */
-    public void expectAnother(long spanMillis) {
+    public synchronized void expectAnother(long spanMillis) {
         long number = (requestAt + Math.clamp(spanMillis, 0, Windows.LENGTH_MILLIS)) / SLOT_MILLIS;
         int slot = (int) (number % SLOTS);
         expected[slot] = slotNumbers[slot] == number ? expected[slot] + 1 : 1;
@@ -74,7 +76,7 @@ public final class Hearing {
     }
 
     /** The node has been cut off from then until now. TCP then backs off for up to as long again, also with later batches. */
-    void wasCutOff(long sinceAt) {
+    synchronized void wasCutOff(long sinceAt) {
         long now = readThrough.nowAt(), lengthMillis = now - sinceAt;
         if (lengthMillis >= BRIEF_CUT_MILLIS) deafUntilAt = now;
         if (sinceAt == ReadThrough.NEVER) return;
@@ -82,27 +84,27 @@ public final class Hearing {
                 Math.max(echoesUntilAt, now + Math.clamp(lengthMillis, BRIEF_CUT_ECHO_MILLIS, LONGEST_ECHO_MILLIS));
     }
 
-    boolean isDeaf() {
+    synchronized boolean isDeaf() {
         return deaf;
     }
 
     /** The end of the last silence that could hide a brief cut, whether or not a request was expected. */
-    long quietUntilAt() {
+    synchronized long quietUntilAt() {
         long now = readThrough.nowAt();
         return now - requestAt >= LEAST_CUT_MILLIS ? now : quietUntilAt;
     }
 
     /** The end of the last silence in which a cut could have lost a request, whether or not one was expected. */
-    long resumedAt() {
+    synchronized long resumedAt() {
         return resumedAt;
     }
 
-    long requestAt() {
+    synchronized long requestAt() {
         return requestAt;
     }
 
     /** A brief cut counts only while its requests may still come, since a pause of the senders' machine looks the same. */
-    long deafUntilAt() {
+    synchronized long deafUntilAt() {
         long now = readThrough.nowAt();
         return deaf || now < echoesUntilAt ? now : deafUntilAt;
     }
@@ -112,17 +114,18 @@ public final class Hearing {
     }
 
     /** Only a marker tells a silence from a stall of this node. */
-    private void check() {
+    private synchronized void check() {
         long nextAt = deafFromAt();
         if (readThrough.at() < requestAt + BRIEF_CUT_MILLIS) nextAt = Math.min(nextAt, requestAt + BRIEF_CUT_MILLIS);
         // A request that comes meanwhile may bring that moment forward.
         if (nextAt > readThrough.nowAt()) checkIn(Math.min(nextAt - readThrough.nowAt(), LEAST_CUT_MILLIS));
-        else
-            readThrough.refresh(() -> {
-                deaf = readThrough.at() >= deafFromAt();
-                if (deaf) listeners.forEach(Runnable::run);
-                else checkIn(JITTER_MILLIS);
-            });
+        else readThrough.refresh(this::judge);
+    }
+
+    private synchronized void judge() {
+        deaf = readThrough.at() >= deafFromAt();
+        if (deaf) listeners.forEach(Runnable::run);
+        else checkIn(JITTER_MILLIS);
     }
 
     private long deafFromAt() {

@@ -5,6 +5,8 @@ import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Notices when half of the trio's sources are held up together. They don't die that way, so the fault is on their way to
@@ -16,6 +18,13 @@ public final class OutageDetector {
 
     /** Fewer sources that are behind may be a dead one, and one that is failing over. */
     private static final int LEAST_QUEUE = 3;
+
+    /** The detectors of the trio's other shards at this node, each on its own loop. */
+    public interface Siblings {
+        void ask(Function<OutageDetector, Tally> question, Consumer<List<Tally>> answers);
+
+        void tell(Consumer<OutageDetector> news);
+    }
 
     private enum State {
         PUNCTUAL,
@@ -32,9 +41,11 @@ public final class OutageDetector {
     private final Roster roster;
     private final Availability availability;
     private final BooleanSupplier indexIsFull;
+    private final Siblings siblings;
     private boolean halfMissing;
 
-    public OutageDetector(Roster roster, BooleanSupplier indexIsFull) {
+    public OutageDetector(Roster roster, BooleanSupplier indexIsFull, Siblings siblings) {
+        this.siblings = siblings;
         this.roster = roster;
         this.indexIsFull = indexIsFull;
         availability = roster.availability;
@@ -46,27 +57,74 @@ public final class OutageDetector {
     }
 
     /** Call just after a marker has passed, with the first window that is not judged. */
-    void survey(long window, long nowMillis) {
+    void survey(long window, long nowMillis, Runnable done) {
         long at = availability.readThrough.at();
-        // Sources that are far ahead may then be silent because the wait for this window keeps their batches out.
-        long admittedUntil = indexIsFull.getAsBoolean() ? Windows.startMillis(window + Page.WINDOWS) : Long.MAX_VALUE;
         long throughMillis = nowMillis - (availability.nowAt() - at);
-        int[] counts = new int[State.values().length];
+        judgeSaturation(window, at, throughMillis, nowMillis);
+        Tally tally = tally(window, at, throughMillis);
+        siblings.ask(sibling -> sibling.tally(window, at, throughMillis), others -> {
+            others.forEach(tally::add);
+            judge(tally, at);
+            done.run();
+        });
+    }
+
+    private void judgeSaturation(long window, long at, long throughMillis, long nowMillis) {
+        long admittedUntil = admittedUntil(window);
         int all = 0, farBehind = 0;
         for (Source source : roster.awaited()) {
             if (!source.isRunning() || isGone(source, at)) continue;
             all++;
             if (source.newestUntil > admittedUntil) continue;
-            counts[stateOf(source, window, at, throughMillis).ordinal()]++;
             if (isFarBehind(source, throughMillis, nowMillis)) farBehind++;
         }
-        int behind = counts[State.BEHIND.ordinal()], heldUp = counts[State.HELD_UP.ordinal()];
-        int cutOff = counts[State.CUT_OFF.ordinal()], silent = counts[State.SILENT.ordinal()];
-        if (halfOrMore(behind + heldUp + cutOff + silent, all)) all += finishedWitnesses(at);
         if (farBehind >= LEAST_QUEUE && halfOrMore(farBehind, all)) availability.saturated();
+    }
+
+    private Tally tally(long window, long at, long throughMillis) {
+        long admittedUntil = admittedUntil(window);
+        var tally = new Tally();
+        for (Source source : roster.awaited()) {
+            if (!source.isRunning()) {
+                tally.addFinished(source);
+                continue;
+            }
+            if (source.overdueMillis(at) > 0) tally.addOverdue(source);
+            if (isGone(source, at)) continue;
+            tally.running++;
+            if (source.newestUntil > admittedUntil) continue;
+            switch (stateOf(source, window, at, throughMillis)) {
+                case PUNCTUAL -> {}
+                case BEHIND -> tally.behind++;
+                case HELD_UP -> tally.heldUp++;
+                case CUT_OFF -> tally.cutOff++;
+                case SILENT -> tally.silent++;
+            }
+        }
+        return tally;
+    }
+
+    private void judge(Tally tally, long at) {
+        int all = tally.running,
+                behind = tally.behind,
+                heldUp = tally.heldUp,
+                cutOff = tally.cutOff,
+                silent = tally.silent;
+        if (halfOrMore(behind + heldUp + cutOff + silent, all)) all += tally.finishedWitnesses();
         halfMissing = halfOrMore(behind + cutOff + silent, all);
-        if (halfOrMore(cutOff + silent, all)) availability.shutOut(at - SURVEY_MILLIS, at);
-        else if (halfMissing || halfOrMore(heldUp + cutOff, all - silent)) availability.doubt(at);
+        if (halfOrMore(cutOff + silent, all)) tellEveryShard(shard -> shard.shutOut(at - SURVEY_MILLIS, at));
+        else if (halfMissing || halfOrMore(heldUp + cutOff, all - silent)) tellEveryShard(shard -> shard.doubt(at));
+    }
+
+    /** One whose window is not waiting doesn't look for itself, yet its sources may be backing off too. */
+    private void tellEveryShard(Consumer<Availability> finding) {
+        finding.accept(availability);
+        siblings.tell(sibling -> finding.accept(sibling.availability));
+    }
+
+    /** Sources that are far ahead may be silent because the wait for this window keeps their batches out. */
+    private long admittedUntil(long window) {
+        return indexIsFull.getAsBoolean() ? Windows.startMillis(window + Page.WINDOWS) : Long.MAX_VALUE;
     }
 
     private State stateOf(Source source, long window, long at, long throughMillis) {
@@ -113,28 +171,6 @@ public final class OutageDetector {
             return false;
         source.goneAt = at;
         return true;
-    }
-
-    /**
-     * How many sources that have sent their last batch show that the site could be reached. They show nothing about
-     * sources that fell silent as they finished, or later. A single one of those has died, if they outlasted it.
-     */
-    private int finishedWitnesses(long at) {
-        int finished = 0;
-        long lastHeardAt = ReadThrough.NEVER;
-        for (Source source : roster.awaited())
-            if (!source.isRunning()) {
-                finished++;
-                lastHeardAt = Math.max(lastHeardAt, source.heardAt);
-            }
-        int unexplained = 0;
-        for (Source source : roster.awaited()) {
-            if (!source.isRunning() || source.overdueMillis(at) <= 0) continue;
-            long outlastedMillis = lastHeardAt - source.heardAt, spanMillis = source.spans.expectedMillis();
-            if (outlastedMillis < spanMillis / 2) return 0;
-            if (outlastedMillis < spanMillis + source.stream.graceMillis() / 5) unexplained++;
-        }
-        return unexplained > 1 ? 0 : finished;
     }
 
     private static boolean halfOrMore(int some, int all) {

@@ -30,9 +30,18 @@ public final class ReadThrough {
     private long throughNanos;
 
     public ReadThrough(Loop loop) {
+        this(loop, loop.nanos(), loop::nanos);
+    }
+
+    private ReadThrough(Loop loop, long originNanos, Ingest.Readers readers) {
         this.loop = loop;
-        originNanos = throughNanos = loop.nanos();
-        readers = loop::nanos;
+        this.originNanos = throughNanos = originNanos;
+        this.readers = readers;
+    }
+
+    /** The read-through time of another of the node's loops, on the same clock. */
+    public ReadThrough forLoop(Loop other, Ingest.Readers itsReaders) {
+        return new ReadThrough(other, originNanos, itsReaders);
     }
 
     public void readBy(Ingest.Readers given) {

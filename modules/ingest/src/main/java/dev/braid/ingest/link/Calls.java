@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** Requests and replies outside sessions, for transfers that are large or come from outside the trio. */
-public final class Calls {
+public final class Calls implements Caller {
     /** Sent by ordinal: add at the end. */
     public enum Request {
         COMPARE,
@@ -31,7 +31,12 @@ public final class Calls {
         /** A range of a large batch that is about to be forwarded. */
         PARCEL,
         /** A range of the large batch that ended a page of an export. */
-        EXPORT_RANGE
+        EXPORT_RANGE;
+
+        /** Whether only the members of one shard ask it of each other, on that shard's loop. */
+        public boolean isBetweenPeers() {
+            return this == COMPARE || this == LIST || this == PULL || this == PIECE || this == FENCE;
+        }
     }
 
     /** Answers requests, at once or later or never. */
@@ -59,7 +64,7 @@ public final class Calls {
     /** Where a request goes, and how long to wait for it. */
     public record Target(NodeId node, String trio, Messenger.Priority priority, long timeoutNanos) {}
 
-    /** Calls exactly one of {@code replied} and {@code failed}, or both in turn if the reply is malformed. */
+    @Override
     public void call(Target to, Request request, WireWriter content, Consumer<WireReader> replied, Runnable failed) {
         // A node can be in two trios that ask each other.
         if (to.node.equals(self)) {

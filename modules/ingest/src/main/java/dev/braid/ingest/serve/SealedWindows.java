@@ -3,6 +3,7 @@ package dev.braid.ingest.serve;
 import dev.braid.frame.LateRows;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.ingest.SealedLog;
+import dev.braid.ingest.SealedLog.SealedWindow;
 import dev.braid.ingest.arrival.Arrivals;
 import dev.braid.ingest.copy.Fetcher;
 import dev.braid.ingest.seal.BatchSet;
@@ -24,18 +25,25 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Hands sealed windows to site stages, fetching from a peer whatever this member missed. */
-public final class SealedWindows implements SealedLog {
+/** One shard's part of a {@link SealedLog}. It fetches from a peer whatever this member missed. */
+public final class SealedWindows {
     private static final Seal EMPTY = new Seal(BatchSet.of(List.of()), List.of());
     private static final int MAX_FETCHING_READS = 8;
 
-    private enum Wanted {
+    public enum Wanted {
         BATCHES,
         ARRIVALS,
         BOTH
     }
 
     /** @param lateness how many later windows' arrivals count in it */
+    public record Wish(long window, String stream, long lateness, Wanted wanted) {
+        /** The window whose seal it needs. */
+        public long decidedIn() {
+            return window + lateness;
+        }
+    }
+
     private record Read(
             long window, String stream, long lateness, Wanted wanted, Consumer<SealedWindow> reply, Runnable gone) {}
 
@@ -66,22 +74,19 @@ public final class SealedWindows implements SealedLog {
         streams = definitions;
     }
 
-    @Override
     public long sealedBefore() {
         return ledger.sealedBefore();
     }
 
-    @Override
     public long oldestKept() {
         return oldestKept(0);
     }
 
     /** Late rows can reach windows from before the trio's first, if those wait long enough. */
-    private long oldestKept(long lateness) {
+    public long oldestKept(long lateness) {
         return Math.max(ledger.firstWindow() - lateness, ledger.oldestKept());
     }
 
-    @Override
     public void retain(LongUnaryOperator given) {
         LongUnaryOperator others = neededFrom;
         neededFrom = wish -> Math.min(others.applyAsLong(wish), given.applyAsLong(wish));
@@ -92,29 +97,12 @@ public final class SealedWindows implements SealedLog {
         return neededFrom.applyAsLong(wish);
     }
 
-    @Override
     public void watch(Runnable listener) {
         listeners.add(listener);
     }
 
-    @Override
-    public void read(long window, String stream, Consumer<SealedWindow> reply, Runnable gone) {
-        start(new Read(window, stream, 0, Wanted.BATCHES, reply, gone));
-    }
-
-    @Override
-    public void readWithArrivals(long window, String stream, Consumer<SealedWindow> reply, Runnable gone) {
-        start(new Read(window, stream, 0, Wanted.BOTH, reply, gone));
-    }
-
-    @Override
-    public void readArrivals(long window, String stream, Consumer<List<LateRows>> reply, Runnable gone) {
-        start(new Read(window, stream, 0, Wanted.ARRIVALS, read -> reply.accept(read.arrivals()), gone));
-    }
-
-    @Override
-    public SealedLog delayedBy(long windows) {
-        return windows == 0 ? this : new Delayed(this, windows);
+    public void read(Wish wish, Consumer<SealedWindow> reply, Runnable gone) {
+        start(new Read(wish.window, wish.stream, wish.lateness, wish.wanted, reply, gone));
     }
 
     private void start(Read read) {
@@ -246,42 +234,5 @@ public final class SealedWindows implements SealedLog {
                                 new SealedWindow(read.window, batches, sealed.arrivals(), sealed.missingSources()));
                 })
                 .start();
-    }
-
-    private record Delayed(SealedWindows log, long lateness) implements SealedLog {
-        @Override
-        public long sealedBefore() {
-            return log.sealedBefore() - lateness;
-        }
-
-        @Override
-        public long oldestKept() {
-            return log.oldestKept(lateness);
-        }
-
-        @Override
-        public void retain(LongUnaryOperator neededFrom) {
-            log.retain(neededFrom);
-        }
-
-        @Override
-        public void watch(Runnable listener) {
-            log.watch(listener);
-        }
-
-        @Override
-        public void read(long window, String stream, Consumer<SealedWindow> reply, Runnable gone) {
-            log.start(new Read(window, stream, lateness, Wanted.BATCHES, reply, gone));
-        }
-
-        @Override
-        public void readWithArrivals(long window, String stream, Consumer<SealedWindow> reply, Runnable gone) {
-            log.start(new Read(window, stream, lateness, Wanted.BOTH, reply, gone));
-        }
-
-        @Override
-        public SealedLog delayedBy(long windows) {
-            return log.delayedBy(lateness + windows);
-        }
     }
 }

@@ -20,9 +20,9 @@ public final class FormerLogs {
         this.disk = disk;
     }
 
-    /** Finds those that an earlier run left behind: all but the logs of these trios. */
-    public void load(Collection<String> ownTrios) {
-        List<String> own = ownTrios.stream().map(Store::directory).toList();
+    /** Finds those that an earlier run left behind: all but the logs of these shards. */
+    public void load(Collection<String> ownShards) {
+        List<String> own = ownShards.stream().map(Store::directory).toList();
         for (String name : disk.list(Store.ROOT)) {
             String directory = name.substring(0, name.lastIndexOf('/'));
             if (own.contains(directory) || !directory.startsWith(Store.directory(""))) continue;

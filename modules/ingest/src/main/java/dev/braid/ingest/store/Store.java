@@ -1,5 +1,6 @@
 package dev.braid.ingest.store;
 
+import dev.braid.cluster.Shard;
 import dev.braid.frame.Batch;
 import dev.braid.platform.Disk;
 import dev.braid.platform.DiskFullException;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +63,8 @@ public final class Store {
                 .counter("braid_ingest_damaged_records_total", "Damaged records found in the log", "trio", trio);
         directory = directory(trio);
         SpareSegment.delete(disk, directory);
-        for (String name : disk.list(directory)) segments.add(Segment.load(disk, name, nextNumber()));
+        for (String name : disk.list(directory))
+            if (name.lastIndexOf('/') == directory.length()) segments.add(Segment.load(disk, name, nextNumber()));
         if (segments.isEmpty() || segments.getLast().finished)
             segments.add(Segment.create(
                     disk, directory, nextNumber(), platform.loop().random().nextLong()));
@@ -85,8 +88,10 @@ public final class Store {
         return trio;
     }
 
-    static String directory(String trio) {
-        return ROOT + "/trio-" + URLEncoder.encode(trio, StandardCharsets.UTF_8);
+    /** A further shard's is inside its trio's, which may be a link to another volume. */
+    static String directory(String shard) {
+        String trio = Shard.trioOf(shard);
+        return ROOT + "/trio-" + URLEncoder.encode(trio, StandardCharsets.UTF_8) + shard.substring(trio.length());
     }
 
     List<Segment> segments() {
@@ -489,23 +494,12 @@ public final class Store {
         return disk.freeBytes(directory) + log.room();
     }
 
-    /** The window to {@link #dropBefore} for some logs to fit into so many bytes together, or 0 if they do. */
-    public static long fitsFrom(List<Store> stores, long limitBytes) {
-        long excess = -limitBytes;
-        var freedBefore = new TreeMap<Long, Long>();
-        for (Store store : stores)
-            for (Segment segment : store.segments) {
-                excess += segment.bytes();
-                long window = (segment.lastPage() + 1) * Page.WINDOWS;
-                freedBefore.merge(window, segment.bytes(), Long::sum);
-            }
-        long window = 0;
-        for (var oldest = freedBefore.entrySet().iterator(); excess > 0 && oldest.hasNext(); ) {
-            Map.Entry<Long, Long> freed = oldest.next();
-            excess -= freed.getValue();
-            window = freed.getKey();
-        }
-        return window;
+    /** How many bytes go with the windows before each. */
+    public SortedMap<Long, Long> freedBefore() {
+        var freed = new TreeMap<Long, Long>();
+        for (Segment segment : segments)
+            freed.merge((segment.lastPage() + 1) * Page.WINDOWS, segment.bytes(), Long::sum);
+        return freed;
     }
 
     /** Ends the segment being written if it spans more than so many windows or bytes, because only whole segments expire. */

@@ -66,6 +66,8 @@ public record CatalogCensus(Census census) {
             else if (site.nodes().size() < old.nodes().size()) note("node removed");
             if (old != null && !old.trios().equals(site.trios())) note("trio member replaced");
             if (old != null
+                    && site.buckets().added().size() > old.buckets().added().size()) note("shards added");
+            if (old != null
                     && old.buckets().planned() instanceof BucketMove plan
                     && !plan.equals(site.buckets().planned()))
                 note(

@@ -13,6 +13,7 @@ import dev.braid.cluster.Trio;
 import dev.braid.control.Member;
 import dev.braid.gateway.live.WindowSubscriptions;
 import dev.braid.operators.plan.Planner;
+import dev.braid.platform.Hardware;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
@@ -60,6 +61,9 @@ public final class SimulatedCluster {
     /** What each node is told of its heap when it starts. */
     public long heapBytes = 384L << 20;
 
+    /** The same of its cores. With four or more, its trios get shards. */
+    public int cores = 1;
+
     private final ClusterFile file;
     private final Planner planner;
     private final Map<String, Site> sitesByMachine = new HashMap<>();
@@ -102,6 +106,7 @@ public final class SimulatedCluster {
         return world.add(node.id().name(), node.peer(), bare -> {
             // Members have different numbers of cores, and another after each restart.
             machine(node.id()).threads = 1 + Math.floorMod(node.id().code() + world.millis(), MOST_THREADS);
+            machine(node.id()).hardware = new Hardware(bare.host().hardware().machine(), cores, cores);
             var metrics = new WatchedMetrics(census);
             var platform = new Platform(bare.loop(), bare.network(), bare.disk(), metrics, bare.host());
             Member member = Member.start(platform, itsFile, node.id(), planner, heapBytes);

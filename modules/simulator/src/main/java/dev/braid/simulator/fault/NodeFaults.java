@@ -60,7 +60,7 @@ final class NodeFaults {
                         random.nextInt(4) == 0 ? everyNode() : cluster.ingestNodes(dice.one(cluster.topology.sites())),
                         Machine::losePower),
                 () -> pause(victims()),
-                this::pauseClientLoop,
+                this::pauseOneLoop,
                 () -> harmDisk("empty disk", (_, disk) -> disk.wipe()),
                 () -> harmDisk("old disk", (node, disk) -> disk.restore(Objects.requireNonNull(backups.get(node)))),
                 () -> harmDisk(
@@ -161,17 +161,22 @@ final class NodeFaults {
         return new Fault(how, nodes.toString(), () -> machines.forEach(Machine::start));
     }
 
-    private @Nullable Fault pauseClientLoop() {
+    private @Nullable Fault pauseOneLoop() {
         NodeId node = dice.one(everyNode());
-        List<PausableLoop> loops = cluster.running(node) == null
-                ? List.of()
-                : cluster.clientLoops(node).loops();
-        return loops.isEmpty()
+        if (cluster.running(node) == null) return null;
+        List<PausableLoop> ofShards = cluster.machine(node).furtherLoops(),
+                ofClients = cluster.clientLoops(node).loops();
+        if (!ofShards.isEmpty() && random.nextInt(3) > 0)
+            return new Fault(
+                    "pause of a shard's loop",
+                    node.toString(),
+                    dice.one(ofShards).pause());
+        return ofClients.isEmpty()
                 ? null
                 : new Fault(
                         "pause of a client loop",
                         node.toString(),
-                        dice.one(loops).pause());
+                        dice.one(ofClients).pause());
     }
 
     private Fault pause(List<NodeId> nodes) {

@@ -1,6 +1,5 @@
-package dev.braid.gateway.inlet;
+package dev.braid.platform;
 
-import dev.braid.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,9 +7,9 @@ import java.util.Queue;
 import java.util.function.Supplier;
 
 /** Carries tasks from one loop to another, in order. All of a pass go together, so no batch pays for a hand-off of its own. */
-final class Mailbox {
+public final class Mailbox {
     /** How the receiver shares its time between these tasks and its sockets and timers. */
-    enum Pace {
+    public enum Pace {
         LIVE(4_000_000, 0),
         /** An old batch can make the trio's three members read an index. Each of them then rests five times as long. */
         BACKLOG(1_000_000, 5);
@@ -38,18 +37,18 @@ final class Mailbox {
     private final Queue<Runnable> received = new ArrayDeque<>();
 
     /** @param preface is asked as each parcel leaves, for a task to run ahead of it */
-    Mailbox(Loop sender, Loop receiver, Pace pace, Supplier<Runnable> preface) {
+    public Mailbox(Loop sender, Loop receiver, Pace pace, Supplier<Runnable> preface) {
         this.sender = sender;
         this.receiver = receiver;
         this.pace = pace;
         this.preface = preface;
     }
 
-    Mailbox(Loop sender, Loop receiver, Pace pace) {
+    public Mailbox(Loop sender, Loop receiver, Pace pace) {
         this(sender, receiver, pace, () -> () -> {});
     }
 
-    void post(Runnable task) {
+    public void post(Runnable task) {
         if (unsent.isEmpty()) sender.defer(this::send);
         unsent.add(task);
     }

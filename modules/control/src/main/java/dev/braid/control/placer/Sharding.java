@@ -1,0 +1,65 @@
+package dev.braid.control.placer;
+
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Shard;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Trio;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Lag;
+import dev.braid.control.health.NodeReport;
+import dev.braid.platform.Hardware;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives the trios of a site that is no longer light all the shards that their machines have room for. {@link BucketMover} then fills them.
+ * They stay, so they are there when the load comes back. See journal/shards.md.
+ */
+final class Sharding {
+    private static final Logger LOG = LoggerFactory.getLogger(Sharding.class);
+
+    /** The other is for reading and parsing requests, and for the site's stages. */
+    private static final int CORES_PER_SHARD = 2;
+
+    private static final long HEAP_BYTES_PER_SHARD = 128 << 20;
+
+    private Sharding() {}
+
+    static void advance(ClusterState state, Draft draft, ClusterView view) {
+        for (Site site : state.topology().sites()) {
+            if (site.trios().stream().noneMatch(trio -> isBusy(trio, view))) continue;
+            for (Trio trio : site.activeTrios()) {
+                int room = trio.members().stream()
+                        .mapToInt(member -> roomAt(member, state, view))
+                        .min()
+                        .orElseThrow();
+                if (room <= site.buckets().shardsOf(trio.name()).size()
+                        || !draft.isOpened(trio.name())
+                        || Lag.sealedBefore(view, trio) == 0) continue;
+                LOG.info("{} is busy, and is to have {} shards", trio.name(), room);
+                Site edited = draft.topology.site(site.name());
+                draft.topology = draft.topology.with(edited.withBuckets(
+                        edited.buckets().withShards(trio.name(), room, Lag.sealedBefore(view, trio))));
+            }
+        }
+    }
+
+    private static boolean isBusy(Trio trio, ClusterView view) {
+        return trio.members().stream()
+                .anyMatch(member -> view.report(member) instanceof NodeReport report
+                        && report.newsOf(trio.name()).isBusy());
+    }
+
+    /** Nodes that share a machine share its cores. */
+    private static int roomAt(NodeId member, ClusterState state, ClusterView view) {
+        if (!(view.report(member) instanceof NodeReport report)) return 0;
+        Hardware hardware = report.hardware();
+        long sharers = state.topology().nodes().stream()
+                .filter(node -> view.machineOf(node.id()) == hardware.machine())
+                .count();
+        long cores = Math.min(hardware.cores(), hardware.machineCores() / sharers);
+        return Math.clamp(Math.min(cores / CORES_PER_SHARD, report.heapBytes() / HEAP_BYTES_PER_SHARD), 1, Shard.MOST);
+    }
+}

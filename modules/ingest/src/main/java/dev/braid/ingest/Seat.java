@@ -1,0 +1,225 @@
+package dev.braid.ingest;
+
+import dev.braid.catalog.Catalog;
+import dev.braid.cluster.Buckets;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Shard;
+import dev.braid.cluster.Trio;
+import dev.braid.wire.Windows;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** This node's part in one trio: a member of each of its shards, which it presents as one. It belongs to the node's loop. */
+final class Seat {
+    /** A shard that is no further behind the first may be given buckets. */
+    private static final int LEVEL_WINDOWS = 3;
+
+    private final NodeId self;
+    private final ShardLoops loops;
+    private final Offer.Carrier carrier;
+    private final List<LocalShard> shards = new ArrayList<>();
+    /** All but the first. */
+    private final List<LocalShard> further = new ArrayList<>();
+
+    private final TrioMember first;
+    private @Nullable JoinedLog log;
+    private Trio trio;
+    private Buckets buckets;
+    private boolean hasLostHistory;
+
+    Seat(ShardLoops loops, Offer.Carrier carrier, Trio trio, Catalog catalog, long firstWindow) {
+        this.loops = loops;
+        this.carrier = carrier;
+        this.trio = trio;
+        self = loops.numbered(Shard.FIRST).self;
+        buckets = catalog.topology().site(trio.site()).buckets();
+        first = start(Shard.FIRST, catalog, firstWindow).member();
+        log = new JoinedLog(first.sealed, further);
+        followShards(catalog);
+    }
+
+    void configure(Trio next, Catalog catalog) {
+        trio = next;
+        buckets = catalog.topology().site(trio.site()).buckets();
+        tell(member -> member.configure(next, catalog));
+        followShards(catalog);
+    }
+
+    void retire() {
+        log().retire();
+        shards.forEach(LocalShard::retire);
+    }
+
+    Trio trio() {
+        return trio;
+    }
+
+    /** The member that runs on the node's own loop. */
+    TrioMember first() {
+        return first;
+    }
+
+    List<LocalShard> shards() {
+        return shards;
+    }
+
+    List<LocalShard> usedShards() {
+        return shards.stream().filter(LocalShard::isUsed).toList();
+    }
+
+    SealedLog sealedLog() {
+        return log().view();
+    }
+
+    @Nullable
+    LocalShard findShard(String name) {
+        for (int i = 0; i < shards.size(); i++) if (shards.get(i).name.equals(name)) return shards.get(i);
+        return null;
+    }
+
+    /** The shard that keeps a source's batches of a window, or the first if that is another trio's. */
+    LocalShard shardFor(String source, long window) {
+        LocalShard owner = further.isEmpty()
+                ? null
+                : findShard(buckets.ownerAt(buckets.bucketOf(source), Windows.startMillis(window)));
+        return owner == null ? shards.getFirst() : owner;
+    }
+
+    void tell(Consumer<TrioMember> news) {
+        for (LocalShard shard : shards) shard.tell(news);
+    }
+
+    /** Tells the shards that may be awaiting a source. To any other it would be a stranger. */
+    void tellOf(String source, long presentWindow, Consumer<TrioMember> news) {
+        LocalShard earlier = shardFor(source, oldestOpenWindow()), present = shardFor(source, presentWindow);
+        present.tell(news);
+        if (earlier.number != present.number) earlier.tell(news);
+    }
+
+    /** Whether some shard has lost its past. Giving that up gives up the others' too, so they must confirm nothing meanwhile. */
+    boolean isPartlyLost() {
+        return !further.isEmpty() && (hasLostHistory || first.recovery.hasLostHistory());
+    }
+
+    boolean isReady() {
+        for (LocalShard shard : further)
+            if (shard.isUsed() && (!shard.state().standing().ready() || shard.standsStill())) return false;
+        return first.recovery.isReady();
+    }
+
+    boolean isBeingHedged() {
+        for (int i = 0; i < further.size(); i++) if (further.get(i).state().isBeingHedged()) return true;
+        return first.intake.isBeingHedged();
+    }
+
+    long oldestOpenWindow() {
+        long oldest = first.ledger.closedBefore();
+        for (int i = 0; i < further.size(); i++)
+            oldest = Math.min(
+                    oldest,
+                    Math.max(
+                            further.get(i).state().closedBefore(),
+                            further.get(i).rowsFromWindow()));
+        return oldest;
+    }
+
+    void export(String stream, long from, long last, boolean withArrivals, Consumer<ExportOutcome> reply) {
+        var parts = new ArrayList<Consumer<Consumer<ExportOutcome>>>();
+        for (LocalShard shard : usedShards())
+            if (shard.number == Shard.FIRST || shard.rowsFromWindow() <= last)
+                parts.add(opened -> shard.export(stream, from, last, withArrivals, opened));
+        JoinedExport.open(parts, reply);
+    }
+
+    /** Call it once a second while there are several shards. */
+    void check() {
+        long keptFrom = first.ledger.oldestKept();
+        for (LocalShard shard : further) {
+            shard.check();
+            if (!shard.standsStill()) shard.tell(member -> member.retention.keepFrom(keptFrom));
+        }
+    }
+
+    /** The trio is as sound as the least sound of its used shards. */
+    TrioState state() {
+        List<LocalShard> used = usedShards();
+        List<ShardState> states = used.stream().map(LocalShard::state).toList();
+        List<TrioState> standings = states.stream().map(ShardState::standing).toList();
+        var notStoring = new LinkedHashSet<NodeId>();
+        if (!isReady()) notStoring.add(self);
+        var fenced = new ArrayList<>(standings.getFirst().fenced());
+        long sealedBefore = Long.MAX_VALUE;
+        for (int i = 0; i < used.size(); i++) {
+            notStoring.addAll(standings.get(i).notStoring());
+            fenced.retainAll(standings.get(i).fenced());
+            sealedBefore = Math.min(
+                    sealedBefore,
+                    Math.max(standings.get(i).sealedBefore(), used.get(i).rowsFromWindow()));
+        }
+        return new TrioState(
+                trio.name(),
+                isReady(),
+                states.stream()
+                        .allMatch(state ->
+                                state.standing().whole() && state.members().equals(trio.members())),
+                List.copyOf(notStoring),
+                fenced,
+                sealedBefore,
+                standings.getFirst().fitsFromWindow(),
+                standings.stream()
+                        .map(TrioState::decision)
+                        .filter(Objects::nonNull)
+                        .max(Comparator.comparingLong(TrioState.Decision::move))
+                        .orElse(null),
+                BucketLoads.sum(standings.stream().map(TrioState::bucketLoads).toList()),
+                (int) shards.stream()
+                        .takeWhile(
+                                shard -> shard.isUsed() || isLevel(shard.state().standing()))
+                        .count());
+    }
+
+    private boolean isLevel(TrioState shard) {
+        return shard.whole()
+                && shard.ableShards() > 0
+                && shard.sealedBefore() + LEVEL_WINDOWS >= first.ledger.sealedBefore();
+    }
+
+    private void followShards(Catalog catalog) {
+        for (Shard shard : buckets.addedTo(trio.name())) {
+            if (shard.number() > shards.size()) further.add(start(shard.number(), catalog, shard.firstWindow()));
+            shards.get(shard.number() - Shard.FIRST).mayHaveRowsFrom(buckets.mayHaveRowsFrom(shard));
+        }
+        // A cancelled move frees the windows that waited for its shard. Their readers have yet to get this catalog.
+        if (!further.isEmpty()) loops.numbered(Shard.FIRST).platform.loop().defer(this::shardChanged);
+    }
+
+    private LocalShard start(int number, Catalog catalog, long firstWindow) {
+        ShardLoop loop = loops.numbered(number), nodes = loops.numbered(Shard.FIRST);
+        var shard = new LocalShard(trio.name(), number, loop);
+        shards.add(shard);
+        // The node's loop has the logs that an earlier run left.
+        nodes.formerLogs.joined(shard.name);
+        var others = new OtherShards(
+                loop,
+                carrier,
+                nodes.calls,
+                () -> shards.stream().filter(other -> other.number != number).toList());
+        shard.start(others, trio, catalog, firstWindow, this::shardChanged);
+        return shard;
+    }
+
+    private void shardChanged() {
+        hasLostHistory = further.stream()
+                .anyMatch(shard -> shard.isUsed() && shard.state().hasLostHistory());
+        if (log != null) log.review();
+    }
+
+    private JoinedLog log() {
+        return Objects.requireNonNull(log);
+    }
+}
