@@ -1,6 +1,5 @@
 package dev.braid.ingest;
 
-import dev.braid.lab.run.Run;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
 import dev.braid.cluster.NodeId;

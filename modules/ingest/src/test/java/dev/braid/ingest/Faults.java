@@ -85,6 +85,12 @@ final class Faults {
         return this;
     }
 
+    /** Buckets keep moving to two further shards of the one trio. */
+    Faults withNewShards() {
+        mover = new Mover(site, 3);
+        return this;
+    }
+
     Faults withLongAbsences() {
         longAbsences = true;
         return this;

@@ -58,7 +58,7 @@ class MembershipTest {
     void anyNodeOfASiteWithSeveralTriosSavesAndExportsEverything() {
         var site = new TestSite(1, 7);
         site.trios = new ArrayList<>(
-                List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5), site.trio("ams/3", 5, 6, 0)));
+                List.of(site.trio("ams", 0, 1, 2), site.trio("ams+2", 3, 4, 5), site.trio("ams+3", 5, 6, 0)));
         site.start().addProbes(21, false);
         site.addProbes(7, true);
         site.run(5000).machine(5).kill();
@@ -75,7 +75,7 @@ class MembershipTest {
         for (int home = 0; home < 6; home++)
             for (int stray = 0; stray < 6; stray++) {
                 var site = new TestSite(home, 6);
-                site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
+                site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams+2", 3, 4, 5)));
                 Probe probe = site.start().addProbe(home, true);
                 site.addProbes(18, false);
                 site.run(8000).runToPhase(600).save(stray, probe.sent.get(3).batch);
@@ -92,7 +92,7 @@ class MembershipTest {
         for (int frozen = 0; frozen < 6; frozen++)
             for (long batchMillis : new long[] {500, 1000}) {
                 var site = new TestSite(frozen, 6);
-                site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
+                site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams+2", 3, 4, 5)));
                 Probe probe = site.start().addProbe(0, true);
                 probe.takesTurns = true;
                 probe.batchMillis = batchMillis;
@@ -109,7 +109,7 @@ class MembershipTest {
     void aForwardedSourceThatMovesToAFrozenMemberOfItsOwnTrioIsNotLate() {
         for (int member = 0; member < 3; member++) {
             var site = new TestSite(member, 6);
-            site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
+            site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams+2", 3, 4, 5)));
             Probe probe = site.start().addProbe(outsider(site), true);
             site.addProbes(18, false);
             int frozen = 3 - outsider(site) + member;
@@ -126,7 +126,7 @@ class MembershipTest {
     @Test
     void norIsOneThatDeclaresItsTimeAndMovesToAFrozenNodeOfAnotherTrio() {
         var site = new TestSite(1, 6);
-        site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
+        site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams+2", 3, 4, 5)));
         int frozen = outsider(site.start());
         Probe probe = site.addProbe(3 - frozen, true).declare(3000);
         site.addProbes(18, false);
@@ -167,7 +167,7 @@ class MembershipTest {
 
     private static TestSite withForwardedSource(long seed) {
         var site = new TestSite(seed, 6);
-        site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
+        site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams+2", 3, 4, 5)));
         site.start().addProbe(outsider(site), false).declare(500).returnsHome = true;
         site.addProbes(18, false);
         return site.run(15_000);
@@ -186,7 +186,7 @@ class MembershipTest {
     @Test
     void aDeclaringSourceThatMovesFromOneForwarderToABusyOneIsNotLate() {
         var site = new TestSite(1, 6);
-        site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
+        site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams+2", 3, 4, 5)));
         int home = outsider(site);
         site.start().addProbe(home, true).failoverMillis = 3000;
         site.addProbes(18, false);
@@ -202,7 +202,7 @@ class MembershipTest {
         for (int home = 0; home < 6; home++)
             for (long delayMillis : new long[] {245, 400, 900}) {
                 var site = new TestSite(home, 6);
-                site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
+                site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams+2", 3, 4, 5)));
                 Probe probe = site.start().addProbe(home, true);
                 if (site.trioOf(probe.name).members().contains(site.ids.get(home))) continue;
                 site.addProbes(18, false);
@@ -217,7 +217,7 @@ class MembershipTest {
     @Test
     void aSourceWhoseBatchIsStuckAtAForwarderThatStillAnswersIsWaitedFor() {
         var site = new TestSite(1, 6);
-        site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
+        site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams+2", 3, 4, 5)));
         int home = site.trioOf("probe-0").name().equals("ams") ? 3 : 0;
         site.start().addProbe(home, true).rows = 1000;
         site.addProbes(18, false);
@@ -230,7 +230,7 @@ class MembershipTest {
     void aForwardedBatchThatReachesACutOffMemberLateDoesNotProlongTheWaitForADeadSource() {
         for (int node = 0; node < 6; node++) {
             var site = new TestSite(node, 6);
-            site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
+            site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams+2", 3, 4, 5)));
             Trio trio = site.trioOf("probe-0");
             if (!trio.members().contains(site.ids.get(node))) continue;
             site.start().addProbe((node + 3) % 6, true);
@@ -253,7 +253,7 @@ class MembershipTest {
         int refused = 0;
         for (int paused = 0; paused < 3; paused++) {
             var site = new TestSite(1, 6);
-            site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
+            site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams+2", 3, 4, 5)));
             int first = site.trioOf("a").name().equals("ams") ? 0 : 3;
             long ahead = site.start().run(3000).world.millis() + 11_000;
             site.machine(first + paused).pause();

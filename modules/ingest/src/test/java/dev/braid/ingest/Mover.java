@@ -1,5 +1,6 @@
 package dev.braid.ingest;
 
+import org.junit.jupiter.api.Test;
 import dev.braid.cluster.BucketMove;
 import dev.braid.cluster.Buckets;
 import dev.braid.wire.Windows;
@@ -14,13 +15,22 @@ final class Mover {
     static final String OLD = TestSite.SITE, NEW = "ams+2";
 
     private final TestSite site;
+    private final List<String> heirs;
 
     /** Gives a site that has yet to start a second trio on its last three nodes, with no buckets. */
     Mover(TestSite site) {
         this.site = site;
         int last = site.ids.size() - 1;
+        heirs = List.of(NEW);
         site.buckets = Buckets.dealtTo(List.of(OLD));
         site.trios = new ArrayList<>(List.of(site.trio(OLD, 0, 1, 2), site.trio(NEW, last - 2, last - 1, last)));
+    }
+
+    /** Gives the one trio of a site that has yet to start so many shards, the first with all the buckets. */
+    Mover(TestSite site, int shards) {
+        this.site = site;
+        site.buckets = Buckets.dealtTo(List.of(OLD)).withShards(OLD, shards, site.firstWindow);
+        heirs = site.buckets.shardsOf(OLD).subList(1, shards);
     }
 
     /** Plans to move all of a trio's buckets, and returns the time of that. No node has heard of it yet. */
@@ -41,7 +51,7 @@ final class Mover {
     /** Moves a few buckets after another, with races across each move. Each node hears the news after a delay of its own. */
     void keepMoving(SplittableRandom random, long untilMillis, boolean racing) {
         record();
-        if (site.buckets.planned() == null && site.world.millis() < untilMillis) {
+        if (site.buckets.planned() == null && site.world.millis() < untilMillis && areShardsAble()) {
             long window = site.window() + BucketMove.LEAD_WINDOWS;
             List<Integer> some = site.buckets
                     .ownedBy(OLD)
@@ -64,6 +74,12 @@ final class Mover {
             site.world.after(Duration.ofMillis(pauseMillis), () -> keepMoving(random, untilMillis, racing));
     }
 
+    private boolean areShardsAble() {
+        return site.buckets.added().isEmpty()
+                || IntStream.range(0, 3)
+                        .allMatch(node -> site.ingest(node).trios().getFirst().ableShards() > heirs.size());
+    }
+
     private void raceAcross(long at, List<Integer> buckets, SplittableRandom random) {
         String source = random.longs()
                 .mapToObj(number -> "racer" + number)
@@ -78,7 +94,8 @@ final class Mover {
 
     long plan(String from, List<Integer> buckets) {
         long window = site.window() + BucketMove.LEAD_WINDOWS;
-        site.buckets = site.buckets.planning(window, from, from.equals(OLD) ? NEW : OLD, buckets);
+        site.buckets = site.buckets.planning(
+                window, from, from.equals(OLD) ? heirs.get(site.buckets.moves().size() % heirs.size()) : OLD, buckets);
         return Windows.startMillis(window);
     }
 }

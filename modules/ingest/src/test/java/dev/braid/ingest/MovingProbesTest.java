@@ -17,7 +17,7 @@ class MovingProbesTest {
         for (int frozen = 0; frozen < nodes; frozen++) {
             var site = new TestSite(frozen, nodes);
             if (nodes == 6)
-                site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
+                site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams+2", 3, 4, 5)));
             Probe probe = site.start().addProbe(frozen, false);
             probe.hedgeMillis = 1000;
             probe.batchMillis = 250;

@@ -46,6 +46,13 @@ class RandomFaultsTest {
                 .mapToObj(seed -> DynamicTest.dynamicTest("moving seed " + seed, () -> move(seed)));
     }
 
+    @TestFactory
+    Stream<DynamicTest> everyPromiseHoldsWhileShardsFill() {
+        long first = Long.getLong("ingest.firstSeed", 1);
+        return LongStream.range(first, first + Long.getLong("ingest.seeds", 20))
+                .mapToObj(seed -> DynamicTest.dynamicTest("sharding seed " + seed, () -> shard(seed)));
+    }
+
     @Test
     void aSeedReplaysExactly() {
         assertThat(run(7).world.eventCount()).isEqualTo(run(7).world.eventCount());
@@ -67,6 +74,16 @@ class RandomFaultsTest {
         Promises.check(site);
         assertThat(site.races.withWinners(0) + site.races.withWinners(1)).isEqualTo(site.races.count());
         return site;
+    }
+
+    static void shard(long seed) {
+        var site = new TestSite(seed);
+        Faults faults = new Faults(site).withNewShards();
+        if (seed % 3 == 0) faults.withRaces();
+        if (seed % 4 == 0) faults.withLongAbsences();
+        faults.runFor(60_000);
+        Promises.check(site);
+        assertThat(site.races.withWinners(0) + site.races.withWinners(1)).isEqualTo(site.races.count());
     }
 
     static TestSite churn(long seed) {

@@ -17,7 +17,7 @@ class SeveralTriosTest {
 
     @BeforeEach
     void fallSilent() {
-        site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
+        site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams+2", 3, 4, 5)));
         from = site.start().run(3000).runToPhase(100).world.millis();
         held = Windows.of(from);
         site.save(0, TestSite.batch("relay", from - 1, from, false, 0));

@@ -101,6 +101,7 @@ final class TestSite {
     final long[] parseMillis;
 
     private final Map<Integer, ArrayDeque<Long>> unparsed = new HashMap<>();
+    private boolean hasStarted;
     private final Map<Integer, Loop> loops = new HashMap<>();
     private final Set<Integer> cutFromClients = new HashSet<>();
     private final Map<Integer, TrioIngest> running = new HashMap<>();
@@ -151,13 +152,14 @@ final class TestSite {
                 .orElseThrow();
     }
 
-    private Buckets buckets() {
+    Buckets buckets() {
         if (buckets != null) return buckets;
         Buckets dealt = Buckets.dealtTo(trios.stream().map(Trio::name).toList());
         if (shards == 1) return dealt;
         List<Shard> added = trios.stream()
                 .flatMap(trio -> IntStream.rangeClosed(2, shards)
-                        .mapToObj(number -> new Shard(trio.name(), number, firstWindow, 0)))
+                        .mapToObj(number ->
+                                new Shard(trio.name(), number, firstWindow - 2, hasStarted ? 0 : Shard.UNUSED)))
                 .toList();
         List<String> owners = IntStream.range(0, dealt.count())
                 .mapToObj(bucket -> Shard.nameOf(dealt.founderOf(bucket), 1 + bucket / trios.size() % shards))
@@ -167,7 +169,12 @@ final class TestSite {
 
     TestSite start() {
         world.machines().forEach(Machine::start);
-        return run(300);
+        if (shards == 1) return run(300);
+        // A shard gets buckets only after its first seal.
+        run(290);
+        hasStarted = true;
+        publish();
+        return run(10);
     }
 
     TestSite run(long millis) {

@@ -23,7 +23,8 @@ final class Sharding {
     /** The other is for reading and parsing requests, and for the site's stages. */
     private static final int CORES_PER_SHARD = 2;
 
-    private static final long HEAP_BYTES_PER_SHARD = 128 << 20;
+    /** Each has the caches and limits of a whole member, which are made to fit in this. */
+private static final long HEAP_BYTES_PER_SHARD = 384 << 20;
 
     private Sharding() {}
 

@@ -58,7 +58,7 @@ public final class SimulatedCluster {
     /** As the newest catalog has it. */
     public Topology topology;
 
-    /** What each node is told of its heap when it starts. */
+    /** What each node is told of its heap when it starts, for each core. */
     public long heapBytes = 384L << 20;
 
     /** The same of its cores. With four or more, its trios get shards. */
@@ -109,7 +109,7 @@ public final class SimulatedCluster {
             machine(node.id()).hardware = new Hardware(bare.host().hardware().machine(), cores, cores);
             var metrics = new WatchedMetrics(census);
             var platform = new Platform(bare.loop(), bare.network(), bare.disk(), metrics, bare.host());
-            Member member = Member.start(platform, itsFile, node.id(), planner, heapBytes);
+            Member member = Member.start(platform, itsFile, node.id(), planner, cores * heapBytes);
             latest.put(
                     node.id(),
                     new Running(

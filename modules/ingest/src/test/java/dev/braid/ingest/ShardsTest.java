@@ -1,0 +1,170 @@
+package dev.braid.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.cluster.Buckets;
+import dev.braid.wire.Windows;
+import dev.braid.world.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A trio keeps its promises as one, however many shards it has. */
+class ShardsTest {
+    private static final String FIRST = TestSite.SITE, SECOND = "ams/2";
+
+    private final TestSite site = new TestSite(1);
+
+    @Test
+    void theDeathOfAShardsOnlySourceIsNoOutage() {
+        startWithTwoShards();
+        addProbes(FIRST, 6, false);
+        Probe only = addProbes(SECOND, 1, false).getFirst();
+        long first = site.run(15_000).window();
+        only.die();
+        site.run(5000);
+
+        assertThat(site.worstDelayMillis(first)).isLessThan(750);
+        assertThat(site.windows().values().stream()
+                        .mapToInt(TestSite.Sealed::missing)
+                        .sum())
+                .isOne();
+    }
+
+    @Test
+    void anOutageIsWaitedOutInAShardThatItHardlyTouches() {
+        startWithTwoShards();
+        var cutOff = new ArrayList<>(addProbes(FIRST, 9, false));
+        cutOff.add(addProbes(SECOND, 7, false).getFirst());
+        site.run(15_000);
+        cutOff.forEach(probe -> probe.fallSilent(20_000));
+        site.run(30_000);
+
+        assertThat(cutOff).allSatisfy(probe -> assertThat(probe.lateWindows()).isEmpty());
+        Promises.check(site);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {900, 2500, 8000})
+    void sourcesThatKeepToOneNodeAreWaitedForWhileItsShardStandsStill(int millis) {
+        startWithTwoShards();
+        addProbes(FIRST, 30, true);
+        addProbes(SECOND, 30, true);
+        site.run(15_000).runToPhase(990);
+        Runnable resume = site.machine(0).furtherLoops().getFirst().pause();
+        site.run(millis);
+        assertThat(site.ingest(0).ready()).isEqualTo(!site.warnings(0).contains("ingest-disk-stuck"));
+        if (millis > 4000) assertThat(site.ingest(0).ready()).isFalse();
+        resume.run();
+        site.run(10_000);
+
+        assertThat(site.probes)
+                .allSatisfy(probe -> assertThat(probe.lateWindows()).isEmpty());
+        Promises.check(site);
+    }
+
+    @Test
+    void aNewShardThatLacksAMemberHoldsNothingUp() {
+        site.start().addProbes(6, false);
+        site.run(15_000).machine(2).kill();
+        long first = site.run(2000).window();
+        site.buckets = Buckets.dealtTo(List.of(FIRST)).withShards(FIRST, 2, first);
+        site.publish();
+        site.run(15_000);
+
+        assertThat(site.worstDelayMillis(first)).isLessThan(500);
+        assertThat(site.ingest(0).ready()).isTrue();
+        assertThat(site.ingest(0).trios().getFirst().ableShards()).isOne();
+        site.machine(2).start();
+        assertThat(site.run(15_000).ingest(0).trios().getFirst().ableShards()).isEqualTo(2);
+    }
+
+    @Test
+    void aMemberThatHasForgottenAShardServesNoWindowWithoutIt() {
+        site.start().addProbes(6, false);
+        var oldDisk = site.run(3000).machine(0).disk().copy();
+        var mover = new Mover(site, 2);
+        site.publish();
+        site.run(3000);
+        long move = Windows.of(mover.planAll(FIRST));
+        site.publish();
+        site.run(25_000);
+        mover.record();
+        site.publish();
+
+        Buckets moved = site.run(1000).buckets;
+        assertThat(moved.ownedBy(FIRST)).isEmpty();
+        site.buckets = null;
+        site.machine(0).kill();
+        site.machine(0).disk().restore(oldDisk);
+        site.machine(0).start();
+        assertThat(site.run(10_000).ingest(0).sealedLog(FIRST).sealedBefore()).isLessThanOrEqualTo(move);
+        assertThat(site.open(0, move, move + 1)).isInstanceOf(ExportOutcome.NotYet.class);
+
+        site.buckets = moved;
+        site.publish();
+        Promises.check(site.run(5000));
+    }
+
+    @Test
+    void nothingIsConfirmedOrSealedWhileOneShardsLogsAreLost() {
+        startWithTwoShards();
+        addProbes(SECOND, 3, false);
+        site.run(15_000);
+        for (Machine machine : site.world.machines()) {
+            machine.kill();
+            var files = machine.disk().copy();
+            assertThat(files.keySet().removeIf(name -> name.startsWith("ingest/trio-ams/2/")))
+                    .isTrue();
+            machine.disk().restore(files);
+        }
+        site.world.machines().forEach(Machine::start);
+        long now = site.run(8000).world.millis();
+
+        assertThat(site.warnings(0)).contains("ingest-history-lost");
+        assertThat(site.ingest(0).sealedLog(FIRST).sealedBefore()).isEqualTo(site.firstWindow);
+        assertThat(site.save(0, TestSite.batch(namesAt(FIRST).findFirst().orElseThrow(), now, now + 1, true, 1)))
+                .isInstanceOf(SaveOutcome.Unavailable.class);
+    }
+
+    @Test
+    void everyShardKeepsWhatAReaderNeedsAndThenLetsItGo() {
+        site.keepWindows = 60;
+        startWithTwoShards();
+        addProbes(SECOND, 3, false);
+        SealedLog log = site.ingest(0).sealedLog(FIRST);
+        long[] needed = {site.window() + 5};
+        log.retain(wish -> Math.min(wish, needed[0]));
+        site.run(100_000);
+
+        SealedLog.SealedWindow read = site.await(reply -> log.read(needed[0], TestSite.STREAM, reply, () -> {}));
+        assertThat(read.batches()).hasSize(12);
+        needed[0] = Long.MAX_VALUE;
+        String oldest =
+                site.machine(0).disk().copy().tailMap("ingest/trio-ams/2/").firstKey();
+        assertThat(site.run(400_000).machine(0).disk().copy()).doesNotContainKey(oldest);
+    }
+
+    private void startWithTwoShards() {
+        site.shards = 2;
+        site.start();
+    }
+
+    private Stream<String> namesAt(String shard) {
+        Buckets buckets = site.buckets();
+        return IntStream.iterate(0, number -> number + 1)
+                .mapToObj(number -> "probe-" + number)
+                .filter(name -> buckets.finalOwner(buckets.bucketOf(name)).equals(shard));
+    }
+
+    private List<Probe> addProbes(String shard, int count, boolean naive) {
+        var added = new ArrayList<Probe>();
+        namesAt(shard).limit(count).forEach(name -> added.add(new Probe(site, name, added.size() % 3, naive)));
+        site.probes.addAll(added);
+        return added;
+    }
+}
