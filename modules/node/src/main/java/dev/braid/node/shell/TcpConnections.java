@@ -106,6 +106,7 @@ public final class TcpConnections implements Connections {
     private final class Usher extends ChannelInboundHandlerAdapter {
         private final Channel channel;
         private final Loop.Timer patience;
+        private boolean hasRead;
 
         Usher(Channel channel) {
             this.channel = channel;
@@ -121,9 +122,10 @@ public final class TcpConnections implements Connections {
             first.release();
             patience.cancel();
             channel.config().setAutoRead(false);
-            if (target == null) channel.close();
+            // It reads again only if the other end has closed.
+            if (target == null || hasRead) channel.close();
             else channel.deregister().addListener(_ -> target.loop.execute(() -> target.adopt(channel, rest)));
-            channel.pipeline().remove(this);
+            hasRead = true;
         }
 
         @Override
@@ -134,8 +136,13 @@ public final class TcpConnections implements Connections {
 
     private void adopt(Channel channel, byte[] alreadyRead) {
         if (!channel.isActive()) return;
-        var end = new End(channel);
-        loop.eventLoop().register(channel).addListener(_ -> loop.defer(() -> end.accepted(alreadyRead)));
+        loop.eventLoop()
+                .register(channel)
+                .addListener(_ -> loop.defer(() -> {
+                    if (!channel.isActive()) return;
+                    channel.pipeline().remove(Usher.class);
+                    new End(channel).accepted(alreadyRead);
+                }));
     }
 
     private final class End extends ChannelInboundHandlerAdapter implements Connection {
@@ -161,7 +168,7 @@ public final class TcpConnections implements Connections {
         void accepted(byte[] alreadyRead) {
             input = alreadyRead;
             inputBytes = alreadyRead.length;
-            if (acceptor == null || !channel.isActive()) close();
+            if (acceptor == null) close();
             else begin(acceptor.apply(this));
             deliverRecords();
         }
