@@ -1,6 +1,5 @@
 package dev.braid.ingest;
 
-import org.junit.jupiter.api.Test;
 import dev.braid.cluster.BucketMove;
 import dev.braid.cluster.Buckets;
 import dev.braid.wire.Windows;

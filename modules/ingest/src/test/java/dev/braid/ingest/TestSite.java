@@ -171,7 +171,10 @@ final class TestSite {
         world.machines().forEach(Machine::start);
         if (shards == 1) return run(300);
         // A shard gets buckets only after its first seal.
-        run(290).world.runUntil(() -> ingest(0).trios().stream().allMatch(trio -> trio.ableShards() == shards), Duration.ofSeconds(30));
+        run(290).world
+                .runUntil(
+                        () -> ingest(0).trios().stream().allMatch(trio -> trio.ableShards() == shards),
+                        Duration.ofSeconds(30));
         hasStarted = true;
         publish();
         return run(10);

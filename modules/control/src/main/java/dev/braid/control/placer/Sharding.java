@@ -24,7 +24,7 @@ final class Sharding {
     private static final int CORES_PER_SHARD = 2;
 
     /** Each has the caches and limits of a whole member, which are made to fit in this. */
-private static final long HEAP_BYTES_PER_SHARD = 384 << 20;
+    private static final long HEAP_BYTES_PER_SHARD = 384 << 20;
 
     private Sharding() {}
 
