@@ -34,6 +34,18 @@ A tenant's `INSERT` must count its rows, and did so by fetching the whole table.
 
 With five changes a second on that busy machine, `from_window` began 2.2 s after sending at the median and 6.0 s at the 99th percentile, and 17 s under faults. With this change alone it was 1.1 s, 2.2 s and 4.6 s.
 
+Single faults still took it to 2.8 s. `TenantChangeTest` shows the same in the simulator: seven sites, each member of the table trio killed in turn, and then each cable to it cut. Of 4,400 changes on four geographies:
+
+| | Over 2 s | Worst while a member dies, ms | Median with no fault, ms |
+| --- | --- | --- | --- |
+| Ask the next member after 0.5 s | 35 | 2,399 | 740 |
+| The same, and aim the save at the window in which it will land | 33 | 2,415 | 810 |
+| Ask all three at once, and aim | 10 | 1,853 | 810 |
+| The same, and a member runs up to four readings at once | 7 | 1,926 | 800 |
+| **The same without aiming,** and with the table cut up again before the old cut is too old | 9 | 1,882 | 730 |
+
+Aiming spares a second save, but the window is the same or later, so it was dropped. All nine that are left came with a cut cable, and took up to 3.8 s.
+
 ## Against the targets
 
 [The figures](../docs/performance.md#customers) are of one run with rules, where three were planned.

@@ -14,7 +14,7 @@ import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,11 +24,13 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** Answers {@link TenantReads} at a member of the table trio. All that wait share one reading, and a table that has been cut up serves for a while. */
+/** Answers {@link TenantReads} at a member of the table trio. All that wait share one reading. */
 final class TenantPartServer {
     private static final int MOST_WAITING = 1024;
+
+    /** A reading takes a round trip to a peer, and serves only the requests that came before it. */
+    private static final int MOST_ROUNDS = 4;
 
     /** Changes are read from this long before a request. That allows for its way here, and for rows that were cut up as long ago. */
     private static final long REACH_NANOS = Seconds.nanos(10);
@@ -38,16 +40,14 @@ final class TenantPartServer {
 
     private record Request(NodeId from, long id, KeyedTable table, String tenant, long arrivedNanos) {}
 
-    /** A frame for each tenant, with its rows as they were at a window. */
-    private record Cut(long window, Map<String, byte[]> frames) {}
-
     private final TableAccess.Parts node;
     private final SequencedMap<Long, Request> waiting = new LinkedHashMap<>();
-    private final Map<String, Cut> cutsByStream = new HashMap<>();
-    private @Nullable Round running;
+    private final TableCuts cuts;
+    private final List<Round> running = new ArrayList<>();
 
     private TenantPartServer(TableAccess.Parts node) {
         this.node = node;
+        cuts = new TableCuts(node, REACH_NANOS);
     }
 
     static void start(TableAccess.Parts node) {
@@ -73,13 +73,13 @@ final class TenantPartServer {
     }
 
     private void next() {
-        if (running != null || waiting.isEmpty()) return;
+        if (waiting.isEmpty() || running.size() == MOST_ROUNDS) return;
         KeyedTable table = waiting.firstEntry().getValue().table();
         List<Request> group = waiting.values().stream()
                 .filter(request -> request.table().stream().equals(table.stream()))
                 .toList();
         group.forEach(request -> waiting.remove(request.id()));
-        running = new Round(table, group);
+        running.add(new Round(table, group));
     }
 
     private final class Round {
@@ -87,7 +87,6 @@ final class TenantPartServer {
         private final List<Request> requests;
         private final OpenChanges reading;
         private final Loop.Timer timeout = node.loop().schedule(PATIENCE_NANOS, this::end);
-        private Runnable cancelFetch = () -> {};
 
         Round(KeyedTable table, List<Request> requests) {
             this.table = table;
@@ -98,35 +97,35 @@ final class TenantPartServer {
         }
 
         private void findRows(OpenChanges.Found changes) {
-            long window = changes.readFrom();
-            long savedFrom = Math.min(window, Windows.of(changes.arrivedMillis()));
-            Cut known = cutsByStream.getOrDefault(
-                    table.stream(), new Cut(table.table().firstWindow(), Map.of()));
-            if (known.window() >= savedFrom) divide(changes, () -> known);
-            else
-                cancelFetch = node.replicas().fetchTable(table.table(), window, parts -> {
-                    if (parts == null) end();
-                    else
-                        divide(
-                                changes,
-                                () -> new Cut(
-                                        window,
-                                        TenantParts.ofRows(table.definition(), window, parts, node.roomBytes())));
-                });
+            timeout.cancel();
+            long savedFrom = Math.min(changes.readFrom(), Windows.of(changes.arrivedMillis()));
+            cuts.find(table, savedFrom, changes.readFrom(), outcome -> {
+                switch (outcome) {
+                    case TableCuts.Cut cut -> divide(changes, cut);
+                    case TableCuts.Refused(String reason) -> {
+                        refuse(reason);
+                        end();
+                    }
+                    case TableCuts.Unavailable _ -> end();
+                }
+            });
         }
 
-        private void divide(OpenChanges.Found changes, Supplier<Cut> rows) {
-            timeout.cancel();
+        private void refuse(String reason) {
+            for (Request request : requests)
+                send(request, out -> out.bool(false).text(reason));
+        }
+
+        private void divide(OpenChanges.Found changes, TableCuts.Cut cut) {
             Set<String> tenants = requests.stream().map(Request::tenant).collect(Collectors.toSet());
             Supplier<Runnable> work = () -> {
                 try {
-                    Cut cut = rows.get();
+
                     Map<String, List<Batch>> saved =
                             TenantParts.ofChanges(table.definition(), changes.saved(), tenants);
                     return () -> answer(changes, cut, saved);
                 } catch (QueryLimitException | MalformedException e) {
-                    return () -> requests.forEach(request ->
-                            send(request, out -> out.bool(false).text(String.valueOf(e.getMessage()))));
+                    return () -> refuse(String.valueOf(e.getMessage()));
                 } catch (Batch.Unreadable _) {
                     return () -> {};
                 }
@@ -137,8 +136,8 @@ final class TenantPartServer {
             });
         }
 
-        private void answer(OpenChanges.Found all, Cut cut, Map<String, List<Batch>> saved) {
-            keep(table.stream(), cut);
+        private void answer(OpenChanges.Found all, TableCuts.Cut cut, Map<String, List<Batch>> saved) {
+
             for (Request request : requests) {
                 var own = new OpenChanges.Found(
                         all.window(),
@@ -154,15 +153,10 @@ final class TenantPartServer {
         private void end() {
             timeout.cancel();
             reading.cancel();
-            cancelFetch.run();
-            running = null;
+
+            running.remove(this);
             next();
         }
-    }
-
-    private void keep(String stream, Cut cut) {
-        if (!cut.equals(cutsByStream.put(stream, cut)))
-            node.loop().schedule(REACH_NANOS, () -> cutsByStream.remove(stream, cut));
     }
 
     private void send(Request request, Consumer<WireWriter> body) {

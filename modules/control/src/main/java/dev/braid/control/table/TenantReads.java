@@ -11,8 +11,6 @@ import dev.braid.platform.Requests;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,11 +19,11 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
- * Gets one tenant's part of a table from a member of the table trio, in one round trip. A read changes nothing, so it is simply asked of the
- * next member if one is slow. See journal/rules-as-rows.md.
+ * Gets one tenant's part of a table from a member of the table trio, in one round trip. A read changes nothing, so all are asked,
+ * and the first answer counts. See journal/rules-as-rows.md.
  */
 final class TenantReads {
-    private static final long NEXT_MEMBER_NANOS = Seconds.nanos(0.5);
+    private static final long ASK_AGAIN_NANOS = Seconds.nanos(0.5);
 
     /** A member's answer, with its clock as it left. */
     record Part(long trioMillis, OpenChanges.Found changes, List<byte[]> frames) {
@@ -51,13 +49,10 @@ final class TenantReads {
     private final TableAccess.Parts node;
     private final Requests<Read> open;
 
-    /** The last that answered. */
-    private NodeId favourite;
-
     TenantReads(TableAccess.Parts node) {
         this.node = node;
         open = new Requests<>(node.loop());
-        favourite = node.channel().self();
+
         node.channel().on(MessageKind.TENANT_PART, this::receive);
     }
 
@@ -68,22 +63,19 @@ final class TenantReads {
             long arrivedNanos,
             BiConsumer<OpenChanges.Found, List<byte[]>> reply,
             Consumer<String> refused) {
-        var members = new ArrayList<>(Objects.requireNonNull(node.catalog().get())
+        List<NodeId> members = Objects.requireNonNull(node.catalog().get())
                 .topology()
                 .trio(Topology.TABLES)
-                .members());
-        Collections.rotate(members, -Math.max(0, members.indexOf(favourite)));
+                .members();
         var asked = new AtomicLong();
-        LongConsumer askNext = id -> {
+        LongConsumer ask = id -> {
             asked.set(id);
             WireWriter request =
                     node.channel().start(MessageKind.TENANT_PART_REQUEST).i64(id);
             request.text(table.stream()).text(tenant).varint(node.loop().nanos() - arrivedNanos);
-            node.channel().send(members.getFirst(), request);
-            Collections.rotate(members, -1);
+            for (NodeId member : members) node.channel().send(member, request);
         };
-        open.start(
-                new Read(table, arrivedNanos, reply, refused), Integer.MAX_VALUE, NEXT_MEMBER_NANOS, askNext, () -> {});
+        open.start(new Read(table, arrivedNanos, reply, refused), Integer.MAX_VALUE, ASK_AGAIN_NANOS, ask, () -> {});
         return () -> open.finish(asked.get());
     }
 
@@ -104,7 +96,7 @@ final class TenantReads {
         if (arrivedMillis < changes.arrivedMillis()) return;
 
         open.finish(id);
-        favourite = message.from();
+
         read.reply()
                 .accept(
                         new OpenChanges.Found(changes.window(), changes.readFrom(), arrivedMillis, changes.saved()),

@@ -1,0 +1,94 @@
+package dev.braid.control.table;
+
+import dev.braid.catalog.KeyedTable;
+import dev.braid.control.messaging.Seconds;
+import dev.braid.operators.QueryLimitException;
+import dev.braid.platform.Loop;
+import dev.braid.sql.TenantParts;
+import dev.braid.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Tables that have been cut up by tenant, each of which serves for a while. That takes a table whole into memory, so one is cut at a time. */
+final class TableCuts {
+    /** One that is in use is renewed so long before it is too old, so that no request waits for that. */
+    private static final long RENEW_AHEAD_WINDOWS = 2;
+
+    private static final long FETCH_NANOS = Seconds.nanos(5);
+
+    sealed interface Outcome {}
+
+    /** A frame for each tenant, with its rows as they were at a window. */
+    record Cut(long window, Map<String, byte[]> frames) implements Outcome {}
+
+    record Refused(String reason) implements Outcome {}
+
+    record Unavailable() implements Outcome {}
+
+    private final TableAccess.Parts node;
+    private final long keepNanos;
+    private final Map<String, Cut> byStream = new HashMap<>();
+    private final List<Runnable> waiting = new ArrayList<>();
+    private boolean isCutting;
+
+    TableCuts(TableAccess.Parts node, long keepNanos) {
+        this.node = node;
+        this.keepNanos = keepNanos;
+    }
+
+    /** As of some window from the oldest to the newest. */
+    void find(KeyedTable table, long oldest, long newest, Consumer<Outcome> reply) {
+        Cut known = byStream.getOrDefault(table.stream(), new Cut(table.table().firstWindow(), Map.of()));
+        if (known.window() > newest) reply.accept(new Unavailable());
+        else if (known.window() >= oldest) {
+            if (!isCutting && known.window() < Math.min(newest, oldest + RENEW_AHEAD_WINDOWS))
+                renew(table, newest, _ -> {});
+            reply.accept(known);
+        } else if (isCutting) waiting.add(() -> find(table, oldest, newest, reply));
+        else renew(table, newest, reply);
+    }
+
+    private void renew(KeyedTable table, long window, Consumer<Outcome> reply) {
+        isCutting = true;
+        Consumer<Outcome> end = outcome -> {
+            isCutting = false;
+            if (outcome instanceof Cut cut) {
+                byStream.put(table.stream(), cut);
+                node.loop().schedule(keepNanos, () -> byStream.remove(table.stream(), cut));
+            }
+            List<Runnable> others = List.copyOf(waiting);
+            waiting.clear();
+            reply.accept(outcome);
+            others.forEach(Runnable::run);
+        };
+        new Fetch(table, window, end);
+    }
+
+    private final class Fetch {
+        private final Loop.Timer timeout;
+        private Runnable cancel = () -> {};
+
+        Fetch(KeyedTable table, long window, Consumer<Outcome> end) {
+            timeout = node.loop().schedule(FETCH_NANOS, () -> {
+                cancel.run();
+                end.accept(new Unavailable());
+            });
+            cancel = node.replicas().fetchTable(table.table(), window, parts -> {
+                timeout.cancel();
+                if (parts == null) end.accept(new Unavailable());
+                else node.loop().offload(Loop.Priority.PROTECTED_QUERY, () -> cut(table, window, parts), end);
+            });
+        }
+    }
+
+    private Outcome cut(KeyedTable table, long window, List<byte[]> parts) {
+        try {
+            return new Cut(window, TenantParts.ofRows(table.definition(), window, parts, node.roomBytes()));
+        } catch (QueryLimitException | MalformedException e) {
+            return new Refused(String.valueOf(e.getMessage()));
+        }
+    }
+}
