@@ -71,12 +71,10 @@ WITH changes AS (
          COUNT(*) AS peers
   FROM LATEST(TABLE changes, DESCRIPTOR(ts), DESCRIPTOR(prefix, peer))
   GROUP BY 1, 2, 3, 4
-), allowed AS (
-  SELECT * FROM rules r
+), watched AS (
+  SELECT DISTINCT PREFIX(prefix, 16, 32) AS block, prefix FROM rules r
   WHERE kind IN ('withdrawn', 'origin')
     AND EXISTS (SELECT * FROM holdings h WHERE h.customer = r.customer AND h.prefix CONTAINS r.prefix)
-), watched AS (
-  SELECT DISTINCT PREFIX(prefix, 16, 32) AS block, prefix FROM allowed
 ), near AS (
   SELECT b.block, COALESCE(t.prefix, b.block) AS prefix, t.kind, t.origin_as, t.peers
   FROM (SELECT DISTINCT block FROM watched) b LEFT JOIN routes t ON t.block = b.block
@@ -88,8 +86,8 @@ WITH changes AS (
   GROUP BY w.prefix, t.kind, t.origin_as
 )
 SELECT r.customer, r.name, MAX(s.peers) AS places, ARG_MAX(s.origin_as, s.peers) AS seen
-FROM allowed r JOIN sightings s ON s.prefix = r.prefix
-WHERE s.place <= 2 AND CASE r.kind WHEN 'withdrawn' THEN s.kind = 'withdraw' ELSE s.origin_as <> r.origin_as END
+FROM sightings s JOIN rules r ON r.prefix = s.prefix
+WHERE s.place <= 2 AND CASE r.kind WHEN 'withdrawn' THEN s.kind = 'withdraw' WHEN 'origin' THEN s.origin_as <> r.origin_as END
 GROUP BY r.customer, r.name;
 
 -- An alert opens when its rule is met, and closes once it has not been for 30 seconds. So trouble that flickers is one alert.

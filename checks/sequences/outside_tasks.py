@@ -1,7 +1,8 @@
 """The tasks of Nexmark's 24 queries and of Arroyo's tests of windows, each in Braid's dialect and then in DuckDB's.
 
 DuckDB's has the window first. Its tables have times in milliseconds, and w, a row's second. `seconds` lists the windows that are compared.
-Where the original keeps a result up to date for ever, a window of a minute stands in, which here has all rows so far."""
+Where the original keeps a result up to date for ever, a window of a minute stands in, which here has all rows so far.
+Queries 18 and 19 leave out some auctions, since a cluster delivers 10,000 rows of a window."""
 
 
 def tumble(table, seconds):
@@ -87,8 +88,8 @@ NEXMARK = {
     "q14": ("SELECT " + DEAR.format(PART_OF_DAY.format("EXTRACT(HOUR FROM ts)")), "SELECT w, " + DEAR.format(PART_OF_DAY.format("hour(epoch_ms(ts))"))),
     **{name: (f"SELECT {key} {DAY}, {values} FROM {BIDS} GROUP BY {key} {DAY}", f"SELECT w, {key} {DUCK_DAY}, {values} FROM {DUCK_BIDS} GROUP BY ALL")
        for name, key, values in (("q15", "", BANDS), ("q16", "channel,", BANDS), ("q17", "auction,", PRICES))},
-    "q18": ("SELECT bidder, auction, price FROM LATEST(TABLE bid, DESCRIPTOR(ts), DESCRIPTOR(bidder, auction))",
-            f"SELECT w, bidder, auction, arg_max(price, ts) FROM {DUCK_BIDS} WHERE ts < w * 1000 GROUP BY ALL"),
+    "q18": ("SELECT bidder, auction, price FROM LATEST(TABLE bid, DESCRIPTOR(ts), DESCRIPTOR(bidder, auction)) WHERE auction % 2 = 0",
+            f"SELECT w, bidder, auction, arg_max(price, ts) FROM {DUCK_BIDS} WHERE ts < w * 1000 AND auction % 2 = 0 GROUP BY ALL"),
     "q19": (f"SELECT auction, price, ROW_NUMBER() OVER (PARTITION BY auction ORDER BY price DESC) AS place FROM {BIDS} QUALIFY place <= 10 AND auction < 900",
             f"SELECT w, auction, price, row_number() OVER (PARTITION BY w, auction ORDER BY price DESC) AS place FROM {DUCK_BIDS} QUALIFY place <= 10 AND auction < 900"),
     "q20": ("SELECT bidder, price, a.id, seller FROM bid b ASOF JOIN auction a ON a.id = b.auction AND b.ts >= a.ts WHERE category = 10",

@@ -44,6 +44,9 @@ class RawRowsTest {
         SELECT 1, count(*) FROM s GROUP BY 1 LIMIT 1
         SELECT d, round(geomean(d + 1), 6), round(wavg(d, 2) * count(*)) FROM s GROUP BY d ORDER BY d
         SELECT hash(string_agg(note, ',' ORDER BY price, note)) FROM s WHERE late
+        SELECT epoch(date_trunc('minute', ts)), epoch(date_trunc('week', max(ts))), count(*) FROM s GROUP BY date_trunc('minute', ts) ORDER BY 1
+        SELECT DISTINCT date_trunc('month', ts::DATE)::TEXT, date_trunc('hour', ts::TIMESTAMP)::TEXT, date_trunc('quarter', if(late, NULL, ts - INTERVAL '99 years'))::TEXT FROM s ORDER BY ALL
+        SELECT count(*) FROM s WHERE date_trunc('minute', ts) = '2027-01-01 22:01:00'
         SELECT DISTINCT source, d > 4 FROM s ORDER BY 1, 2
             SELECT d AS n, count(*) FROM s GROUP BY d, n % 5 HAVING n % 5 > 1 ORDER BY 1, 2
         SELECT price AS n, target FROM s ORDER BY n DESC NULLS LAST LIMIT 5 OFFSET 2

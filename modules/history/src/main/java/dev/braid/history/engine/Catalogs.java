@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -27,7 +28,11 @@ final class Catalogs {
     /** Those of DuckDB's own {@code information_schema} that show no path and no setting. */
     private static final Set<String> STANDARD = Set.of("tables", "columns", "schemata");
 
-    private static final List<String> SCRIPTS = List.of("postgres.sql", "addresses.sql");
+    private static final List<String> SCRIPTS = List.of("postgres.sql", "addresses.sql", "times.sql");
+
+    /** Our own is quicker, but only with DuckDB's does a condition skip files. */
+    private static final String TRUNCATION = "date_trunc";
+
     private static final Map<String, String> TABLES = read("VIEW|TABLE");
     private static final Map<String, String> FUNCTIONS = read("MACRO");
 
@@ -43,8 +48,10 @@ final class Catalogs {
 
     /** Creates those that a question names. */
     static void create(Database database, Syntax question, List<Job.Relation> relations) throws SQLException {
+        var functions = new HashSet<>(question.functions());
+        if (question.callsInACondition(TRUNCATION)) functions.remove(TRUNCATION);
         List<String> statements = Stream.concat(
-                        question.catalogNames().stream().map(TABLES::get), macrosFor(question.functions()).stream())
+                        question.catalogNames().stream().map(TABLES::get), macrosFor(functions).stream())
                 .filter(Objects::nonNull)
                 .toList();
         if (statements.stream().anyMatch(statement -> statement.contains("braid_"))) list(database, relations);

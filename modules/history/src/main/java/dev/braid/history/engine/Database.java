@@ -10,6 +10,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBPreparedStatement;
@@ -106,22 +107,22 @@ final class Database implements AutoCloseable {
 
     /** A statement's first column. */
     List<String> values(String sql) throws SQLException {
-        return values(connection, sql);
+        var values = new ArrayList<String>();
+        forEachValue(connection, sql, values::add);
+        return values;
     }
 
     /** The same, outside any transaction that is open or has failed. */
-    List<String> valuesAside(String sql) throws SQLException {
+    void forEachValueAside(String sql, Consumer<String> action) throws SQLException {
         try (Connection another = connection.unwrap(DuckDBConnection.class).duplicate()) {
-            return values(another, sql);
+            forEachValue(another, sql, action);
         }
     }
 
-    private static List<String> values(Connection connection, String sql) throws SQLException {
+    private static void forEachValue(Connection connection, String sql, Consumer<String> action) throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement(sql);
                 ResultSet rows = statement.executeQuery()) {
-            var values = new ArrayList<String>();
-            while (rows.next()) values.add(rows.getString(1));
-            return values;
+            while (rows.next()) action.accept(rows.getString(1));
         }
     }
 

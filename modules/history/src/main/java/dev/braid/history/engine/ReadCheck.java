@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
@@ -24,12 +25,12 @@ final class ReadCheck {
     /** Throws {@link Damaged} unless all that a database has read is sound. Its last statement may have failed. */
     static void verify(Database database, int threads) {
         var files = new LinkedHashMap<Path, BlockSums>();
-        for (String entry : logOf(database)) {
+        forEachEntry(database, entry -> {
             Matcher read = READ.matcher(entry);
             if (read.find())
                 files.computeIfAbsent(Path.of(read.group(1)), BlockSums::new)
                         .cover(Long.parseLong(read.group(3)), Long.parseLong(read.group(2)));
-        }
+        });
         List<String> damaged = files.entrySet().stream()
                 .gather(Gatherers.mapConcurrent(
                         threads,
@@ -41,9 +42,9 @@ final class ReadCheck {
         if (!damaged.isEmpty()) throw new Damaged(damaged);
     }
 
-    private static List<String> logOf(Database database) {
+    private static void forEachEntry(Database database, Consumer<String> action) {
         try {
-            return database.valuesAside("SELECT message FROM system.main.duckdb_logs()");
+            database.forEachValueAside("SELECT message FROM system.main.duckdb_logs()", action);
         } catch (SQLException _) {
             throw new Unanswered(Unanswered.Cause.UNAVAILABLE, "the SQL engine has failed");
         }

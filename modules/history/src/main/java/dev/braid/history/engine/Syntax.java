@@ -98,6 +98,12 @@ final class Syntax {
         return functions;
     }
 
+    boolean callsInACondition(String function) {
+        return tree.findValues("where_clause").stream()
+                .flatMap(condition -> condition.findParents("function_name").stream())
+                .anyMatch(call -> functionOf(call).equals(function));
+    }
+
     /** @param local the names that WITH clauses have given */
     private void check(JsonNode node, Set<String> local) {
         String type = node.path("type").asText();

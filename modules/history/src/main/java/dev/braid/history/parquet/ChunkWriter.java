@@ -62,6 +62,13 @@ final class ChunkWriter {
 
     ColumnChunk writeConstant(Field field, String value, int count, GrowingFile file) throws IOException {
         ColumnMetaData chunk = begin(field, count);
+        byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+        chunk.getStatistics()
+                .setNull_count(0)
+                .setMin_value(bytes)
+                .setMax_value(bytes)
+                .setIs_min_value_exact(true)
+                .setIs_max_value_exact(true);
         writeDictionary(List.of(value), chunk, file);
         Integers.writeRepeated(0, count, page.u8(1));
         return end(Encoding.RLE_DICTIONARY, chunk, file);
