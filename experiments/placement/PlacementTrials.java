@@ -16,7 +16,7 @@ import dev.braid.control.state.Draft;
 import dev.braid.control.state.Edition;
 import dev.braid.control.state.Move;
 import dev.braid.control.Member;
-import dev.braid.results.ResultFeed;
+import dev.braid.results.ResultSeries;
 import dev.braid.sql.SqlPlanner;
 import dev.braid.platform.AtomicFile;
 import dev.braid.wire.Windows;
@@ -226,7 +226,7 @@ public final class PlacementTrials {
                 version = Math.max(version, catalog.version());
             });
             for (Query query : founded.catalog().queries()) {
-                ResultFeed feed = member.results().feed(query.name());
+                ResultSeries feed = member.results().feed(query.name());
                 if (feed == null) continue;
                 TreeMap<Long, Long> times = arrivals.computeIfAbsent(query.name() + " " + node.site(), _ -> new TreeMap<>());
                 feed.watch(() -> {

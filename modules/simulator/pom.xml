@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.braid</groupId>
-      <artifactId>braid-gateway</artifactId>
+      <artifactId>braid-node</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

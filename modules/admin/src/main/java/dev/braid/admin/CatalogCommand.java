@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
 
 /** {@code braid catalog}. */
 @Command(name = "catalog", description = "Backs up, restores and recovers the catalog, and sets the retention.")
-public final class CatalogCommand extends Group {
+public final class CatalogCommand extends CommandGroup {
     @Command(
             description =
                     "Prints the streams, views, tables with their rows, queries, revoked tokens and sites as JSON. It holds no secret.")

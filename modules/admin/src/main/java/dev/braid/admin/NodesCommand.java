@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
 
 /** {@code braid nodes}. */
 @Command(name = "nodes", description = "Lists, adds, drains, replaces and removes the nodes of a running cluster.")
-public final class NodesCommand extends Group {
+public final class NodesCommand extends CommandGroup {
     private static final int DRAIN_SECONDS = 600;
 
     @Command(description = "Lists the nodes with their health and work.")

@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
 
 /** {@code braid query}. */
 @Command(name = "query", description = "Creates, replaces, drops, lists and explains the queries of a running cluster.")
-public final class QueryCommand extends Group {
+public final class QueryCommand extends CommandGroup {
     @Command(
             aliases = "replace",
             description = "Applies a SQL script. CREATE OR REPLACE replaces a query with no gap in its windows.")

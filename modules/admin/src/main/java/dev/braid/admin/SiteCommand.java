@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
 
 /** {@code braid site}. */
 @Command(name = "site", description = "Adds, suspends, resumes and releases the sites of a running cluster.")
-public final class SiteCommand extends Group {
+public final class SiteCommand extends CommandGroup {
     @Command(
             description =
                     "Adds a site that you have written into the cluster file, or takes over its new streams, location, consoles and trios.")

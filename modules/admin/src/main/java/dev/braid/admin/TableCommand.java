@@ -26,7 +26,7 @@ import picocli.CommandLine.Parameters;
 
 /** {@code braid table}. */
 @Command(name = "table", description = "Lists, loads and prints the tables that have a primary key.")
-public final class TableCommand extends Group {
+public final class TableCommand extends CommandGroup {
     @Command(description = "Lists the tables.")
     int list(@Mixin Connection cluster) throws IOException {
         cluster.show(

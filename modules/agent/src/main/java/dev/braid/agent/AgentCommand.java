@@ -107,7 +107,7 @@ public final class AgentCommand implements Tool {
 
     private final SendProgress progress = new SendProgress(this::log);
     private volatile @Nullable RouteLog routes;
-    private volatile @Nullable Coverage followedFeed;
+    private volatile @Nullable VouchedInput followedFeed;
     private volatile @Nullable TopicReader topic;
 
     /** Exits with 1 if some rows were skipped, rejected or late, and so count in no result. */
@@ -133,7 +133,7 @@ public final class AgentCommand implements Tool {
         for (String name : inputs) {
             Format format = input.newFormat(schema, changes, true);
             if (isLive(name)) {
-                follow(name, format, new Coverage(printer, Coverage.Claims.NONE, changes, this::log));
+                follow(name, format, new VouchedInput(printer, VouchedInput.Claims.NONE, changes, this::log));
                 continue;
             }
             if (!input.isRouting()) {
@@ -209,11 +209,11 @@ public final class AgentCommand implements Tool {
         // The input before this one may have ended in a gap.
         writer.resume();
         if (isLive(name)) {
-            Coverage.Claims claims = covering -> {
+            VouchedInput.Claims claims = covering -> {
                 if (covering) writer.resume();
                 else writer.pause();
             };
-            var coverage = new Coverage(now, claims, changes, this::log);
+            var coverage = new VouchedInput(now, claims, changes, this::log);
             if (kafka == null) follow(name, format, coverage);
             else follow(kafka, format, coverage, writer);
             return;
@@ -228,7 +228,7 @@ public final class AgentCommand implements Tool {
         replay.finish();
     }
 
-    private void follow(String name, Format format, Coverage coverage) throws IOException, InterruptedException {
+    private void follow(String name, Format format, VouchedInput coverage) throws IOException, InterruptedException {
         if (!isSocket(name)) {
             read(name, format, coverage);
             return;
@@ -244,7 +244,7 @@ public final class AgentCommand implements Tool {
         socket.follow(format, progress.reporting("a message", true, coverage), coverage);
     }
 
-    private void follow(TopicOptions options, Format format, Coverage coverage, StreamWriter writer)
+    private void follow(TopicOptions options, Format format, VouchedInput coverage, StreamWriter writer)
             throws IOException, InterruptedException {
         writer.pause();
         var reader = new TopicReader(
@@ -279,7 +279,7 @@ public final class AgentCommand implements Tool {
 
     private void closeOnSignal(StreamWriter writer) {
         try (writer) {
-            if (followedFeed instanceof Coverage feed) feed.end();
+            if (followedFeed instanceof VouchedInput feed) feed.end();
             finish(writer);
             if (topic instanceof TopicReader reader) reader.handOver();
         } catch (IOException | InterruptedException e) {

@@ -71,7 +71,7 @@ final class LiveSocket {
     }
 
     /** Returns only by throwing, as it does if the feed refuses the very first subscription. */
-    void follow(Format format, Format.Sink sink, Coverage coverage) throws IOException, InterruptedException {
+    void follow(Format format, Format.Sink sink, VouchedInput coverage) throws IOException, InterruptedException {
         // What an earlier run announced may have been withdrawn since.
         coverage.lose();
         try (var http = client.build()) {
@@ -102,10 +102,10 @@ final class LiveSocket {
     /** Passes one connection's rows on, and keeps track of what the feed says of itself. */
     private final class Connection implements Format.Sink {
         private final Format.Sink sink;
-        private final Coverage coverage;
+        private final VouchedInput coverage;
         private State state = State.SUBSCRIBING;
 
-        Connection(Format.Sink sink, Coverage coverage) {
+        Connection(Format.Sink sink, VouchedInput coverage) {
             this.sink = sink;
             this.coverage = coverage;
         }

@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Treats a topic as a live feed that can stall, but loses nothing by that. */
-record TopicFeed(Format format, Format.Sink sink, Coverage coverage) implements TopicReader.Feed {
+record TopicFeed(Format format, Format.Sink sink, VouchedInput coverage) implements TopicReader.Feed {
     @Override
     public void parse(byte[] value, Format.Sink rows) throws IOException {
         TextInput.read(value, format, rows);

@@ -57,7 +57,7 @@ class LiveSocketTest {
     private Thread follower;
 
     private final RouteChanges routes = new RouteChanges(new RouteTable(), true);
-    private final Coverage coverage = new Coverage(rows::add, connected::add, routes, log::add);
+    private final VouchedInput coverage = new VouchedInput(rows::add, connected::add, routes, log::add);
     private final LinkedBlockingQueue<Exception> ended = new LinkedBlockingQueue<>();
 
     @BeforeEach

@@ -26,7 +26,7 @@ public record Catalog(
         List<NodeId> members,
         List<StreamDefinition> streams,
         List<Query> queries,
-        List<Feed> feeds,
+        List<TrioInput> inputs,
         List<Replica> replicas,
         long keepWindows,
         long safeBeforeWindow,
@@ -46,7 +46,7 @@ public record Catalog(
             List<NodeId> members,
             List<StreamDefinition> streams,
             List<Query> queries,
-            List<Feed> feeds,
+            List<TrioInput> inputs,
             List<Replica> replicas,
             long keepWindows,
             long safeBeforeWindow) {
@@ -56,7 +56,7 @@ public record Catalog(
                 members,
                 streams,
                 queries,
-                feeds,
+                inputs,
                 replicas,
                 keepWindows,
                 safeBeforeWindow,
@@ -72,17 +72,17 @@ public record Catalog(
             List<Query> queries,
             List<Replica> replicas,
             long firstWindow) {
-        List<Feed> feeds = topology.trios().stream()
-                .map(trio -> new Feed(trio.name(), firstWindow, Long.MAX_VALUE))
+        List<TrioInput> inputs = topology.trios().stream()
+                .map(trio -> new TrioInput(trio.name(), firstWindow, Long.MAX_VALUE))
                 .toList();
         return new Catalog(
-                1, topology, List.of(), streams, queries, feeds, replicas, DEFAULT_KEEP_WINDOWS, firstWindow);
+                1, topology, List.of(), streams, queries, inputs, replicas, DEFAULT_KEEP_WINDOWS, firstWindow);
     }
 
     /** These trios all keep their batches from the catalog's own safe window on, and some perhaps from this earlier one. */
     public long safeBeforeWindow(Collection<String> trios) {
         long safe = safeBeforeWindow;
-        for (Feed feed : feeds)
+        for (TrioInput feed : inputs)
             if (feed.isHeld() && trios.contains(feed.trio())) safe = Math.min(safe, feed.heldFromWindow());
         return safe;
     }
@@ -90,7 +90,7 @@ public record Catalog(
     /** The first window from which every trio that a plan can read is sure to have all its batches. */
     public long inputKeptFrom(QueryPlan plan) {
         List<String> trios = Zones.trios(topology, plan);
-        return feeds.stream()
+        return inputs.stream()
                 .filter(feed -> trios.contains(feed.trio()) && feed.mayHaveExpired(topology, plan, safeBeforeWindow))
                 .mapToLong(feed -> Math.min(safeBeforeWindow, feed.heldFromWindow()))
                 .max()

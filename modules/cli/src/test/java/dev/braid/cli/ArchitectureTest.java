@@ -86,6 +86,8 @@ class ArchitectureTest {
         noClasses()
                 .that()
                 .resideInAnyPackage(STATE_MACHINES)
+                .or()
+                .haveSimpleName("NodeCore")
                 .should()
                 .callMethod(System.class, "currentTimeMillis")
                 .orShould()

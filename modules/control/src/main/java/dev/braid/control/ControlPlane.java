@@ -207,7 +207,7 @@ public final class ControlPlane implements Control {
         return Objects.requireNonNull(store.encoded()).clusterId();
     }
 
-    void unlistedBy(NodeId node, long cluster, long version) {
+    public void unlistedBy(NodeId node, long cluster, long version) {
         if (store.encoded() == null) bootstrap.unlistedBy(node);
         else if (cluster == clusterId()) dismissal.unlistedIn(version);
         else metStranger(node);
@@ -251,7 +251,7 @@ public final class ControlPlane implements Control {
         reporter.follow(state);
     }
 
-    void metStranger(NodeId node) {
+    public void metStranger(NodeId node) {
         if (stranger != null && loop.wallMillis() - stranger.sinceMillis() < STRANGER_WARNING_MILLIS) return;
         stranger = new Warning(
                 "other-cluster",

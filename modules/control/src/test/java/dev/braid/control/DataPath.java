@@ -22,7 +22,7 @@ import dev.braid.platform.Loop;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Failure;
 import dev.braid.replica.Replicas;
-import dev.braid.results.ResultFeed;
+import dev.braid.results.ResultSeries;
 import dev.braid.results.Results;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
@@ -229,7 +229,7 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
     }
 
     @Override
-    public ResultFeed feed(String query) {
+    public ResultSeries feed(String query) {
         return null;
     }
 

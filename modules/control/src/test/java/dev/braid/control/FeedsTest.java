@@ -3,8 +3,8 @@ package dev.braid.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.braid.catalog.Feed;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
@@ -22,10 +22,10 @@ class FeedsTest {
 
     @Test
     void theCatalogKnowsThatATrioHasSealedAndStaysAheadOfAMemberThatIsAway() {
-        assertThat(rig.catalog().feeds()).allMatch(feed -> feed.sealedBefore() > feed.firstWindow());
-        List<Feed> before = rig.catalog().feeds();
+        assertThat(rig.catalog().inputs()).allMatch(feed -> feed.sealedBefore() > feed.firstWindow());
+        List<TrioInput> before = rig.catalog().inputs();
         rig.run(60);
-        assertThat(rig.catalog().feeds()).isEqualTo(before);
+        assertThat(rig.catalog().inputs()).isEqualTo(before);
 
         long diedIn = Windows.of(rig.world.millis());
         rig.machine(new NodeId("asia1-2")).kill();
@@ -135,7 +135,7 @@ class FeedsTest {
     }
 
     private long sealedBefore(String trio) {
-        return rig.catalog().feeds().stream()
+        return rig.catalog().inputs().stream()
                 .filter(feed -> feed.trio().equals(trio))
                 .findFirst()
                 .orElseThrow()

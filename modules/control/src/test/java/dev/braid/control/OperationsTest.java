@@ -3,10 +3,10 @@ package dev.braid.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.braid.catalog.Feed;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -349,7 +349,7 @@ class OperationsTest {
         assertThat(rig.query("anomalies").trios()).as("before its nodes run").doesNotContain("new");
         nodes.forEach(node -> rig.machine(node.id()).start());
         rig.await("the site to count", 20, () -> rig.query("anomalies").trios().contains("new"));
-        Feed feed = rig.catalog().feeds().getLast();
+        TrioInput feed = rig.catalog().inputs().getLast();
         assertThat(feed.trio()).isEqualTo("new");
         for (Query query : rig.catalog().queries())
             if (!query.trios().contains("new")) assertThat(query.endWindow()).isLessThanOrEqualTo(feed.firstWindow());

@@ -4,7 +4,7 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.BatchParser;
 import dev.braid.frame.ParsedBatch;
 import dev.braid.frame.StreamDefinition;
-import dev.braid.gateway.http.Refusal;
+import dev.braid.gateway.http.HttpError;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
@@ -36,7 +36,7 @@ final class BatchDecoder {
     sealed interface Outcome {
         record Good(ParsedBatch parsed) implements Outcome {}
 
-        record Bad(Refusal refusal) implements Outcome {}
+        record Bad(HttpError refusal) implements Outcome {}
     }
 
     BatchDecoder(NodeView backend) {
@@ -79,14 +79,14 @@ final class BatchDecoder {
             return new Outcome.Good(parsed);
         } catch (Batch.TooLarge _) {
             return new Outcome.Bad(
-                    new Refusal(
+                    new HttpError(
                             413,
                             "the batch would take over 30 MiB to store. A null takes as much as a value, so send fewer rows in each"));
         } catch (MalformedException bad) {
-            return new Outcome.Bad(new Refusal(400, String.valueOf(bad.getMessage())));
+            return new Outcome.Bad(new HttpError(400, String.valueOf(bad.getMessage())));
         } catch (RuntimeException bug) {
             LOG.error("A batch could not be parsed, and no other is affected", bug);
-            return new Outcome.Bad(new Refusal(400, "the batch could not be parsed"));
+            return new Outcome.Bad(new HttpError(400, "the batch could not be parsed"));
         }
     }
 }

@@ -1,6 +1,6 @@
 package dev.braid.gateway;
 
-import dev.braid.gateway.http.Refusal;
+import dev.braid.gateway.http.HttpError;
 import dev.braid.gateway.http.Request;
 import dev.braid.ingest.Ingest;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -25,7 +25,7 @@ record BatchHeaders(
     static BatchHeaders of(Request request, String stream) {
         String encoding = request.header(HttpHeaderNames.CONTENT_ENCODING);
         if (encoding != null && !encoding.equalsIgnoreCase("identity"))
-            throw new Refusal(415, "compressed bodies are not read; the binary format is the compact one");
+            throw new HttpError(415, "compressed bodies are not read; the binary format is the compact one");
         return new BatchHeaders(
                 stream,
                 request.parameters().get("site"),
@@ -51,6 +51,6 @@ record BatchHeaders(
         } catch (NumberFormatException _) {
             // It gets the same refusal as a number out of range.
         }
-        throw new Refusal(400, "Braid-Failover-Ms must be a whole number from 0 to " + Ingest.MOST_FAILOVER_MILLIS);
+        throw new HttpError(400, "Braid-Failover-Ms must be a whole number from 0 to " + Ingest.MOST_FAILOVER_MILLIS);
     }
 }

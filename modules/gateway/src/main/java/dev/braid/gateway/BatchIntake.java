@@ -6,8 +6,8 @@ import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.gateway.http.Body;
 import dev.braid.gateway.http.Exchange;
+import dev.braid.gateway.http.HttpError;
 import dev.braid.gateway.http.Json;
-import dev.braid.gateway.http.Refusal;
 import dev.braid.gateway.inlet.Inlet;
 import dev.braid.ingest.IngestCondition;
 import dev.braid.ingest.SaveOutcome;
@@ -74,7 +74,7 @@ final class BatchIntake {
         StreamDefinition stream = IngestTarget.findStream(backend, headers.stream());
         boolean binary = headers.binary();
         if (binary) checkColumns(headers.columns(), stream);
-        var sender = new Sender(loop, inlet, stream.name(), binary);
+        var sender = new RequestOwner(loop, inlet, stream.name(), binary);
         exchange.onBodyLost(sender::noteRefused, sender::noteBrokenOff);
         // A source that declares nothing may upload a refused batch again at once, so it hears only when that is of
         // use.
@@ -102,11 +102,13 @@ final class BatchIntake {
     /** Follows a request that the server has refused before it came here. */
     void turnedAway(Exchange exchange, String streamName) {
         String stream = IngestTarget.findStream(backend, streamName).name();
-        new Sender(loop, inlet, stream, BatchHeaders.isBinary(exchange.request())).noteRefused(exchange.skipBody());
+        new RequestOwner(loop, inlet, stream, BatchHeaders.isBinary(exchange.request()))
+                .noteRefused(exchange.skipBody());
     }
 
-    private static Refusal tooManyBatches() {
-        return new Refusal(429, "this node has more batches than it can parse; send it again, here or to another node");
+    private static HttpError tooManyBatches() {
+        return new HttpError(
+                429, "this node has more batches than it can parse; send it again, here or to another node");
     }
 
     /** Only an old body is looked at twice. */
@@ -140,7 +142,7 @@ final class BatchIntake {
         // The header is UTF-8, and comes with a character for each byte. Clients read the columns from the refusal.
         if (!stream.schema()
                 .encodesLike(new String(declared.getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8)))
-            throw new Refusal(
+            throw new HttpError(
                     400,
                     "Braid-Columns doesn't match the columns of " + stream.name() + ": "
                             + stream.schema().describe());
@@ -149,7 +151,7 @@ final class BatchIntake {
     }
 
     private final class Upload implements BatchQueue.Job {
-        private final Sender sender;
+        private final RequestOwner sender;
         private final Exchange exchange;
         private final Doorkeeper.Pass pass;
         private final StreamDefinition stream;
@@ -164,7 +166,7 @@ final class BatchIntake {
         private boolean isBacklog;
 
         Upload(
-                Sender sender,
+                RequestOwner sender,
                 Exchange exchange,
                 Doorkeeper.Pass pass,
                 StreamDefinition stream,
@@ -269,7 +271,7 @@ final class BatchIntake {
                         headers.failoverMillis(),
                         isBacklog,
                         answerer(exchange, parsed, bodyBytes, ownTrio, startNanos));
-            } catch (Refusal refusal) {
+            } catch (HttpError refusal) {
                 exchange.refuse(refusal);
             }
         }
@@ -280,7 +282,7 @@ final class BatchIntake {
             String site = IngestTarget.siteOfNodes(backend, pass, stream, addresses);
             if (site == null) {
                 exchange.header("braid-nodes", IngestTarget.addressesNearby(backend));
-                throw backend.onceReady(new Refusal(
+                throw backend.onceReady(new HttpError(
                         421, "the sender's addresses don't show which site it is at; name the site, as with --site"));
             }
             exchange.header("braid-site", site);
@@ -345,14 +347,14 @@ final class BatchIntake {
             }
             case SaveOutcome.Overlaps _
             when parsed.batch().kin().onlyIfSaved() ->
-                exchange.refuse(new Refusal(400, ParsedBatch.allRejected(parsed.rejected())));
+                exchange.refuse(new HttpError(400, ParsedBatch.allRejected(parsed.rejected())));
             case SaveOutcome.Overlaps(long coveredUntil) ->
-                exchange.refuse(new Refusal(
+                exchange.refuse(new HttpError(
                         409, "it overlaps a different batch of this source", "covered_until", coveredUntil));
             case SaveOutcome.OutOfTime(String reason, long serverTime) ->
-                exchange.refuse(new Refusal(422, reason, "server_time", serverTime));
-            case SaveOutcome.Overloaded(String reason) -> exchange.refuse(new Refusal(429, reason));
-            case SaveOutcome.Unavailable(String reason) -> exchange.refuse(new Refusal(503, reason));
+                exchange.refuse(new HttpError(422, reason, "server_time", serverTime));
+            case SaveOutcome.Overloaded(String reason) -> exchange.refuse(new HttpError(429, reason));
+            case SaveOutcome.Unavailable(String reason) -> exchange.refuse(new HttpError(503, reason));
         }
     }
 }

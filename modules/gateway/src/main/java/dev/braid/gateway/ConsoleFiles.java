@@ -1,8 +1,8 @@
 package dev.braid.gateway;
 
 import dev.braid.gateway.http.Exchange;
+import dev.braid.gateway.http.HttpError;
 import dev.braid.gateway.http.Json;
-import dev.braid.gateway.http.Refusal;
 import dev.braid.gateway.http.ReplyStream;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Digest;
@@ -59,7 +59,7 @@ final class ConsoleFiles {
         if (type == null || !path.stream().allMatch(SAFE_PART.asMatchPredicate())) throw notFound();
         if (!Set.of("GET", "HEAD").contains(exchange.request().method()))
             throw Gateway.onlyMethods(exchange, "GET, HEAD");
-        if (running == MOST_AT_ONCE) throw new Refusal(429, "this node is sending too many files");
+        if (running == MOST_AT_ONCE) throw new HttpError(429, "this node is sending too many files");
         running++;
         Optional<File> known = loaded.get(name);
         if (known != null) send(exchange, type, known.orElseThrow());
@@ -104,7 +104,7 @@ final class ConsoleFiles {
         }
     }
 
-    private static Refusal notFound() {
-        return new Refusal(404, "there is nothing at this address");
+    private static HttpError notFound() {
+        return new HttpError(404, "there is nothing at this address");
     }
 }

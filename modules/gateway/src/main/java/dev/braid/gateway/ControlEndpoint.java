@@ -4,8 +4,8 @@ import dev.braid.control.Control;
 import dev.braid.gateway.access.Quotas;
 import dev.braid.gateway.access.Right;
 import dev.braid.gateway.http.Exchange;
+import dev.braid.gateway.http.HttpError;
 import dev.braid.gateway.http.Json;
-import dev.braid.gateway.http.Refusal;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -56,6 +56,6 @@ record ControlEndpoint(Backend backend, Doorkeeper doorkeeper, Quotas quotas) {
     }
 
     private static Control.Response refusal(int status, String error) {
-        return new Control.Response(status, new Refusal(status, error).json());
+        return new Control.Response(status, new HttpError(status, error).json());
     }
 }

@@ -5,7 +5,7 @@ import dev.braid.gateway.access.Right;
 import dev.braid.gateway.access.Token;
 import dev.braid.gateway.access.Tokens;
 import dev.braid.gateway.http.Exchange;
-import dev.braid.gateway.http.Refusal;
+import dev.braid.gateway.http.HttpError;
 import dev.braid.gateway.http.Request;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.cookie.Cookie;
@@ -30,11 +30,11 @@ final class Doorkeeper {
     /** A token that has been let in, with the text that proved it. */
     record Pass(Token token, String text) {
         void requireSite(String site) {
-            if (!token.covers(site)) throw new Refusal(403, "the token is not for the site " + site);
+            if (!token.covers(site)) throw new HttpError(403, "the token is not for the site " + site);
         }
 
         Pass requireStream(String stream) {
-            if (!token.coversStream(stream)) throw new Refusal(403, "the token is not for the stream " + stream);
+            if (!token.coversStream(stream)) throw new HttpError(403, "the token is not for the stream " + stream);
             return this;
         }
     }
@@ -93,7 +93,7 @@ final class Doorkeeper {
         try {
             check(pass.text());
             return true;
-        } catch (Refusal _) {
+        } catch (HttpError _) {
             return false;
         }
     }
@@ -101,18 +101,18 @@ final class Doorkeeper {
     static void requireOwnPage(Request request) {
         String origin = request.header("sec-fetch-site");
         if (origin != null && !origin.equals("same-origin") && !origin.equals("none"))
-            throw new Refusal(403, "a login counts only on this node's own pages; use a bearer token");
+            throw new HttpError(403, "a login counts only on this node's own pages; use a bearer token");
         if (!request.method().equals("GET") && request.header(CONSOLE_HEADER) == null)
-            throw new Refusal(403, "a change made with a login needs the header X-Braid-Console");
+            throw new HttpError(403, "a change made with a login needs the header X-Braid-Console");
     }
 
     private Pass check(String text) {
         Pass pass = verified.get(text);
         if (pass == null) pass = verify(text);
         Token token = pass.token();
-        if (backend.loop().wallMillis() >= token.expiresMillis()) throw new Refusal(401, "the token has expired");
+        if (backend.loop().wallMillis() >= token.expiresMillis()) throw new HttpError(401, "the token has expired");
         if (revoked.contains(token.id()) || revoked.contains(token.name()))
-            throw new Refusal(401, "the token has been revoked");
+            throw new HttpError(401, "the token has been revoked");
         // The operator's commands hold the secret itself, and are needed most when a node is alone.
         if (!backend.isCurrent() && !token.name().equals(TokenNames.COMMAND_LINE)) throw backend.notReady();
         return pass;
@@ -120,7 +120,7 @@ final class Doorkeeper {
 
     private Pass verify(String text) {
         Token token = tokens.verify(text);
-        if (token == null) throw new Refusal(401, "the token is not one of this cluster's");
+        if (token == null) throw new HttpError(401, "the token is not one of this cluster's");
         if (verified.size() >= MOST_REMEMBERED) verified.clear();
         var pass = new Pass(token, text);
         verified.put(text, pass);
@@ -134,6 +134,6 @@ final class Doorkeeper {
             requireOwnPage(request);
             return cookie.value();
         }
-        throw new Refusal(401, "this needs the header Authorization: Bearer TOKEN; `braid token` makes one");
+        throw new HttpError(401, "this needs the header Authorization: Bearer TOKEN; `braid token` makes one");
     }
 }

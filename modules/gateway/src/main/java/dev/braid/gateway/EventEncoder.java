@@ -1,8 +1,8 @@
 package dev.braid.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.braid.gateway.http.HttpError;
 import dev.braid.gateway.http.Json;
-import dev.braid.gateway.http.Refusal;
 import dev.braid.gateway.http.ReplyStream;
 import dev.braid.results.ResultWindow;
 import dev.braid.wire.Windows;
@@ -67,7 +67,7 @@ final class EventEncoder {
         out.write(status);
     }
 
-    static void end(String query, Refusal cause, ReplyStream out) {
+    static void end(String query, HttpError cause, ReplyStream out) {
         out.write(event("end", Json.object(json -> {
             cause.writeFields(json);
             json.writeStringField("query", query);

@@ -3,7 +3,7 @@ package dev.braid.gateway;
 import dev.braid.cluster.Site;
 import dev.braid.gateway.access.Quotas;
 import dev.braid.gateway.http.Exchange;
-import dev.braid.gateway.http.Refusal;
+import dev.braid.gateway.http.HttpError;
 import dev.braid.gateway.http.ReplyStream;
 import dev.braid.gateway.http.Request;
 import dev.braid.gateway.live.LargeWindows;
@@ -11,7 +11,7 @@ import dev.braid.gateway.live.Subscription;
 import dev.braid.gateway.live.WindowSubscriber;
 import dev.braid.gateway.live.WindowSubscriptions;
 import dev.braid.platform.Metrics;
-import dev.braid.results.ResultFeed;
+import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -35,7 +35,7 @@ final class EventStreams {
     private final Doorkeeper doorkeeper;
     private final WindowSubscriptions subscriptions;
     private final LargeWindows largeWindows;
-    private final Map<ResultFeed, EventEncoder> encoders = new WeakHashMap<>();
+    private final Map<ResultSeries, EventEncoder> encoders = new WeakHashMap<>();
     private final Metrics.Counter windowsOnTime;
     private final Metrics.Counter windowsLate;
 
@@ -62,11 +62,11 @@ final class EventStreams {
     /** {@code GET /v1/windows?queries=A,B:FROM}. A query that can't be served ends alone, and the others go on. */
     void serveSeveral(Exchange exchange, Doorkeeper.Pass pass) {
         var starts = new ArrayList<Start>();
-        var refused = new LinkedHashMap<String, Refusal>();
+        var refused = new LinkedHashMap<String, HttpError>();
         askedQueries(exchange.request()).forEach((query, from) -> {
             try {
                 starts.add(start(pass, query, from));
-            } catch (Refusal refusal) {
+            } catch (HttpError refusal) {
                 if (refusal.status() != 404 && refusal.status() != 410) throw refusal;
                 refused.put(query, refusal);
             }
@@ -76,13 +76,13 @@ final class EventStreams {
         if (!refused.isEmpty()) stream.tellEnds(refused);
     }
 
-    private record Start(String query, ResultFeed feed, long window) {}
+    private record Start(String query, ResultSeries feed, long window) {}
 
     private Start start(Doorkeeper.Pass pass, String query, OptionalLong asked) {
         long openFrom = pass.token().tenant() == null
                 ? Long.MIN_VALUE
-                : TenantFeed.openFrom(backend.catalog(), query).orElseThrow(() -> noFeed(query));
-        if (!(backend.results().feed(query) instanceof ResultFeed feed)) throw noFeed(query);
+                : TenantSeries.openFrom(backend.catalog(), query).orElseThrow(() -> noFeed(query));
+        if (!(backend.results().feed(query) instanceof ResultSeries feed)) throw noFeed(query);
         if (asked.isEmpty() && !backend.results().ready(query)) throw backend.notReady();
         long from = asked.orElse(Math.max(openFrom, WindowSubscriptions.newest(feed)));
         long oldest = Math.max(openFrom, feed.oldestKeptFor(from));
@@ -98,10 +98,10 @@ final class EventStreams {
                     ? OptionalLong.empty()
                     : OptionalLong.of(WindowNumbers.parse("what follows a query's colon", parts[1]));
             if (parts[0].isEmpty() || asked.put(parts[0], from) != null)
-                throw new Refusal(400, "queries must name each query once, as in queries=a,b:1799145600");
+                throw new HttpError(400, "queries must name each query once, as in queries=a,b:1799145600");
         }
         if (asked.size() > MOST_QUERIES)
-            throw new Refusal(400, "a stream carries " + MOST_QUERIES + " queries at most");
+            throw new HttpError(400, "a stream carries " + MOST_QUERIES + " queries at most");
         return asked;
     }
 
@@ -114,16 +114,17 @@ final class EventStreams {
         return from == null ? OptionalLong.empty() : OptionalLong.of(WindowNumbers.parse("from", from));
     }
 
-    private Refusal noFeed(String query) {
+    private HttpError noFeed(String query) {
         Site site = backend.site();
         return backend.onceReady(
                 site.consoles()
-                        ? new Refusal(404, "there is no query named " + query)
-                        : new Refusal(421, "the site " + site.name() + " has no consoles; ask a node of one that has"));
+                        ? new HttpError(404, "there is no query named " + query)
+                        : new HttpError(
+                                421, "the site " + site.name() + " has no consoles; ask a node of one that has"));
     }
 
-    private static Refusal gone(String reason, long oldestKept) {
-        return new Refusal(410, reason, "oldest_window", oldestKept);
+    private static HttpError gone(String reason, long oldestKept) {
+        return new HttpError(410, reason, "oldest_window", oldestKept);
     }
 
     /** One reply, which its subscriptions share. It ends with the last of them. */
@@ -176,10 +177,10 @@ final class EventStreams {
 
         @Override
         public void reset() {
-            reply.fail(new Refusal(429, "this node holds too many windows that haven't been read"));
+            reply.fail(new HttpError(429, "this node holds too many windows that haven't been read"));
         }
 
-        void tellEnds(Map<String, Refusal> causes) {
+        void tellEnds(Map<String, HttpError> causes) {
             causes.forEach((query, cause) -> EventEncoder.end(query, cause, reply));
             if (open.isEmpty()) reply.end();
             else reply.flush();
@@ -187,7 +188,7 @@ final class EventStreams {
 
         private class QuerySubscriber implements WindowSubscriber {
             final String query;
-            final ResultFeed feed;
+            final ResultSeries feed;
             private final EventEncoder encoder;
 
             QuerySubscriber(Start start) {
@@ -201,12 +202,12 @@ final class EventStreams {
                 if (!reply.ready()) return false;
                 largeWindows.release(EventStream.this);
                 if (doorkeeper.stillAdmits(pass)) return true;
-                finish(new Refusal(401, "the token is no longer valid"));
+                finish(new HttpError(401, "the token is no longer valid"));
                 return false;
             }
 
             @Override
-            public void read(ResultFeed feed, long from, Consumer<List<ResultWindow>> reply, Runnable gone) {
+            public void read(ResultSeries feed, long from, Consumer<List<ResultWindow>> reply, Runnable gone) {
                 largeWindows.read(EventStream.this, feed, from, reply, gone);
             }
 
@@ -245,7 +246,7 @@ final class EventStreams {
                 finish(gone(reason, oldestKept));
             }
 
-            void finish(Refusal cause) {
+            void finish(HttpError cause) {
                 Subscription subscription = open.remove(query);
                 if (subscription == null) return;
                 subscription.cancel();
@@ -264,7 +265,7 @@ final class EventStreams {
 
             /** A replay slows down to its tenant's quota of work. Live windows are free. */
             @Override
-            public void read(ResultFeed feed, long from, Consumer<List<ResultWindow>> windows, Runnable gone) {
+            public void read(ResultSeries feed, long from, Consumer<List<ResultWindow>> windows, Runnable gone) {
                 if (Subscription.isReplay(feed, from)) {
                     long waitNanos = quotas.waitNanos(pass.token());
                     if (waitNanos > 0) {
@@ -287,12 +288,12 @@ final class EventStreams {
             @Override
             @Nullable
             String pausedBecause() {
-                return super.pausedBecause() == null ? null : TenantFeed.PAUSED;
+                return super.pausedBecause() == null ? null : TenantSeries.PAUSED;
             }
 
             @Override
             public void end(String reason, long oldestKept) {
-                super.end(TenantFeed.ENDED, oldestKept);
+                super.end(TenantSeries.ENDED, oldestKept);
             }
         }
     }

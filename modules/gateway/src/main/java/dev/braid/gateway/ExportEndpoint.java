@@ -4,7 +4,7 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.ExportLine;
 import dev.braid.frame.Schema;
 import dev.braid.gateway.http.Exchange;
-import dev.braid.gateway.http.Refusal;
+import dev.braid.gateway.http.HttpError;
 import dev.braid.gateway.http.ReplyStream;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.platform.Loop;
@@ -59,9 +59,9 @@ final class ExportEndpoint {
                 IngestTarget.find(backend, pass, IngestTarget.findStream(backend, streamName), parameters.get("site"));
         long first = WindowNumbers.parse("from", parameters.get("from"));
         long last = WindowNumbers.parse("to", parameters.get("to"));
-        if (last < first) throw new Refusal(400, "to must not be before from");
+        if (last < first) throw new HttpError(400, "to must not be before from");
         boolean sealed = flag(parameters, "sealed"), withArrivals = flag(parameters, "arrivals");
-        if (running == MOST_AT_ONCE) throw new Refusal(429, "this node is running " + running + " exports already");
+        if (running == MOST_AT_ONCE) throw new HttpError(429, "this node is running " + running + " exports already");
         ExportBudget fetches = fetchesBySite.computeIfAbsent(target.site(), _ -> new ExportBudget(2));
         var export = new Export(exchange, pass, target.stream().schema(), fetches);
         Consumer<ExportOutcome> begin = outcome -> export.begin(sealed ? ifSealed(outcome, last) : outcome);
@@ -72,7 +72,7 @@ final class ExportEndpoint {
         return switch (parameters.getOrDefault(name, "false")) {
             case "true" -> true;
             case "false" -> false;
-            default -> throw new Refusal(400, name + " must be true or false");
+            default -> throw new HttpError(400, name + " must be true or false");
         };
     }
 
@@ -112,9 +112,9 @@ final class ExportEndpoint {
 
         void begin(ExportOutcome outcome) {
             switch (outcome) {
-                case ExportOutcome.NotYet(String reason) -> reply.fail(new Refusal(503, reason));
+                case ExportOutcome.NotYet(String reason) -> reply.fail(new HttpError(503, reason));
                 case ExportOutcome.Gone(long oldest) ->
-                    reply.fail(new Refusal(410, "a part of that range is no longer kept", "oldest_window", oldest));
+                    reply.fail(new HttpError(410, "a part of that range is no longer kept", "oldest_window", oldest));
                 case ExportOutcome.Pages found -> pages = found;
             }
             step();
@@ -143,7 +143,7 @@ final class ExportEndpoint {
             giveBack();
             if (closed || pages == null) working = false;
             else if (!doorkeeper.stillAdmits(pass))
-                fail(new Refusal(401, "the export is incomplete: the token is no longer valid"));
+                fail(new HttpError(401, "the export is incomplete: the token is no longer valid"));
             else if (isInABatch()) encodeSome();
             else if (page.isEmpty()) fetch(pages);
             else beginLine();
@@ -173,7 +173,7 @@ final class ExportEndpoint {
                     },
                     reason -> {
                         fetches.giveBack(1);
-                        fail(new Refusal(503, "the export is incomplete: " + reason));
+                        fail(new HttpError(503, "the export is incomplete: " + reason));
                     });
         }
 
@@ -206,7 +206,7 @@ final class ExportEndpoint {
         }
 
         /** The line is for clients behind a proxy, which may hide that the connection was reset. */
-        private void fail(Refusal refusal) {
+        private void fail(HttpError refusal) {
             if (reply.begun()) {
                 if (line != null) reply.write(new byte[] {'\n'});
                 reply.write(refusal.json());
@@ -221,7 +221,7 @@ final class ExportEndpoint {
             var pieces = new ArrayList<byte[]>();
             loop.offload(Loop.Priority.EXPORT, () -> encode(pieces), problem -> {
                 pieces.forEach(reply::write);
-                if (problem.isPresent()) fail(new Refusal(503, "the export is incomplete: " + problem.get()));
+                if (problem.isPresent()) fail(new HttpError(503, "the export is incomplete: " + problem.get()));
                 else {
                     reply.flush();
                     carryOn();

@@ -3,15 +3,15 @@ package dev.braid.gateway;
 import dev.braid.gateway.access.Quotas;
 import dev.braid.gateway.access.Right;
 import dev.braid.gateway.http.Exchange;
+import dev.braid.gateway.http.HttpError;
 import dev.braid.gateway.http.HttpServer;
 import dev.braid.gateway.http.Json;
-import dev.braid.gateway.http.Refusal;
 import dev.braid.gateway.inlet.Inlet;
 import dev.braid.gateway.inlet.Inlets;
-import dev.braid.gateway.inlet.Moves;
+import dev.braid.gateway.inlet.MovingConnections;
 import dev.braid.gateway.metrics.NodeMetrics;
 import dev.braid.history.ask.Questions;
-import dev.braid.history.postgres.Admission;
+import dev.braid.history.postgres.Logins;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -28,7 +28,7 @@ public final class Gateway implements HttpServer.Handler {
     private final EventStreams eventStreams;
     private final SelectEndpoint selects;
     private final ControlEndpoint control;
-    private final Admission admission;
+    private final Logins admission;
     private final MetricsPage metricsPage;
     private final ConsoleFiles consoleFiles;
 
@@ -38,7 +38,7 @@ public final class Gateway implements HttpServer.Handler {
             Quotas quotas,
             NodeMetrics metrics,
             Questions questions,
-            Moves moves) {
+            MovingConnections moves) {
         this.backend = backend;
         doorkeeper = new Doorkeeper(backend, secrets);
         sessions = new Sessions(backend, doorkeeper);
@@ -72,7 +72,7 @@ public final class Gateway implements HttpServer.Handler {
     }
 
     /** The rule of {@code POST /v1/select}, for clients of another protocol. */
-    public Admission admission() {
+    public Logins admission() {
         return admission;
     }
 
@@ -104,9 +104,9 @@ public final class Gateway implements HttpServer.Handler {
         }
     }
 
-    static Refusal onlyMethods(Exchange exchange, String allowed) {
+    static HttpError onlyMethods(Exchange exchange, String allowed) {
         exchange.header(HttpHeaderNames.ALLOW, allowed);
-        return new Refusal(405, "this address takes only " + allowed);
+        return new HttpError(405, "this address takes only " + allowed);
     }
 
     /** Any page may call with a token of its own. Browsers never let this wildcard cover a cookie. */
@@ -161,7 +161,7 @@ public final class Gateway implements HttpServer.Handler {
     private void share(Exchange exchange, Doorkeeper.Pass pass, String stream) {
         BatchHeaders headers = BatchHeaders.of(exchange.request(), stream);
         if (headers.idempotencyKey() != null)
-            throw new Refusal(400, "an Idempotency-Key names one request, and a WebSocket carries many");
+            throw new HttpError(400, "an Idempotency-Key names one request, and a WebSocket carries many");
         if (headers.site() != null) pass.requireSite(headers.site());
         IngestTarget.findStream(backend, stream);
         exchange.shareConnection(BatchHeaders.BINARY_TYPE, changed -> BatchHeaders.of(changed, stream));

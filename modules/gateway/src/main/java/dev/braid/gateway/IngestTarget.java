@@ -9,7 +9,7 @@ import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.Batch;
 import dev.braid.frame.StreamDefinition;
-import dev.braid.gateway.http.Refusal;
+import dev.braid.gateway.http.HttpError;
 import dev.braid.ingest.Ingest;
 import java.util.Arrays;
 import java.util.List;
@@ -25,7 +25,7 @@ record IngestTarget(String site, Buckets buckets, StreamDefinition stream) {
 
     static StreamDefinition findStream(NodeView backend, String name) {
         StreamDefinition stream = backend.catalog().findStream(name);
-        if (stream == null) throw backend.onceReady(new Refusal(404, "there is no stream named " + name));
+        if (stream == null) throw backend.onceReady(new HttpError(404, "there is no stream named " + name));
         return stream;
     }
 
@@ -34,20 +34,20 @@ record IngestTarget(String site, Buckets buckets, StreamDefinition stream) {
             NodeView backend, Doorkeeper.Pass pass, StreamDefinition stream, @Nullable String siteName) {
         Site site =
                 siteName == null ? backend.site() : backend.catalog().topology().findSite(siteName);
-        if (site == null) throw backend.onceReady(new Refusal(404, "there is no site named " + siteName));
+        if (site == null) throw backend.onceReady(new HttpError(404, "there is no site named " + siteName));
         pass.requireSite(site.name());
         if (!site.streams().contains(stream.name()) && site.gainedStreams().containsKey(stream.name()))
-            throw new Refusal(
+            throw new HttpError(
                     503, "the site " + site.name() + " takes " + stream.name() + " once every query reads it there");
         if (!site.streams().contains(stream.name()))
-            throw backend.onceReady(new Refusal(404, "the site " + site.name() + " doesn't ingest " + stream.name()));
+            throw backend.onceReady(new HttpError(404, "the site " + site.name() + " doesn't ingest " + stream.name()));
         // Sources still use a node whose seat is lent, or whose trio is retired, so it forwards their batches.
         for (Trio trio : site.trios())
             if (trio.members().contains(backend.self()) || trio.listed().contains(backend.self()))
                 return new IngestTarget(site.name(), site.buckets(), stream);
         List<NodeId> members =
                 site.trios().stream().flatMap(trio -> trio.members().stream()).toList();
-        throw backend.onceReady(new Refusal(421, "the batches of " + site.name() + " are taken by " + members));
+        throw backend.onceReady(new HttpError(421, "the batches of " + site.name() + " are taken by " + members));
     }
 
     /**

@@ -3,12 +3,12 @@ package dev.braid.gateway;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
 import dev.braid.gateway.http.Exchange;
-import dev.braid.gateway.http.Refusal;
+import dev.braid.gateway.http.HttpError;
 import dev.braid.gateway.metrics.NodeMetrics;
 import dev.braid.gateway.metrics.Scrape;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Warning;
-import dev.braid.results.ResultFeed;
+import dev.braid.results.ResultSeries;
 import dev.braid.wire.Windows;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -35,7 +35,7 @@ final class MetricsPage {
     }
 
     void serve(Exchange exchange) {
-        if (running == MOST_AT_ONCE) throw new Refusal(429, "this node is answering " + running + " scrapes already");
+        if (running == MOST_AT_ONCE) throw new HttpError(429, "this node is answering " + running + " scrapes already");
         running++;
         Loop loop = backend.loop();
         loop.defer(() -> {
@@ -64,7 +64,7 @@ final class MetricsPage {
         var newest = new TreeMap<String, Query>();
         for (Query query : catalog.queries()) newest.put(query.name(), query);
         for (Query query : newest.values()) {
-            ResultFeed feed = backend.results().feed(query.name());
+            ResultSeries feed = backend.results().feed(query.name());
             // A query that ends with no reason has been dropped.
             if (!query.isOpen() && query.stoppedBecause() == null) continue;
             boolean stopped = !query.isOpen() || (feed != null && feed.endedBecause() != null);

@@ -4,7 +4,7 @@ import dev.braid.catalog.Catalog;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
-import dev.braid.gateway.http.Refusal;
+import dev.braid.gateway.http.HttpError;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Warning;
 import java.util.List;
@@ -42,18 +42,18 @@ interface NodeView {
     default Site site() {
         Topology topology = catalog().topology();
         if (!topology.contains(self()))
-            throw new Refusal(503, "the node " + self() + " is not in the cluster's catalog");
+            throw new HttpError(503, "the node " + self() + " is not in the cluster's catalog");
         return topology.siteOf(self());
     }
 
     /** A starting node may have an old catalog, so it must not make a client give up. */
-    default Refusal onceReady(Refusal refusal) {
+    default HttpError onceReady(HttpError refusal) {
         return isReady() ? refusal : notReady();
     }
 
-    default Refusal notReady() {
+    default HttpError notReady() {
         List<Warning> causes = obstacles();
-        return new Refusal(
+        return new HttpError(
                 503,
                 "this node is not ready"
                         + (causes.isEmpty() ? " yet" : ": " + causes.getFirst().problem()));

@@ -6,11 +6,11 @@ import dev.braid.control.Control;
 import dev.braid.gateway.access.Quotas;
 import dev.braid.gateway.access.Right;
 import dev.braid.gateway.access.Token;
-import dev.braid.gateway.http.Refusal;
+import dev.braid.gateway.http.HttpError;
 import dev.braid.history.ask.Question;
 import dev.braid.history.ask.Questions;
 import dev.braid.history.job.Unanswered;
-import dev.braid.history.postgres.Admission;
+import dev.braid.history.postgres.Logins;
 import dev.braid.history.postgres.Visit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,7 +22,7 @@ import java.util.function.Supplier;
 /** Gives a client of PostgreSQL's protocol what its token would get from {@code POST /v1/select} and {@code POST /v1/sql}. */
 record PostgresAdmission(
         Doorkeeper doorkeeper, Quotas quotas, SelectEndpoint selects, ControlEndpoint control, Executor loop)
-        implements Admission {
+        implements Logins {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     @Override
@@ -72,7 +72,7 @@ record PostgresAdmission(
         try {
             return CompletableFuture.supplyAsync(step, loop).join();
         } catch (CompletionException e) {
-            throw e.getCause() instanceof Refusal refusal
+            throw e.getCause() instanceof HttpError refusal
                     ? unanswered(refusal.status(), String.valueOf(refusal.getMessage()))
                     : e;
         }

@@ -1,8 +1,8 @@
 package dev.braid.gateway;
 
 import dev.braid.gateway.http.Exchange;
+import dev.braid.gateway.http.HttpError;
 import dev.braid.gateway.http.Json;
-import dev.braid.gateway.http.Refusal;
 import dev.braid.gateway.http.ReplyStream;
 import dev.braid.history.ask.Question;
 import dev.braid.platform.Loop;
@@ -32,7 +32,7 @@ final class ProgressEvents {
     }
 
     /** One that comes before the first event gets its own status. */
-    void refuse(Refusal refusal) {
+    void refuse(HttpError refusal) {
         if (reply.begun())
             end("error", Json.object(out -> {
                 out.writeStringField("error", refusal.getMessage());

@@ -4,8 +4,8 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.braid.gateway.access.Quotas;
 import dev.braid.gateway.access.Token;
 import dev.braid.gateway.http.Exchange;
+import dev.braid.gateway.http.HttpError;
 import dev.braid.gateway.http.Json;
-import dev.braid.gateway.http.Refusal;
 import dev.braid.history.ask.Asker;
 import dev.braid.history.ask.Question;
 import dev.braid.history.ask.Questions;
@@ -62,20 +62,20 @@ record SelectEndpoint(Questions questions, Doorkeeper doorkeeper, Quotas quotas,
         });
     }
 
-    private void replyTo(Question question, Doorkeeper.Pass pass, Consumer<byte[]> answer, Consumer<Refusal> refuse) {
+    private void replyTo(Question question, Doorkeeper.Pass pass, Consumer<byte[]> answer, Consumer<HttpError> refuse) {
         // Asynchronously, since an answer that has already come would be rendered on the loop.
         question.answer
                 .thenApplyAsync(SelectEndpoint::render)
                 .whenCompleteAsync(
                         (json, failure) -> {
                             if (!doorkeeper.stillAdmits(pass))
-                                refuse.accept(new Refusal(401, "the token is no longer good"));
+                                refuse.accept(new HttpError(401, "the token is no longer good"));
                             else if (failure == null) answer.accept(json);
                             else if (failure.getCause() instanceof Unanswered cause)
-                                refuse.accept(new Refusal(cause.why().status, cause.reason()));
+                                refuse.accept(new HttpError(cause.why().status, cause.reason()));
                             else
-                                refuse.accept(
-                                        new Refusal(422, "the answer can't be written as JSON: " + failure.getCause()));
+                                refuse.accept(new HttpError(
+                                        422, "the answer can't be written as JSON: " + failure.getCause()));
                         },
                         loop);
     }
@@ -88,7 +88,7 @@ record SelectEndpoint(Questions questions, Doorkeeper doorkeeper, Quotas quotas,
                     .toString();
             return text.startsWith("\uFEFF") ? text.substring(1) : text;
         } catch (CharacterCodingException _) {
-            throw new Refusal(400, "the statement is not UTF-8");
+            throw new HttpError(400, "the statement is not UTF-8");
         }
     }
 

@@ -1,6 +1,6 @@
 package dev.braid.gateway;
 
-import dev.braid.gateway.http.Refusal;
+import dev.braid.gateway.http.HttpError;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ final class WindowNumbers {
             window = -1;
         }
         if (window < 0 || window > LAST)
-            throw new Refusal(400, name + " must be a window: a whole number of seconds since the epoch");
+            throw new HttpError(400, name + " must be a window: a whole number of seconds since the epoch");
         return window;
     }
 }

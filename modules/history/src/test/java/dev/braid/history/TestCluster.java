@@ -21,7 +21,7 @@ import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Warning;
-import dev.braid.results.ResultFeed;
+import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
 import dev.braid.results.Results;
 import dev.braid.wire.WireReader;
@@ -192,9 +192,9 @@ final class TestCluster implements AutoCloseable {
         loop.close();
     }
 
-    private final class Feed implements Results, ResultFeed {
+    private final class Feed implements Results, ResultSeries {
         @Override
-        public ResultFeed feed(String query) {
+        public ResultSeries feed(String query) {
             return this;
         }
 

@@ -2,7 +2,7 @@ package dev.braid.ingest;
 
 import dev.braid.ingest.closing.Culprits;
 import dev.braid.ingest.closing.GracePeriod;
-import dev.braid.ingest.link.Peer;
+import dev.braid.ingest.link.TrioPeer;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Warning;
@@ -56,7 +56,7 @@ final class Alarms {
                             + " are damaged, and no peer has supplied them yet.",
                     "Exports and replays of their windows wait at this node.",
                     "Bring the other members up, and check this disk.");
-        for (Peer peer : member.peers)
+        for (TrioPeer peer : member.peers)
             if (member.fencing.keepsWaiting(peer) && !member.peers.other(peer).isOpen())
                 found.add(
                         "ingest-fence-stuck",
@@ -87,7 +87,7 @@ final class Alarms {
                             : "This passes by itself once the trio's members run. Start any that doesn't.");
             return;
         }
-        for (Peer peer : member.peers)
+        for (TrioPeer peer : member.peers)
             if (!peer.isStoring())
                 found.add(
                         "ingest-member-down",
@@ -100,7 +100,7 @@ final class Alarms {
                                                 : "A member that restarts has to wait for it.")
                                 : "This node is alone, and refuses batches.",
                         "Start or reconnect " + peer.id() + ", or replace it.");
-        if (member.refill.unfilledPeer() instanceof Peer peer)
+        if (member.refill.unfilledPeer() instanceof TrioPeer peer)
             found.add(
                     "ingest-history-in-doubt",
                     trio,

@@ -5,7 +5,7 @@ import dev.braid.cluster.Buckets;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.closing.RequestWitness;
 import dev.braid.ingest.closing.Roster;
-import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Placeholder;
@@ -36,7 +36,7 @@ final class Crossings {
     private final BucketLoads loads;
     private final Offer.Carrier carrier;
     private final Saver saver;
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Store store;
     private final Disputes disputes;
     private final Roster roster;
@@ -47,7 +47,7 @@ final class Crossings {
             BucketLoads loads,
             Offer.Carrier carrier,
             Saver saver,
-            Peers peers,
+            TrioPeers peers,
             Store store,
             Disputes disputes,
             Roster roster,

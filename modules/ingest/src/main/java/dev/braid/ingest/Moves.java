@@ -9,9 +9,9 @@ import dev.braid.cluster.Trios;
 import dev.braid.ingest.closing.RequestWitness;
 import dev.braid.ingest.link.Caller;
 import dev.braid.ingest.link.Calls;
-import dev.braid.ingest.link.Peer;
-import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
+import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.serve.Intake;
 import dev.braid.ingest.store.SourceId;
@@ -49,7 +49,7 @@ final class Moves {
     private final Offer.Carrier carrier;
 
     private final String trio;
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Ledger ledger;
     private final RequestWitness witness;
     private final BooleanSupplier isStoring;
@@ -70,7 +70,7 @@ final class Moves {
             Offer.Carrier carrier,
             String trio,
             Catalog catalog,
-            Peers peers,
+            TrioPeers peers,
             Ledger ledger,
             RequestWitness witness,
             BooleanSupplier isStoring) {
@@ -133,7 +133,7 @@ final class Moves {
                 && catalog.version() >= version
                 && millisUntilInReach(window) > MARGIN_MILLIS;
         // If this disk is lost, the peers keep the next start waiting until it knows the plan again.
-        for (Peer peer : peers) prepared &= peer.status().newestPlan() >= window;
+        for (TrioPeer peer : peers) prepared &= peer.status().newestPlan() >= window;
         return new WireWriter().bool(prepared).varint(ledger.sealedBefore()).bool(witness.hearsMostSources());
     }
 

@@ -2,7 +2,7 @@ package dev.braid.ingest;
 
 import dev.braid.frame.Batch;
 import dev.braid.ingest.copy.Fetcher;
-import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.seal.Seal;
 import dev.braid.ingest.store.Content;
@@ -48,7 +48,7 @@ final class Stamper {
 
     private final Loop loop;
     private final Store store;
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Ledger ledger;
     private final Fetcher fetcher;
 
@@ -60,7 +60,7 @@ final class Stamper {
 
     private long indexedBefore;
 
-    Stamper(Loop loop, Store store, Peers peers, Ledger ledger, Fetcher fetcher) {
+    Stamper(Loop loop, Store store, TrioPeers peers, Ledger ledger, Fetcher fetcher) {
         this.store = store;
         this.loop = loop;
         this.peers = peers;

@@ -1,9 +1,9 @@
 package dev.braid.ingest;
 
 import dev.braid.ingest.link.Item;
-import dev.braid.ingest.link.Peer;
-import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
+import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.store.Log;
 import dev.braid.platform.Loop;
 
@@ -29,7 +29,7 @@ final class Ticker {
 
     private final Loop loop;
     private final Pulse pulse;
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Log log;
     private final TickLength length;
     private Phase phase = Phase.IDLE;
@@ -43,7 +43,7 @@ final class Ticker {
     /** The peers whose blocks the next sync will cover, one bit each. */
     private int blocksFrom;
 
-    Ticker(Loop loop, Pulse pulse, Peers peers, Log log) {
+    Ticker(Loop loop, Pulse pulse, TrioPeers peers, Log log) {
         this.loop = loop;
         this.pulse = pulse;
         this.peers = peers;
@@ -66,7 +66,7 @@ final class Ticker {
     }
 
     /** A block that only answers this member's own starts nothing, or a slow peer would keep the trio ticking without a break. */
-    void tickEndedAt(Peer peer) {
+    void tickEndedAt(TrioPeer peer) {
         blocksFrom |= 1 << peer.slot();
         long now = loop.nanos();
         if (now - lastEndNanos < length.nanos() / 2) return;
@@ -82,7 +82,7 @@ final class Ticker {
      */
     void flush(boolean awaitsAnswers, boolean isSealing) {
         long now = loop.nanos();
-        for (Peer peer : peers) peer.flushUrgent();
+        for (TrioPeer peer : peers) peer.flushUrgent();
         if (!awaitsAnswers) taken = 0;
         if (phase == Phase.IDLE && (hasBlock() || hasCopiesToSync)) begin(now);
         if (phase == Phase.GATHERING && now - endNanos >= 0) end(now);
@@ -128,7 +128,7 @@ final class Ticker {
         if (hasBlock() || hasCopiesToSync) syncAfterGathering(now);
         hasCopiesToSync = false;
         if (!hasBlock()) return;
-        for (Peer peer : peers) {
+        for (TrioPeer peer : peers) {
             peer.send(Item.END_OF_BLOCK);
             peer.flush();
         }

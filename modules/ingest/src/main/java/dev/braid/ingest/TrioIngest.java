@@ -1,7 +1,7 @@
 package dev.braid.ingest;
 
 import dev.braid.catalog.Catalog;
-import dev.braid.catalog.Feed;
+import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Shard;
 import dev.braid.cluster.Site;
@@ -94,7 +94,7 @@ public final class TrioIngest implements Ingest {
         var current = new HashSet<String>();
         for (Trio trio : own) {
             long firstWindow = Long.MAX_VALUE;
-            for (Feed feed : next.feeds())
+            for (TrioInput feed : next.inputs())
                 if (feed.trio().equals(trio.name())) firstWindow = Math.min(firstWindow, feed.firstWindow());
             if (firstWindow == Long.MAX_VALUE) continue;
             current.add(trio.name());
@@ -364,7 +364,7 @@ public final class TrioIngest implements Ingest {
     /** The members of a trio that isn't would never answer. */
     private boolean isOpened(String trio) {
         return catalog != null
-                && catalog.feeds().stream().anyMatch(feed -> feed.trio().equals(trio));
+                && catalog.inputs().stream().anyMatch(feed -> feed.trio().equals(trio));
     }
 
     /** One that has yet to open has no batches. */

@@ -1,7 +1,7 @@
 package dev.braid.ingest;
 
 import dev.braid.catalog.Catalog;
-import dev.braid.catalog.Feed;
+import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Shard;
 import dev.braid.cluster.Trio;
@@ -30,10 +30,10 @@ import dev.braid.ingest.copy.ParsedBodies;
 import dev.braid.ingest.copy.Transfers;
 import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.link.Item;
-import dev.braid.ingest.link.Peer;
-import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.link.Status;
+import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.link.Watchdog;
 import dev.braid.ingest.overlap.Claim;
 import dev.braid.ingest.overlap.Disputes;
@@ -52,9 +52,9 @@ import dev.braid.ingest.serve.Intake;
 import dev.braid.ingest.serve.Lateness;
 import dev.braid.ingest.serve.Receipts;
 import dev.braid.ingest.serve.SealedWindows;
+import dev.braid.ingest.store.BatchPiece;
 import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Label;
-import dev.braid.ingest.store.Piece;
 import dev.braid.ingest.store.Scrubber;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
@@ -78,7 +78,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** This node's part in one shard of a trio: wires the components together, and gives each its turn in a pass. */
-final class TrioMember implements Peer.Handler {
+final class TrioMember implements TrioPeer.Handler {
     private static final Logger LOG = LoggerFactory.getLogger(TrioMember.class);
 
     /** A receipt or a seal that has waited for so long may be waiting for a message that is stuck. */
@@ -92,7 +92,7 @@ final class TrioMember implements Peer.Handler {
     /** Site stages read a window soon after its seal. */
     private static final int CACHED_SEALED_WINDOWS = 3;
 
-    final Peers peers;
+    final TrioPeers peers;
     final Ledger ledger;
     final Admission admission;
     final HistoryMerge history;
@@ -164,7 +164,7 @@ final class TrioMember implements Peer.Handler {
         alarms = new Alarms(platform.loop());
         loop = platform.loop();
         pulse = new Pulse(loop);
-        peers = new Peers(loop);
+        peers = new TrioPeers(loop);
 
         availability = new Availability(readThrough, hearing);
         store = new Store(platform, name, pulse::wake);
@@ -278,7 +278,7 @@ final class TrioMember implements Peer.Handler {
                 knownSealedBefore(),
                 moves.buckets().newestPlan());
         if (!changed) return;
-        for (Peer peer : peers)
+        for (TrioPeer peer : peers)
             if (!trio.members().contains(peer.id()) || !peer.status().ready() || !recovery.isReady()) peer.reset();
         for (NodeId member : trio.members()) {
             if (member.equals(self) || peers.find(member) != null) continue;
@@ -288,9 +288,9 @@ final class TrioMember implements Peer.Handler {
 
     /** How far the catalog knows this shard to have sealed. It gets buckets only after its first seal, and from then on counts in its trio's. */
     private long knownSealedBefore() {
-        long ofTrio = catalog.feeds().stream()
+        long ofTrio = catalog.inputs().stream()
                 .filter(feed -> feed.trio().equals(trio.name()))
-                .mapToLong(Feed::sealedBefore)
+                .mapToLong(TrioInput::sealedBefore)
                 .max()
                 .orElse(0);
         for (Shard shard : catalog.topology().site(trio.site()).buckets().added()) {
@@ -304,7 +304,7 @@ final class TrioMember implements Peer.Handler {
     /** This node has left the trio. */
     void retire() {
         retired = true;
-        for (Peer peer : peers) peer.reset();
+        for (TrioPeer peer : peers) peer.reset();
         receipts.abandon(LEFT);
         sealed.retire();
         retention.retire();
@@ -384,7 +384,7 @@ final class TrioMember implements Peer.Handler {
     boolean isStartingTogether() {
         if (trioHasStarted) return false;
         int storing = recovery.isReady() ? 1 : 0;
-        for (Peer peer : peers) if (peer.isStoring()) storing++;
+        for (TrioPeer peer : peers) if (peer.isStoring()) storing++;
         trioHasStarted = storing >= 2;
         return !trioHasStarted;
     }
@@ -396,7 +396,7 @@ final class TrioMember implements Peer.Handler {
 
     /** Stops waiting for silent sources, here and at the peers, and returns how many this member was waiting for. */
     int release() {
-        for (Peer peer : peers) peer.send(Item.RELEASE);
+        for (TrioPeer peer : peers) peer.send(Item.RELEASE);
         return releaseHere();
     }
 
@@ -412,7 +412,7 @@ final class TrioMember implements Peer.Handler {
     }
 
     void receive(NodeId from, WireReader envelope) {
-        Peer peer = peers.find(from);
+        TrioPeer peer = peers.find(from);
         if (peer == null) return;
         fencing.heardFrom(peer);
         if (fencing.shutsOut(peer)) {
@@ -430,7 +430,7 @@ final class TrioMember implements Peer.Handler {
             case PULL -> pages.pull(in, reply);
             case FENCE -> fencing.answer(from, reply);
             case PIECE -> {
-                Piece piece = Piece.read(in);
+                BatchPiece piece = BatchPiece.read(in);
                 receipts.noteAskedFor(piece);
                 pages.piece(piece, in, reply);
             }
@@ -441,9 +441,9 @@ final class TrioMember implements Peer.Handler {
     ShardState state() {
         var notStoring = new ArrayList<NodeId>();
         if (!isStoring()) notStoring.add(self);
-        for (Peer peer : peers) if (!peer.isStoring()) notStoring.add(peer.id());
+        for (TrioPeer peer : peers) if (!peer.isStoring()) notStoring.add(peer.id());
         var fenced = new ArrayList<NodeId>();
-        for (Peer peer : peers) if (fencing.excuses(peer)) fenced.add(peer.id());
+        for (TrioPeer peer : peers) if (fencing.excuses(peer)) fenced.add(peer.id());
         boolean isAble = isStoring() && ledger.settledBefore() > ledger.firstWindow();
         var standing = new TrioState(
                 name,
@@ -494,14 +494,14 @@ final class TrioMember implements Peer.Handler {
     }
 
     @Override
-    public void opened(Peer peer) {
+    public void opened(TrioPeer peer) {
         copies[peer.slot()] = new Copies(peer, admission, transfers, store.log(), disputes, agreement::onTimeFrom);
         recovery.greet(peer);
         receipts.forget(peer);
     }
 
     @Override
-    public void closed(Peer peer) {
+    public void closed(TrioPeer peer) {
         copies[peer.slot()].end();
         recovery.forget(peer);
         fencing.forget(peer);
@@ -516,7 +516,7 @@ final class TrioMember implements Peer.Handler {
     }
 
     @Override
-    public void received(Peer peer, Item item, WireReader in) {
+    public void received(TrioPeer peer, Item item, WireReader in) {
         switch (item) {
             case GREETING -> recovery.receive(peer, Greeting.read(in));
             case COPY -> ticker.copied(copies[peer.slot()].receive(in, recovery.mayStore()));
@@ -555,7 +555,7 @@ final class TrioMember implements Peer.Handler {
         }
     }
 
-    private Copies copiesFrom(Peer peer) {
+    private Copies copiesFrom(TrioPeer peer) {
         ticker.copied(1);
         return copies[peer.slot()];
     }
@@ -570,7 +570,7 @@ final class TrioMember implements Peer.Handler {
         refill.step();
         peerWatch.step(isStoring());
         transfers.step();
-        for (Peer peer : peers) if (peer.isOpen()) copies[peer.slot()].step();
+        for (TrioPeer peer : peers) if (peer.isOpen()) copies[peer.slot()].step();
         endorsements.step();
         if (recovery.isReady()) {
             disputes.step();
@@ -596,7 +596,7 @@ final class TrioMember implements Peer.Handler {
     private boolean isCalm() {
         if (!receipts.isIdle() || !transfers.isIdle() || store.log().isSyncing()) return false;
         if (!isStoring() || !history.isIdle() || !announcer.isIdle() || grace.isWatchful()) return false;
-        for (Peer peer : peers)
+        for (TrioPeer peer : peers)
             if (!peer.isSettled() || peer.status().syncedSealsBefore() > ledger.sealedBefore()) return false;
         return unsealedMillis() < 0;
     }
@@ -615,7 +615,7 @@ final class TrioMember implements Peer.Handler {
         peerWatch.wake();
         boolean overdue =
                 Math.max(unsealedMillis(), (loop.nanos() - receipts.oldestNanos()) / 1_000_000) > OVERDUE_MILLIS;
-        for (Peer peer : peers) if (!fencing.shutsOut(peer)) peer.tick(overdue);
+        for (TrioPeer peer : peers) if (!fencing.shutsOut(peer)) peer.tick(overdue);
         fencing.tick(recovery.isReady() && isWhole());
         fencing.askForLaterFence();
         receipts.tick();
@@ -623,7 +623,7 @@ final class TrioMember implements Peer.Handler {
         recovery.tick();
         if (recovery.isReady()) history.tick();
         grace.tick();
-        if (admission.tick()) for (Peer peer : peers) peer.reset();
+        if (admission.tick()) for (TrioPeer peer : peers) peer.reset();
         pass();
     }
 
@@ -633,7 +633,7 @@ final class TrioMember implements Peer.Handler {
         long delayNanos = Beat.nanosToNext(loop);
         upkeepNanos = loop.nanos() + delayNanos;
         loop.schedule(delayNanos, this::upkeep);
-        for (Peer peer : peers) if (peer.isSettled()) peer.tick(false);
+        for (TrioPeer peer : peers) if (peer.isSettled()) peer.tick(false);
         announcer.tidy();
         loads.tick();
         if (peers.knowsSiteClock()) retention.apply(catalog, peers.siteMillis());
@@ -646,14 +646,14 @@ final class TrioMember implements Peer.Handler {
         disputes.tidy(ledger.sealedBefore(), ledger.storedFrom());
         scrubber.step(ledger.sealedBefore() - sealed.oldestKept());
         for (Label damaged : store.damaged()) fetcher.want(damaged.firstWindow(), List.of(damaged.key()));
-        if (store.takeLostEntries()) for (Peer peer : peers) history.due(peer);
+        if (store.takeLostEntries()) for (TrioPeer peer : peers) history.due(peer);
         pass();
     }
 
     /** The last resort for full disks. */
     private void sealToMakeRoom() {
         admission.lendHeadroom();
-        for (Peer peer : peers) peer.send(Item.RELEASE_GONE);
+        for (TrioPeer peer : peers) peer.send(Item.RELEASE_GONE);
         releaseGoneHere();
     }
 
@@ -699,8 +699,8 @@ final class TrioMember implements Peer.Handler {
         return "this node has just started, and is " + recovery.activity();
     }
 
-    private Peer newPeer(NodeId member, int slot) {
-        return new Peer(member, slot, name, loop, messenger, pulse, this);
+    private TrioPeer newPeer(NodeId member, int slot) {
+        return new TrioPeer(member, slot, name, loop, messenger, pulse, this);
     }
 
     private final class Disputing implements Disputes.Context {

@@ -3,7 +3,7 @@ package dev.braid.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Catalog;
-import dev.braid.catalog.Feed;
+import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.Buckets;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -211,7 +211,7 @@ final class TestSite {
                 new Site(SITE, "europe", null, names, false, nodes, List.copyOf(trios)).withBuckets(buckets())));
         var feeds = trios.stream()
                 .filter(_ -> opened)
-                .map(trio -> new Feed(trio.name(), firstWindow, Long.MAX_VALUE, knownSealedBefore))
+                .map(trio -> new TrioInput(trio.name(), firstWindow, Long.MAX_VALUE, knownSealedBefore))
                 .toList();
         ingest(node)
                 .catalog(new Catalog(

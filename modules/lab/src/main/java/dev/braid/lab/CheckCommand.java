@@ -1,8 +1,8 @@
 package dev.braid.lab;
 
 import dev.braid.lab.check.Check;
+import dev.braid.lab.check.Period;
 import dev.braid.lab.check.RunReport;
-import dev.braid.lab.check.Span;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.record.RunRecords;
 import java.io.IOException;
@@ -33,7 +33,7 @@ final class CheckCommand implements Callable<Integer> {
             paramLabel = "FROM:UNTIL",
             converter = SpanReader.class,
             description = "The windows to compare with DuckDB's. May be repeated.")
-    private List<Span> seconds = new ArrayList<>();
+    private List<Period> seconds = new ArrayList<>();
 
     @Option(
             names = "--phase",
@@ -52,15 +52,15 @@ final class CheckCommand implements Callable<Integer> {
             paramLabel = "FROM:UNTIL",
             converter = SpanReader.class,
             description = "When a fault from outside was in force.")
-    private List<Span> faults = new ArrayList<>();
+    private List<Period> faults = new ArrayList<>();
 
     @Option(names = "--report", paramLabel = "FILE", description = "Writes the whole report as JSON.")
     private @Nullable Path reportFile;
 
-    static final class SpanReader implements ITypeConverter<Span> {
+    static final class SpanReader implements ITypeConverter<Period> {
         @Override
-        public Span convert(String text) {
-            return Span.parse(text);
+        public Period convert(String text) {
+            return Period.parse(text);
         }
     }
 
@@ -69,9 +69,9 @@ final class CheckCommand implements Callable<Integer> {
         if (part < 0 || part >= parts) throw new IOException("--part must be from 0 up to --parts");
         var check = new Check(Plan.read(plan), RunRecords.read(directories));
         faults.forEach(check::addFault);
-        phases.forEach((name, span) -> check.addPhase(name, Span.parse(span)));
+        phases.forEach((name, span) -> check.addPhase(name, Period.parse(span)));
         if (seconds.isEmpty()) seconds.add(check.usualSpan());
-        List<Span> compared =
+        List<Period> compared =
                 seconds.stream().map(span -> span.part(part, parts)).toList();
         RunReport report = check.run(compared, Path.of(System.getProperty("java.io.tmpdir")));
         if (reportFile != null) report.write(reportFile);

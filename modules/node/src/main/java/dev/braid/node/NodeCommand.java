@@ -2,7 +2,6 @@ package dev.braid.node;
 
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.Member;
 import dev.braid.node.shell.EscapingLog;
 import dev.braid.node.shell.LastWords;
 import dev.braid.platform.Tool;
@@ -38,7 +37,7 @@ public final class NodeCommand implements Tool {
         try (var node =
                 new RunningNode(cluster, self, data, RunningNode.Shell.ofThisProcess(lastWords::halt), platform -> {
                     lastWords.readLastDeath();
-                    Member member = Member.start(
+                    NodeCore member = NodeCore.start(
                             platform,
                             cluster,
                             self,

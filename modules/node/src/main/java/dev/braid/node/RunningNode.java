@@ -5,7 +5,6 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.SecretFile;
 import dev.braid.cluster.SecretPermissions;
 import dev.braid.control.Control;
-import dev.braid.control.Member;
 import dev.braid.gateway.Backend;
 import dev.braid.gateway.Gateway;
 import dev.braid.gateway.access.Quotas;
@@ -77,7 +76,7 @@ public final class RunningNode implements AutoCloseable {
     private volatile @Nullable ClientLoops clientLoops;
 
     /** Returns once it listens. {@code boot} runs on the loop. */
-    public RunningNode(ClusterFile cluster, NodeId self, Path data, Shell shell, Function<Platform, Member> boot)
+    public RunningNode(ClusterFile cluster, NodeId self, Path data, Shell shell, Function<Platform, NodeCore> boot)
             throws IOException {
         this.cluster = cluster;
         this.self = self;
@@ -137,7 +136,7 @@ public final class RunningNode implements AutoCloseable {
         disk.close();
     }
 
-    private void start(Member member, HttpServer server, @Nullable Certificate certificate) {
+    private void start(NodeCore member, HttpServer server, @Nullable Certificate certificate) {
         var backend = new Backend(
                 loop,
                 self,
@@ -195,7 +194,7 @@ public final class RunningNode implements AutoCloseable {
         }
     }
 
-    private History startHistory(Member member) {
+    private History startHistory(NodeCore member) {
         Control control = member.control();
         var live = new LiveResults(
                 loop::execute, self, member.results(), control::catalog, control::isCurrent, loop::wallMillis);
@@ -233,7 +232,7 @@ public final class RunningNode implements AutoCloseable {
                         file);
     }
 
-    private List<Warning> warnings(Member member) {
+    private List<Warning> warnings(NodeCore member) {
         var warnings = new ArrayList<>(member.warnings());
         if (alerts != null) warnings.addAll(alerts.warnings());
         if (history instanceof History open) warnings.addAll(open.warnings());

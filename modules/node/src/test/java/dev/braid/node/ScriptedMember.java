@@ -4,7 +4,6 @@ import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Topology;
 import dev.braid.control.Control;
-import dev.braid.control.Member;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
@@ -18,7 +17,7 @@ import dev.braid.operators.plan.QueryPlan;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas;
-import dev.braid.results.ResultFeed;
+import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
 import dev.braid.results.Results;
 import dev.braid.wire.Digest;
@@ -35,7 +34,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Stands in for a node's state machines, so that a test decides what the gateway has to tell. */
-final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Control, Routes {
+final class ScriptedMember implements Ingest, Replicas, Results, ResultSeries, Control, Routes {
     static final StreamDefinition PINGS = StreamDefinition.withDefaultGraces(
             "pings", Schema.of(new Field("ts", Type.TIMESTAMP, false), new Field("rtt_us", Type.BIGINT, true)));
 
@@ -77,8 +76,8 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
         catalog = Catalog.first(topology, List.of(PINGS, WIDE), List.of(), List.of(), firstWindow);
     }
 
-    Member asMember() {
-        return new Member(this, this, this, this, this, new NoPeers(), given -> secrets = given);
+    NodeCore asMember() {
+        return new NodeCore(this, this, this, this, this, new NoPeers(), given -> secrets = given);
     }
 
     void addWindow(byte[] rows) {
@@ -192,7 +191,7 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
     }
 
     @Override
-    public ResultFeed feed(String query) {
+    public ResultSeries feed(String query) {
         return query.equals("slow") ? this : null;
     }
 

@@ -26,7 +26,7 @@ final class ResultBackfill implements FrameReceiver.Listener {
     private record Reader(Consumer<List<ResultWindow>> reply, Runnable gone) {}
 
     private final ResultsContext context;
-    private final VersionFeed version;
+    private final VersionResults version;
     private final ResultStore results;
 
     /** A longer retention makes expired windows wanted again, but they are no reason to wait for a silent node. */
@@ -44,7 +44,7 @@ final class ResultBackfill implements FrameReceiver.Listener {
     private long filledBefore;
     private long lostBefore;
 
-    ResultBackfill(ResultsContext context, VersionFeed version, ResultStore results, ExpiryMark expired) {
+    ResultBackfill(ResultsContext context, VersionResults version, ResultStore results, ExpiryMark expired) {
         this.expired = expired;
         this.context = context;
         this.version = version;

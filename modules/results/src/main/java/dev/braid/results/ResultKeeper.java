@@ -34,7 +34,7 @@ public final class ResultKeeper implements Results {
     /** Just after a window turns overdue, so that one look a second is enough while all is well. */
     private static final long LOOK_AT_MILLIS = 820;
 
-    private record Kept(VersionFeed version, VersionChain chain) {}
+    private record Kept(VersionResults version, VersionChain chain) {}
 
     private final ResultsContext context;
     private final Function<QueryPlan, CompiledQuery> compiler;
@@ -90,7 +90,7 @@ public final class ResultKeeper implements Results {
     }
 
     @Override
-    public @Nullable ResultFeed feed(String query) {
+    public @Nullable ResultSeries feed(String query) {
         return feeds.get(query);
     }
 
@@ -125,7 +125,7 @@ public final class ResultKeeper implements Results {
     public List<Standing> standings() {
         var standings = new ArrayList<Standing>();
         for (Kept each : kept.values()) {
-            VersionFeed version = each.version();
+            VersionResults version = each.version();
             boolean held = version.query().holdWindow() != Query.OPEN;
             standings.add(
                     new Standing(version.query().id(), version.next(), version.safeBefore(), held, version.failure()));
@@ -140,12 +140,12 @@ public final class ResultKeeper implements Results {
         return warnings;
     }
 
-    private VersionFeed versionOf(Query query) {
+    private VersionResults versionOf(Query query) {
         Kept present = kept.get(query.id());
         if (present != null) return present.version();
         VersionChain chain = feeds.get(query.name());
         if (chain == null || !chain.continuesWith(query)) chain = new VersionChain();
-        var version = new VersionFeed(context, query, new QueryCode(query, compiler), chain::changed);
+        var version = new VersionResults(context, query, new QueryCode(query, compiler), chain::changed);
         chain.add(version);
         feeds.put(query.name(), chain);
         kept.put(query.id(), new Kept(version, chain));

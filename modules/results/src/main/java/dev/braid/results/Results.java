@@ -23,7 +23,7 @@ public interface Results {
 
     /** Null if there is no such query, or this node's site has no consoles. */
     @Nullable
-    ResultFeed feed(String query);
+    ResultSeries feed(String query);
 
     /** Whether it can answer for every query that it started with. A later version comes to all nodes at once. */
     boolean ready();

@@ -8,10 +8,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The versions of a query name that follow each other without a gap, read as one feed. */
-final class VersionChain implements ResultFeed {
+final class VersionChain implements ResultSeries {
     private static final String DROPPED = "the query was dropped";
 
-    private final List<VersionFeed> versions = new ArrayList<>();
+    private final List<VersionResults> versions = new ArrayList<>();
     private final List<Runnable> listeners = new ArrayList<>();
     private long expiredBefore;
 
@@ -20,11 +20,11 @@ final class VersionChain implements ResultFeed {
         return !versions.isEmpty() && versions.getLast().query().endWindow() == query.firstWindow();
     }
 
-    void add(VersionFeed version) {
+    void add(VersionResults version) {
         versions.add(version);
     }
 
-    void remove(VersionFeed version) {
+    void remove(VersionResults version) {
         versions.remove(version);
         expiredBefore = Math.max(expiredBefore, version.next());
     }
@@ -45,7 +45,7 @@ final class VersionChain implements ResultFeed {
     @Override
     public long oldestKeptFor(long window) {
         long oldest = versions.isEmpty() ? expiredBefore : versions.getFirst().oldestKept();
-        for (VersionFeed version : versions) {
+        for (VersionResults version : versions) {
             if (version.oldestKept() > version.query().firstWindow()) oldest = version.oldestKept();
             boolean leavesGap =
                     version.complete() && version.next() < version.query().endWindow();
@@ -62,7 +62,7 @@ final class VersionChain implements ResultFeed {
 
     @Override
     public long latenessWindows(long window) {
-        for (VersionFeed version : versions)
+        for (VersionResults version : versions)
             if (window < version.query().endWindow() || version.equals(versions.getLast()))
                 return version.query().plan().latenessWindows();
         return 0;
@@ -71,7 +71,7 @@ final class VersionChain implements ResultFeed {
     @Override
     public @Nullable String endedBecause() {
         if (versions.isEmpty()) return DROPPED;
-        VersionFeed current = current();
+        VersionResults current = current();
         // A later text may take over at the failure.
         if (!current.complete()) return current.equals(versions.getLast()) ? current.failure() : null;
         String reason =
@@ -86,17 +86,17 @@ final class VersionChain implements ResultFeed {
 
     @Override
     public void read(long from, Consumer<List<ResultWindow>> reply, Runnable gone) {
-        if (holderOf(from) instanceof VersionFeed version) version.read(from, reply, gone);
+        if (holderOf(from) instanceof VersionResults version) version.read(from, reply, gone);
         else gone.run();
     }
 
     @Override
     public long bytesToLoad(long from) {
-        return holderOf(from) instanceof VersionFeed version ? version.bytesToLoad(from) : 0;
+        return holderOf(from) instanceof VersionResults version ? version.bytesToLoad(from) : 0;
     }
 
-    private @Nullable VersionFeed holderOf(long window) {
-        for (VersionFeed version : versions)
+    private @Nullable VersionResults holderOf(long window) {
+        for (VersionResults version : versions)
             if (window >= version.oldestKept() && window < version.next()) return version;
         return null;
     }
@@ -111,8 +111,8 @@ final class VersionChain implements ResultFeed {
         listeners.add(listener);
     }
 
-    private VersionFeed current() {
-        for (VersionFeed version : versions) if (!version.complete()) return version;
+    private VersionResults current() {
+        for (VersionResults version : versions) if (!version.complete()) return version;
         return versions.getLast();
     }
 }

@@ -322,7 +322,7 @@ class ChangeTest {
         rig.add(rig.without(stopped, failed + 10));
         rig.run(5);
 
-        ResultFeed feed = rig.on("a1-1").results().feed("q");
+        ResultSeries feed = rig.on("a1-1").results().feed("q");
         var told = new ArrayList<String>();
         for (long window : List.of(failed - 1, failed))
             rig.world

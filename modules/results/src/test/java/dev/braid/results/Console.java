@@ -16,7 +16,7 @@ final class Console {
     boolean toldEnded;
 
     private final Rig rig;
-    private ResultFeed feed;
+    private ResultSeries feed;
     private boolean reading;
 
     Console(Rig rig, String node, String query, long from) {
@@ -26,11 +26,11 @@ final class Console {
         next = from;
     }
 
-    ResultFeed feed() {
+    ResultSeries feed() {
         return feed;
     }
 
-    void connect(ResultFeed offered) {
+    void connect(ResultSeries offered) {
         if (offered == null || offered == feed) return;
         feed = offered;
         reading = false;

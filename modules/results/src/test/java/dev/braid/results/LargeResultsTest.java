@@ -107,7 +107,7 @@ class LargeResultsTest {
         long[] inMemory = {0};
         rig.world.machine("a1-3").run(() -> {
             for (int i = 0; i < 24; i++) {
-                ResultFeed feed = rig.on("a1-3").results().feed("q" + i);
+                ResultSeries feed = rig.on("a1-3").results().feed("q" + i);
                 feed.read(
                         feed.nextWindow() - 1, read -> sizes.add(read.getFirst().rowsJson().length), () -> {});
             }

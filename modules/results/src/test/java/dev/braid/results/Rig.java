@@ -3,10 +3,10 @@ package dev.braid.results;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Catalog;
-import dev.braid.catalog.Feed;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.catalog.TrioInput;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -174,8 +174,8 @@ final class Rig {
 
     /** Tells each node within half a second, so that they disagree for a while. */
     void publish() {
-        List<Feed> feeds = topology.trios().stream()
-                .map(trio -> new Feed(trio.name(), 0, Query.OPEN))
+        List<TrioInput> feeds = topology.trios().stream()
+                .map(trio -> new TrioInput(trio.name(), 0, Query.OPEN))
                 .toList();
         var catalog = new Catalog(
                 ++version,

@@ -9,7 +9,7 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.control.Control;
-import dev.braid.control.Member;
+import dev.braid.node.NodeCore;
 import dev.braid.platform.Warning;
 import dev.braid.simulator.cluster.RememberingPlanner;
 import dev.braid.world.Machine;
@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 /** A name and the secret don't make a node part of the cluster. */
 class IdentityTest {
     private final World world = new World(1);
-    private final Map<Integer, Member> members = new HashMap<>();
+    private final Map<Integer, NodeCore> members = new HashMap<>();
     private final Map<Integer, String> hosts = new HashMap<>();
 
     @Test
@@ -178,7 +178,7 @@ class IdentityTest {
                             node.peer(),
                             platform -> members.put(
                                     number,
-                                    Member.start(platform, file, node.id(), new RememberingPlanner(), 384L << 20)))
+                                    NodeCore.start(platform, file, node.id(), new RememberingPlanner(), 384L << 20)))
                     .start();
         }
     }

@@ -10,7 +10,7 @@ import dev.braid.cluster.Site;
 import dev.braid.operators.plan.StageTable;
 import dev.braid.operators.plan.UserFunction;
 import dev.braid.replica.Replicas;
-import dev.braid.results.ResultFeed;
+import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.client.Console;
 import dev.braid.wire.Windows;
@@ -173,7 +173,7 @@ public class MendTest extends TableScenario {
         long first = newest().firstWindow();
         assertThat(first).isGreaterThanOrEqualTo(shown);
         for (Node node : site("s0").nodes()) {
-            ResultFeed feed = cluster.running(node.id()).member().results().feed("q");
+            ResultSeries feed = cluster.running(node.id()).member().results().feed("q");
             assertThat(feed.oldestKeptFor(stop)).isEqualTo(first);
             assertThat(feed.oldestKeptFor(stop - 1)).isLessThan(stop);
         }

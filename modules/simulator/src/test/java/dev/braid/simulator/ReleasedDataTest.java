@@ -10,7 +10,6 @@ import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.Control;
-import dev.braid.control.Member;
 import dev.braid.frame.Batch;
 import dev.braid.frame.BatchParser;
 import dev.braid.frame.JsonRows;
@@ -18,9 +17,10 @@ import dev.braid.frame.Schema;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.SealedLog;
+import dev.braid.node.NodeCore;
 import dev.braid.operators.plan.Planner;
 import dev.braid.replica.table.TableName;
-import dev.braid.results.ResultFeed;
+import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.sql.ReferenceRun;
@@ -302,7 +302,7 @@ class ReleasedDataTest {
     }
 
     private String rows(NodeId node, String query, long window) {
-        ResultFeed feed = cluster.running(node).member().results().feed(query);
+        ResultSeries feed = cluster.running(node).member().results().feed(query);
         assertThat(world.runUntil(() -> feed.nextWindow() > window, PATIENCE))
                 .as(cluster::complaints)
                 .isTrue();
@@ -336,7 +336,7 @@ class ReleasedDataTest {
         return cluster.catalog().findStream(stream).schema();
     }
 
-    private <T> T ask(NodeId node, BiConsumer<Member, Consumer<T>> request) {
+    private <T> T ask(NodeId node, BiConsumer<NodeCore, Consumer<T>> request) {
         var replies = new ArrayList<T>();
         cluster.call(node, request, replies::add, () -> fail(node + " did not answer"));
         world.runUntil(() -> !replies.isEmpty(), PATIENCE);

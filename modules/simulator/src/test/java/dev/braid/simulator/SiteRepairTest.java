@@ -341,7 +341,7 @@ class SiteRepairTest extends TableScenario {
         request("POST sites", json(added, "\"measurements\""));
         gainRouteChanges();
         run(30);
-        assertThat(cluster.catalog().feeds()).allMatch(feed -> feed.firstWindow() < Windows.of(world.millis()));
+        assertThat(cluster.catalog().inputs()).allMatch(feed -> feed.firstWindow() < Windows.of(world.millis()));
         assertThat(cluster.catalog().topology().site("s0").streams()).contains("route_changes");
         feed(added.name());
         var later = new Console(cluster, site("s0"), 0, "later", starts, deliveries);

@@ -2,9 +2,9 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.catalog.Feed;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.NodeId;
 import dev.braid.frame.Batch;
 import dev.braid.frame.BatchParser;
@@ -397,7 +397,7 @@ class TableCustodyTest extends TableScenario {
         world.runFor(Duration.ofSeconds(20));
         Requests.ok(cluster, asked, "POST sites/s2/resume", "");
         assertThat(keysAfter(30)).isPositive().isEqualTo(keysFromAllInput());
-        await(() -> cluster.catalog().feeds().stream().noneMatch(Feed::isHeld), 200);
+        await(() -> cluster.catalog().inputs().stream().noneMatch(TrioInput::isHeld), 200);
     }
 
     @ParameterizedTest

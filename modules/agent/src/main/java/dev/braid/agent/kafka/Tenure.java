@@ -1,8 +1,8 @@
 package dev.braid.agent.kafka;
 
-import dev.braid.agent.kafka.Group.Committed;
-import dev.braid.agent.kafka.Group.State;
-import dev.braid.agent.kafka.Position.Place;
+import dev.braid.agent.kafka.ConsumerGroup.Committed;
+import dev.braid.agent.kafka.ConsumerGroup.State;
+import dev.braid.agent.kafka.TopicPosition.Place;
 import dev.braid.client.StreamWriter;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
@@ -23,22 +23,22 @@ final class Tenure {
     private final Admin admin;
     private final TopicOptions options;
     private final StreamWriter writer;
-    private final Group group;
+    private final ConsumerGroup group;
 
     Tenure(Admin admin, TopicOptions options, StreamWriter writer) {
         this.admin = admin;
         this.options = options;
         this.writer = writer;
-        group = new Group(admin, options.group, options.topic);
+        group = new ConsumerGroup(admin, options.group, options.topic);
     }
 
     /** Returns where to go on, which the writer keeps with its batches from now on. Change it only under the writer's lock. */
-    Position begin() throws IOException, ExecutionException, InterruptedException {
+    TopicPosition begin() throws IOException, ExecutionException, InterruptedException {
         TopicDescription topic = describe();
         String id = topic.topicId().toString();
-        Position position = Position.parse(writer.spooledPosition())
+        TopicPosition position = TopicPosition.parse(writer.spooledPosition())
                 .filter(kept -> kept.topicId().equals(id) && kept.group().equals(options.group))
-                .orElse(new Position(id, options.group, UUID.randomUUID().toString(), new TreeMap<>()));
+                .orElse(new TopicPosition(id, options.group, UUID.randomUUID().toString(), new TreeMap<>()));
         Map<Integer, Committed> offsets = group.read();
         for (Map.Entry<Integer, Committed> entry : offsets.entrySet()) {
             Committed committed = entry.getValue();
@@ -64,12 +64,12 @@ final class Tenure {
         writer.keepPosition(position::text);
         var saved = new TreeMap<>(position.partitions());
         offsets.forEach((partition, committed) -> saved.put(partition, committed.place()));
-        group.commit(new Position(id, options.group, position.reader(), saved), State.READING);
+        group.commit(new TopicPosition(id, options.group, position.reader(), saved), State.READING);
         return position;
     }
 
     /** Commits what has been saved, and returns how many partitions the topic has. */
-    int renew(Position position) throws IOException, ExecutionException, InterruptedException {
+    int renew(TopicPosition position) throws IOException, ExecutionException, InterruptedException {
         TopicDescription topic = describe();
         if (!topic.topicId().toString().equals(position.topicId()))
             throw new MalformedException(options.topic + " was deleted and made again; start with --from-beginning");
@@ -78,16 +78,16 @@ final class Tenure {
     }
 
     /** Comes after the writer is closed. */
-    void end(Position position) throws IOException, ExecutionException, InterruptedException {
+    void end(TopicPosition position) throws IOException, ExecutionException, InterruptedException {
         commitSaved(position, writer.savedPosition().equals(writer.spooledPosition()) ? State.STOPPED : State.READING);
     }
 
-    private void commitSaved(Position position, State state)
+    private void commitSaved(TopicPosition position, State state)
             throws IOException, ExecutionException, InterruptedException {
         if (group.read().values().stream()
                 .anyMatch(committed -> !committed.reader().equals(position.reader())))
             throw new MalformedException("another agent or program has moved the offsets of " + options.group);
-        Position saved = Position.parse(writer.savedPosition()).orElse(null);
+        TopicPosition saved = TopicPosition.parse(writer.savedPosition()).orElse(null);
         if (saved != null && saved.reader().equals(position.reader())) group.commit(saved, state);
     }
 

@@ -1,7 +1,7 @@
 package dev.braid.agent.kafka;
 
 import dev.braid.agent.formats.Format;
-import dev.braid.agent.kafka.Position.Place;
+import dev.braid.agent.kafka.TopicPosition.Place;
 import dev.braid.client.StreamWriter;
 import dev.braid.platform.PropertiesFile;
 import dev.braid.wire.MalformedException;
@@ -30,7 +30,7 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 
-/** Gives a writer the rows of a topic's committed records, and moves its {@link Position} with each. */
+/** Gives a writer the rows of a topic's committed records, and moves its {@link TopicPosition} with each. */
 public final class TopicReader {
     /** Where the records go. */
     public interface Feed {
@@ -63,7 +63,7 @@ public final class TopicReader {
     private final Feed feed;
     private final Properties settings;
     private final Tenure tenure;
-    private final Position position;
+    private final TopicPosition position;
     private final FutureTask<@Nullable Void> renewing = new FutureTask<>(this::renew);
     private final Thread renewer;
     private volatile int partitions;

@@ -234,7 +234,7 @@ public final class Api {
         add("DELETE revocations/*", Where.PLACER, catalog::reinstate);
         add("PUT retention", Where.PLACER, catalog::setRetention);
         add("POST catalog/restore", Where.PLACER, new Restore(context, scripts, catalog)::restore);
-        add("POST catalog/recover", Where.HERE, new Recovery(context, forwarder)::recover);
+        add("POST catalog/recover", Where.HERE, new CatalogRecovery(context, forwarder)::recover);
     }
 
     private void add(String address, Where where, Consumer<Call> handler) {

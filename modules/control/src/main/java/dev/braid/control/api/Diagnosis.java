@@ -152,7 +152,7 @@ final class Diagnosis {
 
     private void unopened(Site site) {
         List<Trio> shut = site.activeTrios().stream()
-                .filter(trio -> state.catalog().feeds().stream()
+                .filter(trio -> state.catalog().inputs().stream()
                         .noneMatch(feed -> feed.trio().equals(trio.name())))
                 .toList();
         if (shut.isEmpty() || isUnreachable(site)) return;

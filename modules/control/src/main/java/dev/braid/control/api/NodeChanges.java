@@ -73,7 +73,7 @@ final class NodeChanges {
             if (trio.members().contains(heir)) throw new Refusal(409, heir + " is already in the trio " + trio.name());
         // One that has never opened has no batches, and a retired site's nodes may never run again.
         List<Trio> guarded = state.triosOf(old).stream()
-                .filter(trio -> state.catalog().feeds().stream()
+                .filter(trio -> state.catalog().inputs().stream()
                         .anyMatch(feed -> feed.trio().equals(trio.name())))
                 .filter(trio -> !call.isForced() || !state.suspendedSites().contains(trio.site()))
                 .toList();
@@ -118,7 +118,8 @@ final class NodeChanges {
                     call,
                     draft -> {
                         if (!draft.topology.equals(state.topology())
-                                || draft.feeds.size() != state.catalog().feeds().size())
+                                || draft.inputs.size()
+                                        != state.catalog().inputs().size())
                             throw new Refusal(409, "the nodes changed meanwhile; try again");
                         for (Trio trio : state.topology().trios()) {
                             if (!trio.members().contains(old) && !trio.listed().contains(old)) continue;

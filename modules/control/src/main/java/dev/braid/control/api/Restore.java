@@ -12,7 +12,7 @@ import dev.braid.control.catalog.Outliner;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.catalog.SliceOrder;
 import dev.braid.control.placer.Sizing;
-import dev.braid.control.table.KeyedTables;
+import dev.braid.control.table.TableCreation;
 import dev.braid.operators.plan.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,7 +77,7 @@ final class Restore {
         for (Definitions.Definition text : sql.saved.at(sql.widening)) draft.definitions = draft.definitions.with(text);
         sql.streams.forEach(draft::setStream);
         for (TableDefinition table : sql.tables)
-            KeyedTables.create(draft, table, context.window(), context.view()::isUp);
+            TableCreation.create(draft, table, context.window(), context.view()::isUp);
     }
 
     private void start(Draft draft, BackupSql sql, List<String> restored, List<String> problems) {

@@ -271,7 +271,7 @@ final class SiteChanges {
             for (Trio trio : old.trios()) {
                 // The site takes the stream only once it seals on time, and so has passed both.
                 long window = Math.max(Lag.sealedBefore(context.view(), trio), draft.safeBeforeWindow);
-                draft.feeds.replaceAll(feed -> feed.trio().equals(trio.name()) ? feed.gaining(stream, window) : feed);
+                draft.inputs.replaceAll(feed -> feed.trio().equals(trio.name()) ? feed.gaining(stream, window) : feed);
             }
         }
     }

@@ -1,13 +1,13 @@
 package dev.braid.control.catalog;
 
 import dev.braid.catalog.Catalog;
-import dev.braid.catalog.Feed;
 import dev.braid.catalog.KeyedTable;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Placement;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.SharedJob;
+import dev.braid.catalog.TrioInput;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
@@ -35,7 +35,7 @@ public final class Draft {
     public final List<KeyedTable> keyedTables;
     public final List<Query> queries;
     public final List<SharedJob> sharedJobs;
-    public final List<Feed> feeds;
+    public final List<TrioInput> inputs;
     public final List<Replica> replicas;
     public final SortedSet<String> revokedTokens;
     public final SortedSet<NodeId> draining;
@@ -72,7 +72,7 @@ public final class Draft {
         streams = new ArrayList<>(catalog.streams());
         queries = new ArrayList<>(catalog.queries());
         sharedJobs = new ArrayList<>(catalog.sharedJobs());
-        feeds = new ArrayList<>(catalog.feeds());
+        inputs = new ArrayList<>(catalog.inputs());
         replicas = new ArrayList<>(catalog.replicas());
         keepWindows = catalog.keepWindows();
         safeBeforeWindow = catalog.safeBeforeWindow();
@@ -198,7 +198,7 @@ public final class Draft {
     }
 
     public List<String> triosFor(QueryPlan plan, List<String> silentSites) {
-        Set<String> opened = feeds.stream().map(Feed::trio).collect(Collectors.toSet());
+        Set<String> opened = inputs.stream().map(TrioInput::trio).collect(Collectors.toSet());
         return Zones.trios(topology, plan).stream()
                 .filter(trio -> opened.contains(trio)
                         && !suspendedSites.contains(topology.trio(trio).site())
@@ -208,23 +208,23 @@ public final class Draft {
 
     /** Whether a trio takes batches. That of a new site waits until the queries are ready to count it. */
     public boolean isOpened(String trio) {
-        return feeds.stream().anyMatch(feed -> feed.trio().equals(trio));
+        return inputs.stream().anyMatch(feed -> feed.trio().equals(trio));
     }
 
     public void open(String trio, long firstWindow) {
-        feeds.add(new Feed(trio, firstWindow, Long.MAX_VALUE));
+        inputs.add(new TrioInput(trio, firstWindow, Long.MAX_VALUE));
     }
 
     /** Keeps a plan's input from a window on. That of a held trio reaches back further than the other trios' does. */
     public void keepInput(QueryPlan plan, long fromWindow) {
         List<String> trios = Zones.logs(topology, plan);
-        feeds.replaceAll(feed -> feed.isHeld() && trios.contains(feed.trio())
+        inputs.replaceAll(feed -> feed.isHeld() && trios.contains(feed.trio())
                 ? feed.heldFrom(Math.min(feed.heldFromWindow(), fromWindow))
                 : feed);
-        List<Feed> read = feeds.stream()
+        List<TrioInput> read = inputs.stream()
                 .filter(feed -> trios.contains(feed.trio()) && feed.mayHaveExpired(topology, plan, safeBeforeWindow))
                 .toList();
-        if (read.isEmpty() || !read.stream().allMatch(Feed::isHeld))
+        if (read.isEmpty() || !read.stream().allMatch(TrioInput::isHeld))
             safeBeforeWindow = Math.min(safeBeforeWindow, fromWindow);
     }
 
@@ -332,7 +332,7 @@ public final class Draft {
                 List.copyOf(members),
                 List.copyOf(streams),
                 List.copyOf(queries),
-                List.copyOf(feeds),
+                List.copyOf(inputs),
                 indexed,
                 keepWindows,
                 safeBeforeWindow,

@@ -1,10 +1,10 @@
 package dev.braid.control.catalog;
 
 import dev.braid.catalog.Catalog;
-import dev.braid.catalog.Feed;
 import dev.braid.catalog.Placement;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.SharedJob;
+import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.Location;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -45,7 +45,7 @@ final class FormerCatalog {
 
     private record Gain(String trio, String stream, long window) {
 
-        Feed addTo(Feed feed) {
+        TrioInput addTo(TrioInput feed) {
             return feed.trio().equals(trio) ? feed.gaining(stream, window) : feed;
         }
     }
@@ -130,8 +130,8 @@ final class FormerCatalog {
         return sections.read("query/" + id, in -> FormerQueries.readQuery(in, plan));
     }
 
-    private static List<Feed> readFeeds(WireSections sections) {
-        List<Feed> feeds = sections.read("feeds", FormerCatalog::readSpans);
+    private static List<TrioInput> readFeeds(WireSections sections) {
+        List<TrioInput> feeds = sections.read("feeds", FormerCatalog::readSpans);
         for (Gain gain : sections.<List<Gain>>readOr(
                 "gains", in -> Fields.readList(in, _ -> new Gain(in.text(), in.text(), in.varint())), List.of()))
             feeds = feeds.stream().map(gain::addTo).toList();
@@ -145,8 +145,8 @@ final class FormerCatalog {
                 .toList();
     }
 
-    private static List<Feed> readSpans(WireReader in) {
-        List<Feed> feeds = Fields.readList(in, _ -> new Feed(in.text(), in.varint(), in.varint()));
+    private static List<TrioInput> readSpans(WireReader in) {
+        List<TrioInput> feeds = Fields.readList(in, _ -> new TrioInput(in.text(), in.varint(), in.varint()));
         return in.remaining() == 0
                 ? feeds
                 : feeds.stream().map(feed -> feed.withSealedBefore(in.varint())).toList();

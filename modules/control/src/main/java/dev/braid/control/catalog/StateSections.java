@@ -3,12 +3,12 @@ package dev.braid.control.catalog;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import dev.braid.catalog.Catalog;
-import dev.braid.catalog.Feed;
 import dev.braid.catalog.KeyedTable;
 import dev.braid.catalog.Placement;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.SharedJob;
+import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
 import dev.braid.frame.Schema;
@@ -48,7 +48,7 @@ final class StateSections {
         parts.put(MEMBERS, catalog.members());
         parts.put("streams", catalog.streams());
         parts.put("queries", catalog.queries().stream().map(Query::id).toList());
-        parts.put("inputs", catalog.feeds());
+        parts.put("inputs", catalog.inputs());
         parts.put("keep", catalog.keepWindows());
         parts.put("safe", catalog.safeBeforeWindow());
         parts.put("revoked", catalog.revokedTokens());
@@ -125,7 +125,7 @@ final class StateSections {
                 list(MEMBERS, NodeId.class),
                 list("streams", StreamDefinition.class),
                 queries,
-                list("inputs", Feed.class),
+                list("inputs", TrioInput.class),
                 new Placement(replicas),
                 one("keep", Long.class),
                 one("safe", Long.class),

@@ -61,7 +61,7 @@ public final class CatalogAcceptor {
     private boolean merged;
     private long mergedAtVersion;
     private boolean remembersAll;
-    private @Nullable Survey survey;
+    private @Nullable VersionPoll survey;
     private final ArrayDeque<Long> writesBeganNanos = new ArrayDeque<>();
     private long unwritableUntilNanos;
 
@@ -128,8 +128,8 @@ public final class CatalogAcceptor {
     }
 
     /** Ends any earlier one. */
-    public Survey survey() {
-        survey = new Survey(channel, store, loop.random().nextLong());
+    public VersionPoll survey() {
+        survey = new VersionPoll(channel, store, loop.random().nextLong());
         return survey;
     }
 

@@ -29,14 +29,14 @@ public final class CatalogDistributor {
     private final Loop loop;
     private final ControlChannel channel;
     private final CatalogStore store;
-    private final Transfers transfers;
+    private final ResendGuard transfers;
     private long fetchedNanos;
 
     public CatalogDistributor(Loop loop, ControlChannel channel, CatalogStore store) {
         this.loop = loop;
         this.channel = channel;
         this.store = store;
-        transfers = new Transfers(loop);
+        transfers = new ResendGuard(loop);
         fetchedNanos = loop.nanos() - FETCH_GAP_NANOS;
         channel.on(MessageKind.FETCH, this::supply);
         channel.on(MessageKind.UPDATE, this::update);
@@ -56,7 +56,7 @@ public final class CatalogDistributor {
         for (Site site : sites)
             for (Node node : site.nodes())
                 if (!members.contains(node.id()) && listens.test(node.id())) others.add(node.id());
-        if (changes.length >= Transfers.LARGE_BYTES) {
+        if (changes.length >= ResendGuard.LARGE_BYTES) {
             pushBySite(changes, state, others, listens);
             return;
         }

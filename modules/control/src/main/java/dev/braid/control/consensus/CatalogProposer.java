@@ -93,7 +93,7 @@ public final class CatalogProposer {
             this.done = done;
             giveUpNanos = loop.nanos()
                     + BALLOTS * CatalogAcceptor.BALLOT_NANOS
-                    + Math.min(Transfers.nanosFor(wish.length), MOST_TRANSFER_NANOS);
+                    + Math.min(ResendGuard.nanosFor(wish.length), MOST_TRANSFER_NANOS);
         }
 
         void begin() {

@@ -14,8 +14,8 @@ import dev.braid.control.lifecycle.RegionalFeeds;
 import dev.braid.control.placement.Families;
 import dev.braid.control.placement.PlacementInput;
 import dev.braid.control.placement.WorkingPlacement;
-import dev.braid.control.table.KeyedTables;
 import dev.braid.control.table.TableChoice;
+import dev.braid.control.table.TableCreation;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.wire.MalformedException;
@@ -70,7 +70,7 @@ public final class InitialCatalog {
                                 earliest)
                         .with(Priority.PROTECTED));
             } else if (declaration instanceof Planner.DeclaredTable table)
-                KeyedTables.declare(draft, table, outliner, firstWindow, _ -> true);
+                TableCreation.declare(draft, table, outliner, firstWindow, _ -> true);
             else draft.define(declaration, outliner);
         }
         for (SharedJob job : jobs) {

@@ -26,13 +26,13 @@ final class LargeValues {
 
     private final ControlChannel channel;
     private final CatalogStore store;
-    private final Transfers transfers;
+    private final ResendGuard transfers;
     private final SequencedMap<Digest, byte[]> kept = new LinkedHashMap<>();
 
     LargeValues(Loop loop, ControlChannel channel, CatalogStore store) {
         this.channel = channel;
         this.store = store;
-        transfers = new Transfers(loop);
+        transfers = new ResendGuard(loop);
         channel.on(MessageKind.VALUE_REQUEST, this::supply);
         channel.on(MessageKind.VALUE, received -> {
             if (received.version() >= store.version()) keep(received.body().bytes());
@@ -41,7 +41,7 @@ final class LargeValues {
     }
 
     void write(WireWriter out, byte[] value) {
-        boolean named = value.length >= Transfers.LARGE_BYTES && store.encoded() != null;
+        boolean named = value.length >= ResendGuard.LARGE_BYTES && store.encoded() != null;
         out.bytes(named ? new WireWriter().u8(DIGEST_FORMAT).digest(keep(value)).toBytes() : value);
     }
 

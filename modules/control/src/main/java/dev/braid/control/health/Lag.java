@@ -1,8 +1,8 @@
 package dev.braid.control.health;
 
 import dev.braid.catalog.Catalog;
-import dev.braid.catalog.Feed;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
@@ -95,7 +95,7 @@ public final class Lag {
     /** The first window from which these trios have all their rows for a plan. One may have given windows up, which the catalog doesn't tell. */
     public static long keptFrom(ClusterView view, Catalog catalog, QueryPlan plan, List<String> trios) {
         long kept = 0;
-        for (Feed feed : catalog.feeds()) {
+        for (TrioInput feed : catalog.inputs()) {
             if (!trios.contains(feed.trio())) continue;
             long reported = keptFrom(view, catalog.topology().trio(feed.trio()));
             if (reported > feed.firstWindowOf(catalog.topology(), plan)) kept = Math.max(kept, reported);

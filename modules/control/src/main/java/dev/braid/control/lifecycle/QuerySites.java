@@ -1,7 +1,7 @@
 package dev.braid.control.lifecycle;
 
-import dev.braid.catalog.Feed;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.TrioInput;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
@@ -165,7 +165,7 @@ public final class QuerySites {
         Query newest = Objects.requireNonNullElse(state.newest(version.name()), version);
         var holders = new CheckpointHolders(view, state);
         var sites = new ArrayList<String>();
-        for (Feed feed : state.catalog().feeds()) {
+        for (TrioInput feed : state.catalog().inputs()) {
             if (!read.contains(feed.trio())) continue;
             Trio trio = state.topology().trio(feed.trio());
             if (version.leftOutSites().contains(trio.site())
@@ -297,7 +297,7 @@ public final class QuerySites {
     /** A trio that is sealing its backlog is late, but not silent. A new one owes nothing until its first window has ended. */
     private long silentMillis(ClusterState state, Trio trio) {
         long behind = Lag.silentMillis(view, trio);
-        for (Feed feed : state.catalog().feeds())
+        for (TrioInput feed : state.catalog().inputs())
             if (feed.trio().equals(trio.name()))
                 behind = Math.min(behind, view.millis() - Windows.endMillis(feed.firstWindow()));
         return lastSeals.get(trio.name()) instanceof Seal seal

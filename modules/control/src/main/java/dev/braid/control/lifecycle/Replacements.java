@@ -72,8 +72,8 @@ final class Replacements {
 
     private Handover replacement(
             ClusterState state, Draft draft, Query old, String sql, QueryPlan plan, long earliest) {
-        long ready =
-                view.ahead(state.chain(old.name()), Handovers.LEAD_WINDOWS + Past.leadWindows(view, state, old, plan));
+        long ready = view.ahead(
+                state.chain(old.name()), Handovers.LEAD_WINDOWS + ReplayedPast.leadWindows(view, state, old, plan));
         long wish =
                 Math.max(Math.max(ready, Successors.firstWithItsText(state, old).firstWindow()), earliest);
         long from = new TableChoice(view, state, draft, old)

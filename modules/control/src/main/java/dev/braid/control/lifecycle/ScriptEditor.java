@@ -17,8 +17,8 @@ import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.placement.Families;
-import dev.braid.control.table.KeyedTables;
 import dev.braid.control.table.TableChoice;
+import dev.braid.control.table.TableCreation;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
@@ -54,7 +54,7 @@ public final class ScriptEditor {
                     case Planner.DeclaredQuery query ->
                         declareQuery(draft, query, draft.definitions.all().size(), from);
                     case Planner.DeclaredTable table ->
-                        KeyedTables.declare(draft, table, script.outliner(), Windows.of(view.millis()), view::isUp);
+                        TableCreation.declare(draft, table, script.outliner(), Windows.of(view.millis()), view::isUp);
                     case Planner.DeclaredStream _, Planner.DeclaredName _ ->
                         draft.define(declaration, script.outliner());
                     case Planner.Dropped dropped -> Drops.drop(draft, dropped.name(), script.outliner());
@@ -198,11 +198,12 @@ public final class ScriptEditor {
         long wish = first;
         if (from.isEmpty()) first = tables.earliestStart(plan, draft.triosFor(plan), wish);
         if (stopped != null && stopped.reach() == wish && wish < first) {
-            TableChoice.Start gap = tables.withStandIns(plan, wish, Past.inputFrom(view, state, stopped, plan, wish));
+            TableChoice.Start gap =
+                    tables.withStandIns(plan, wish, ReplayedPast.inputFrom(view, state, stopped, plan, wish));
             Query filler = draft.newVersion(name, declared.sql(), gap.plan(), wish, gap.inputFromWindow());
             gap.add(draft, draft.succeeding(stopped, filler).endingAt(first, null));
         }
-        long inputFrom = stopped == null ? first : Past.inputFrom(view, state, stopped, plan, first);
+        long inputFrom = stopped == null ? first : ReplayedPast.inputFrom(view, state, stopped, plan, first);
         TableChoice.Start start = switch (tables.to(plan, draft.triosFor(plan), first, inputFrom)) {
             case TableChoice.Start possible -> possible;
             case TableChoice.Obstacle(String reason) -> throw new Refusal(409, reason);

@@ -90,7 +90,7 @@ final class Successors {
     }
 
     private void fillGap(Query text, Query failed) {
-        long inputFrom = Past.inputFrom(view, state, failed, text.plan(), cut);
+        long inputFrom = ReplayedPast.inputFrom(view, state, failed, text.plan(), cut);
         begin(text, failed, inputFrom, text.firstWindow());
         if (versions.getLast().tables() instanceof TableChoice.Start) return;
         TableChoice.Start standIns =
@@ -197,7 +197,7 @@ final class Successors {
 
     /** A text that starts at the cut, with its query's past. */
     private void begin(Query text, Query follows, long endWindow) {
-        begin(text, follows, Past.inputFrom(view, state, follows, text.plan(), cut), endWindow);
+        begin(text, follows, ReplayedPast.inputFrom(view, state, follows, text.plan(), cut), endWindow);
     }
 
     private void begin(Query text, Query follows, long inputFromWindow, long endWindow) {

@@ -130,7 +130,7 @@ final class BucketMover {
     }
 
     private static long firstWindowOf(ClusterState state, String trio) {
-        return state.catalog().feeds().stream()
+        return state.catalog().inputs().stream()
                 .filter(feed -> feed.trio().equals(trio))
                 .findFirst()
                 .orElseThrow()

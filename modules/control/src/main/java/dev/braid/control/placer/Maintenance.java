@@ -1,10 +1,10 @@
 package dev.braid.control.placer;
 
 import dev.braid.catalog.Baseline;
-import dev.braid.catalog.Feed;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.TableUse;
+import dev.braid.catalog.TrioInput;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.BucketMove;
 import dev.braid.cluster.ClusterFile;
@@ -79,8 +79,8 @@ final class Maintenance {
         if (safe < due) return;
         draft.safeBeforeWindow = Math.min(safe, state.oldestInput(now));
         movedInWindow = now;
-        for (ListIterator<Feed> feeds = draft.feeds.listIterator(); feeds.hasNext(); ) {
-            Feed feed = feeds.next();
+        for (ListIterator<TrioInput> feeds = draft.inputs.listIterator(); feeds.hasNext(); ) {
+            TrioInput feed = feeds.next();
             long held = Query.OPEN;
             if (waiting.get(feed.trio()) instanceof Set<Long> readers) {
                 held = state.catalog().safeBeforeWindow(List.of(feed.trio()));

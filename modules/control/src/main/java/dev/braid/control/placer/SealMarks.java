@@ -1,6 +1,6 @@
 package dev.braid.control.placer;
 
-import dev.braid.catalog.Feed;
+import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
@@ -24,10 +24,10 @@ final class SealMarks {
     private SealMarks() {}
 
     static void advance(ClusterState state, Draft draft, ClusterView view) {
-        draft.feeds.replaceAll(feed -> advanced(feed, draft.topology.trio(feed.trio()), view));
+        draft.inputs.replaceAll(feed -> advanced(feed, draft.topology.trio(feed.trio()), view));
     }
 
-    private static Feed advanced(Feed feed, Trio trio, ClusterView view) {
+    private static TrioInput advanced(TrioInput feed, Trio trio, ClusterView view) {
         long sealedAtTwo = trio.members().stream()
                 .mapToLong(member -> sealedBefore(view.report(member), trio))
                 .sorted()

@@ -8,7 +8,7 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.messaging.Seconds;
-import dev.braid.control.table.KeyedTables;
+import dev.braid.control.table.TableCreation;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +77,7 @@ final class TrioRepairs {
             Draft draft, Trio trio, NodeId dead, ClusterView view, NodeFitness fitness) {
         List<NodeId> staying =
                 trio.members().stream().filter(member -> !member.equals(dead)).toList();
-        return KeyedTables.candidates(draft, staying, node -> view.report(node) != null && fitness.isUsable(node))
+        return TableCreation.candidates(draft, staying, node -> view.report(node) != null && fitness.isUsable(node))
                 .findFirst()
                 .orElse(null);
     }

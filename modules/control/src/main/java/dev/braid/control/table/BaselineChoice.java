@@ -1,10 +1,10 @@
 package dev.braid.control.table;
 
 import dev.braid.catalog.Baseline;
-import dev.braid.catalog.Feed;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Table;
 import dev.braid.catalog.TableUse;
+import dev.braid.catalog.TrioInput;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
@@ -51,7 +51,8 @@ final class BaselineChoice {
         holders = new CheckpointHolders(view, state);
 
         Topology topology = state.topology();
-        List<String> opened = state.catalog().feeds().stream().map(Feed::trio).toList();
+        List<String> opened =
+                state.catalog().inputs().stream().map(TrioInput::trio).toList();
         regions = Zones.regions(topology, trios);
         leftOut = Zones.trios(topology, plan).stream()
                 .filter(trio -> opened.contains(trio) && !trios.contains(trio))

@@ -3,7 +3,7 @@ package dev.braid.gateway.access;
 import dev.braid.cluster.TenantQuotas;
 import dev.braid.control.Caller;
 import dev.braid.gateway.http.Exchange;
-import dev.braid.gateway.http.Refusal;
+import dev.braid.gateway.http.HttpError;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import java.util.ArrayList;
@@ -53,7 +53,7 @@ public final class Quotas {
         /** When its work so far will have been earned. It may be a minute ahead. */
         long earnedAtNanos = loop.nanos();
 
-        final List<Consumer<Refusal>> stoppable = new ArrayList<>();
+        final List<Consumer<HttpError>> stoppable = new ArrayList<>();
         int connections;
         int sessions;
         int requests;
@@ -102,7 +102,7 @@ public final class Quotas {
         if (!(accountOf(token) instanceof Account account)) return new Hold(() -> {});
         if (account.sessions >= MOST_SESSIONS) throw over(token, MOST_SESSIONS + " sessions", "close one");
         if (sessionsOfAll >= MOST_SESSIONS_OF_ALL)
-            throw new Refusal(429, "this node has no more sessions for tenants; try another");
+            throw new HttpError(429, "this node has no more sessions for tenants; try another");
         Hold connection = connect(token);
         account.sessions++;
         sessionsOfAll++;
@@ -141,11 +141,11 @@ public final class Quotas {
         if (!(accountOf(token) instanceof Account account)) return;
         account.chargedNanos.addAndGet(workNanos);
         if (waitNanos(token) > 0)
-            for (Consumer<Refusal> stop : List.copyOf(account.stoppable)) stop.accept(overWork(token));
+            for (Consumer<HttpError> stop : List.copyOf(account.stoppable)) stop.accept(overWork(token));
     }
 
     /** Until it is released, has long work stopped if the tenant's other requests use up the quota. */
-    public Hold stopWhenSpent(Token token, Consumer<Refusal> stop) {
+    public Hold stopWhenSpent(Token token, Consumer<HttpError> stop) {
         if (!(accountOf(token) instanceof Account account)) return new Hold(() -> {});
         account.stoppable.add(stop);
         return new Hold(() -> account.stoppable.remove(stop));
@@ -176,15 +176,15 @@ public final class Quotas {
         if (!accounts.isEmpty()) loop.schedule(MINUTE_NANOS, this::forgetIdle);
     }
 
-    private Refusal overWork(Token token) {
+    private HttpError overWork(Token token) {
         return over(
                 token,
                 limits.workSeconds() + " s of work a minute",
                 "try again in " + Math.ceilDiv(waitNanos(token), 1_000_000_000) + " s");
     }
 
-    private Refusal over(Token token, String quota, String advice) {
+    private HttpError over(Token token, String quota, String advice) {
         refusals.add(1);
-        return new Refusal(429, "the quota of " + token.tenant() + " at each node is " + quota + "; " + advice);
+        return new HttpError(429, "the quota of " + token.tenant() + " at each node is " + quota + "; " + advice);
     }
 }

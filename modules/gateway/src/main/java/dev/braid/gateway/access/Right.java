@@ -1,6 +1,6 @@
 package dev.braid.gateway.access;
 
-import dev.braid.gateway.http.Refusal;
+import dev.braid.gateway.http.HttpError;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,13 +42,13 @@ public enum Right {
     /** Throws 403 unless the token has this right. */
     public void require(Token token) {
         if (role != null && !token.role().includes(role))
-            throw new Refusal(403, "this needs the role " + role + ", and the token has " + token.role());
+            throw new HttpError(403, "this needs the role " + role + ", and the token has " + token.role());
         if (token.scope() == scope) return;
         switch (token.scope()) {
             case EVERYTHING -> {}
             case SOME_BATCHES ->
-                throw new Refusal(403, "a token for certain sites or streams may only send or export their batches");
-            case ONE_TENANT -> throw new Refusal(403, "a tenant's token may not do this");
+                throw new HttpError(403, "a token for certain sites or streams may only send or export their batches");
+            case ONE_TENANT -> throw new HttpError(403, "a tenant's token may not do this");
         }
     }
 }

@@ -6,7 +6,7 @@ import dev.braid.gateway.live.WindowSubscriptions;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Warning;
-import dev.braid.results.ResultFeed;
+import dev.braid.results.ResultSeries;
 import dev.braid.results.Results;
 import java.net.http.HttpClient;
 import java.util.HashMap;
@@ -70,7 +70,7 @@ public final class Alerts {
         if (!clients.contains(route.client())) return;
         String query = route.query();
         Runnable lookAgain = () -> loop.schedule(LOOK_AGAIN_NANOS, () -> follow(route));
-        ResultFeed feed = results.ready(query) ? results.feed(query) : null;
+        ResultSeries feed = results.ready(query) ? results.feed(query) : null;
         if (feed == null || feed.endedBecause() != null) {
             lookAgain.run();
             return;

@@ -3,7 +3,7 @@ package dev.braid.gateway.alerts;
 import dev.braid.gateway.live.Subscription;
 import dev.braid.gateway.live.WindowSubscriber;
 import dev.braid.gateway.live.WindowSubscriptions;
-import dev.braid.results.ResultFeed;
+import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -22,7 +22,7 @@ final class OffLoop implements WindowSubscriber {
         this.onLoop = onLoop;
     }
 
-    Subscription subscribe(WindowSubscriptions subscriptions, ResultFeed feed) {
+    Subscription subscribe(WindowSubscriptions subscriptions, ResultSeries feed) {
         Subscription subscription = subscriptions.subscribe(feed, WindowSubscriptions.newest(feed), this);
         resume = subscription::resume;
         return subscription;

@@ -145,7 +145,7 @@ public final class Body {
         size = 0;
     }
 
-    private Refusal tooLarge() {
-        return new Refusal(413, "the body is over " + (limitBytes >> 20) + " MiB");
+    private HttpError tooLarge() {
+        return new HttpError(413, "the body is over " + (limitBytes >> 20) + " MiB");
     }
 }

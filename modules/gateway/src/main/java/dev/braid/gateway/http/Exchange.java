@@ -128,7 +128,7 @@ public final class Exchange {
         boolean open = connection.channel.isActive();
         if (open && content.length > ReplyBudget.LARGE_BYTES && !connection.takeReplyRoom(content.length)) {
             replyHeaders.removeThoseAboutContent();
-            refuse(new Refusal(503, "this node holds too many replies that haven't been read; ask again"));
+            refuse(new HttpError(503, "this node holds too many replies that haven't been read; ask again"));
             return;
         }
         answering = true;
@@ -141,16 +141,16 @@ public final class Exchange {
     /**
      * Answers a request for a WebSocket. Each message on it is then served as a POST to the same address.
      *
-     * @param headerCheck throws a {@link Refusal} if a message has given a header a bad value
+     * @param headerCheck throws a {@link HttpError} if a message has given a header a bad value
      * @see SharedConversation
      */
     public void shareConnection(String binaryType, Consumer<Request> headerCheck) {
-        if (declaredBytes != 0) throw new Refusal(400, "a request for a WebSocket has no body");
+        if (declaredBytes != 0) throw new HttpError(400, "a request for a WebSocket has no body");
         connection.switchTo(SharedConversation.accept(connection, request, binaryType, headerCheck));
         connection.server.countReply(101);
     }
 
-    public void refuse(Refusal refusal) {
+    public void refuse(HttpError refusal) {
         reply(refusal.status(), Json.CONTENT_TYPE, refusal.json());
     }
 
@@ -204,7 +204,7 @@ public final class Exchange {
     }
 
     /** Nothing more of the request will be understood, so the connection ends with the answer. */
-    void breakOff(Refusal refusal) {
+    void breakOff(HttpError refusal) {
         keepAlive = false;
         endsConnection = true;
         refuse(refusal);
@@ -252,7 +252,7 @@ public final class Exchange {
     private void dropBody() {
         releaseBody();
         if (dropped == null || !canSkipBody())
-            throw new Refusal(429, "this node holds too many request bodies; send it again, here or to another node");
+            throw new HttpError(429, "this node holds too many request bodies; send it again, here or to another node");
         dropped.accept((int) declaredBytes);
     }
 

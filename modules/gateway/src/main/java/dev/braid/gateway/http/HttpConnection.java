@@ -249,7 +249,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 && (silentSeconds > limits.bodySeconds()
                         || stateSeconds > limits.secondsForBody(current.receivedBytes()))) {
             if (current.answered()) channel.close();
-            else current.breakOff(new Refusal(408, "the body came too slowly"));
+            else current.breakOff(new HttpError(408, "the body came too slowly"));
             stateSeconds = silentSeconds = 0;
         }
     }
@@ -416,11 +416,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private static void refuse(Exchange exchange, RuntimeException failure) {
-        if (failure instanceof Refusal refusal) {
+        if (failure instanceof HttpError refusal) {
             exchange.refuse(refusal);
             return;
         }
         LOG.error("A request failed, and no other is affected", failure);
-        exchange.refuse(new Refusal(500, "the node failed at this request; its log has the cause"));
+        exchange.refuse(new HttpError(500, "the node failed at this request; its log has the cause"));
     }
 }

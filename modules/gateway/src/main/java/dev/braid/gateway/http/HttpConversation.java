@@ -116,7 +116,7 @@ final class HttpConversation implements Conversation {
     }
 
     private boolean hasFailed(Exchange exchange) {
-        Refusal failure = reader.failure();
+        HttpError failure = reader.failure();
         if (failure == null) return false;
         unreadable = true;
         connection.progressed();

@@ -35,7 +35,7 @@ public final class HttpLoop {
     private final SequencedSet<HttpConnection> strangers = new LinkedHashSet<>();
     private final AtomicInteger strangerCount = new AtomicInteger();
     private HttpServer.Handler handler = _ -> {
-        throw new Refusal(503, "this node is not ready yet");
+        throw new HttpError(503, "this node is not ready yet");
     };
     private long batchBytes;
     private long leftNanos;
@@ -94,13 +94,13 @@ public final class HttpLoop {
     }
 
     /** Tells the handler whose request will get this refusal. */
-    Refusal turnAway(Exchange exchange, String reason) {
+    HttpError turnAway(Exchange exchange, String reason) {
         try {
             handler.turnedAway(exchange);
-        } catch (Refusal _) {
+        } catch (HttpError _) {
             // It would have been refused anyway, so nobody waits for its source.
         }
-        return new Refusal(429, reason);
+        return new HttpError(429, reason);
     }
 
     /** An empty buffer, unless some reply in it has yet to leave. */

@@ -1,6 +1,6 @@
 package dev.braid.gateway.http;
 
-import dev.braid.gateway.inlet.Moves;
+import dev.braid.gateway.inlet.MovingConnections;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import io.netty.bootstrap.ServerBootstrap;
@@ -58,7 +58,7 @@ public final class HttpServer {
     final HttpLimits limits;
     final HttpLoop own;
     final Dealer dealer = new Dealer();
-    private final Moves moves = new Moves();
+    private final MovingConnections moves = new MovingConnections();
     private final ReusedReceiveBuffer input = new ReusedReceiveBuffer(READ_BYTES, 1, READS_PER_PASS);
     private final @Nullable Certificate certificate;
     private final Metrics metrics;
@@ -86,7 +86,7 @@ public final class HttpServer {
         own.serveWith(handler);
     }
 
-    public Moves moves() {
+    public MovingConnections moves() {
         return moves;
     }
 

@@ -100,7 +100,7 @@ public final class ReplyStream {
     }
 
     /** Refuses the request if it still can, or else resets the connection, so that no client takes a part for all. */
-    public void fail(Refusal refusal) {
+    public void fail(HttpError refusal) {
         if (closed) return;
         if (begun) HttpConnection.reset(channel);
         else exchange.refuse(refusal);

@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request's method, address and headers. A malformed part throws a {@link Refusal} when it is asked for. Requests that
+ * A request's method, address and headers. A malformed part throws a {@link HttpError} when it is asked for. Requests that
  * differ only in their bodies share one of these, so what follows from it is worked out once.
  */
 public final class Request {
@@ -80,7 +80,7 @@ public final class Request {
     /** The decoded parts between the slashes. */
     public List<String> path() {
         String raw = uri.rawPath();
-        if (!raw.startsWith("/")) throw new Refusal(400, "the request's path must begin with a slash");
+        if (!raw.startsWith("/")) throw new HttpError(400, "the request's path must begin with a slash");
         var parts = new ArrayList<String>(4);
         for (int start = 1, end; start < raw.length(); start = end + 1) {
             end = raw.indexOf('/', start);
@@ -114,7 +114,7 @@ public final class Request {
         }
     }
 
-    private static Refusal badEscape() {
-        return new Refusal(400, "the address has a % that two hexadecimal digits don't follow");
+    private static HttpError badEscape() {
+        return new HttpError(400, "the address has a % that two hexadecimal digits don't follow");
     }
 }

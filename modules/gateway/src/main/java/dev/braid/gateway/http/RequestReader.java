@@ -38,7 +38,7 @@ final class RequestReader {
     /** Of a recognised request's body. */
     private long remainingBytes;
 
-    private @Nullable Refusal failure;
+    private @Nullable HttpError failure;
 
     RequestReader(KnownHeads knownHeads) {
         this.knownHeads = knownHeads;
@@ -94,7 +94,7 @@ final class RequestReader {
 
     /** Why nothing more can be read, if so. */
     @Nullable
-    Refusal failure() {
+    HttpError failure() {
         return failure;
     }
 
@@ -127,8 +127,8 @@ final class RequestReader {
     private boolean isMalformed(HttpObject part) {
         if (part.decoderResult().isSuccess()) return false;
         failure = part.decoderResult().cause() instanceof TooLongFrameException
-                ? new Refusal(431, "the request's address or headers are too long")
-                : new Refusal(400, "this is not a well-formed HTTP request");
+                ? new HttpError(431, "the request's address or headers are too long")
+                : new HttpError(400, "this is not a well-formed HTTP request");
         ReferenceCountUtil.release(part);
         return true;
     }

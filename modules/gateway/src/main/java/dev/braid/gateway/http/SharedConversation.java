@@ -72,7 +72,7 @@ final class SharedConversation implements Conversation {
             HttpConnection connection, Request request, String binaryType, Consumer<Request> headerCheck) {
         String key = request.header(HttpHeaderNames.SEC_WEBSOCKET_KEY);
         if (key == null || !"13".equals(request.header(HttpHeaderNames.SEC_WEBSOCKET_VERSION)))
-            throw new Refusal(400, "a WebSocket needs Sec-WebSocket-Key, and Sec-WebSocket-Version: 13");
+            throw new HttpError(400, "a WebSocket needs Sec-WebSocket-Key, and Sec-WebSocket-Version: 13");
         connection.send(("HTTP/1.1 101 Switching Protocols\r\nupgrade: websocket\r\nconnection: upgrade\r\n"
                         + "sec-websocket-accept: " + proofOf(key) + "\r\n\r\n")
                 .getBytes(ISO_8859_1));
@@ -87,7 +87,7 @@ final class SharedConversation implements Conversation {
             WebSocketFrames.Header header = frames.header(input);
             if (header != null) begin(header, input);
             return header != null;
-        } catch (Refusal _) {
+        } catch (HttpError _) {
             close(PROTOCOL_ERROR, "");
             return true;
         }
@@ -182,7 +182,7 @@ final class SharedConversation implements Conversation {
             String line = earlier + frames.payload(input).toString(ISO_8859_1);
             setting = header.last() ? null : line;
             if (header.last()) changeHeader(line);
-        } catch (Refusal refusal) {
+        } catch (HttpError refusal) {
             close(POLICY_VIOLATION, String.valueOf(refusal.getMessage()));
         }
     }
@@ -195,8 +195,8 @@ final class SharedConversation implements Conversation {
         headerCheck.accept(textRequest);
     }
 
-    private static Refusal badSetting() {
-        return new Refusal(400, "a text message must be a batch in JSON, or Braid-Failover-Ms: N");
+    private static HttpError badSetting() {
+        return new HttpError(400, "a text message must be a batch in JSON, or Braid-Failover-Ms: N");
     }
 
     private void beginMessage(WebSocketFrames.Header header) {

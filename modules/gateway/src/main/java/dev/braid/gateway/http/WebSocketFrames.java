@@ -78,7 +78,7 @@ final class WebSocketFrames {
         return output.writeByte(LENGTH_IN_8_BYTES).writeLong(length);
     }
 
-    static Refusal malformed() {
-        return new Refusal(400, "this is not a well-formed WebSocket frame");
+    static HttpError malformed() {
+        return new HttpError(400, "this is not a well-formed WebSocket frame");
     }
 }

@@ -16,13 +16,13 @@ public final class Inlets implements Ingest.Readers {
     private final Loop loop;
     private final Ingest ingest;
     private final LongSupplier ownOldestNanos;
-    private final Moves moves;
+    private final MovingConnections moves;
     private final List<MailedInlet> inlets = new ArrayList<>();
     private volatile IngestCondition condition;
     private Loop.@Nullable Timer pulse;
 
     /** @param ownOldestNanos as in {@link MailedInlet#parsesFrom}, for the bodies that the node's loop reads itself */
-    public Inlets(Loop loop, Ingest ingest, LongSupplier ownOldestNanos, Moves moves) {
+    public Inlets(Loop loop, Ingest ingest, LongSupplier ownOldestNanos, MovingConnections moves) {
         this.loop = loop;
         this.ingest = ingest;
         this.ownOldestNanos = ownOldestNanos;

@@ -1,7 +1,7 @@
 package dev.braid.gateway.live;
 
 import dev.braid.platform.Loop;
-import dev.braid.results.ResultFeed;
+import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,7 +46,7 @@ public final class LargeWindows {
 
     /** @param tenant null for a whole window */
     private record Key(
-            ResultFeed feed, long window, @Nullable String tenant) {}
+            ResultSeries feed, long window, @Nullable String tenant) {}
 
     private record Read(Client client, Key key, Consumer<List<ResultWindow>> reply, Runnable gone) {}
 
@@ -65,7 +65,7 @@ public final class LargeWindows {
 
     private final Loop loop;
     private final long limitBytes;
-    private final Set<ResultFeed> largeFeeds = Collections.newSetFromMap(new WeakHashMap<>());
+    private final Set<ResultSeries> largeFeeds = Collections.newSetFromMap(new WeakHashMap<>());
     private final SequencedMap<Key, Copy> copies = new LinkedHashMap<>();
     private final Map<Client, Key> held = new HashMap<>();
     private final Map<Key, SharedRead> reading = new HashMap<>();
@@ -84,8 +84,8 @@ public final class LargeWindows {
         return heldBytes;
     }
 
-    /** As {@link ResultFeed#read}. */
-    public void read(Client client, ResultFeed feed, long from, Consumer<List<ResultWindow>> reply, Runnable gone) {
+    /** As {@link ResultSeries#read}. */
+    public void read(Client client, ResultSeries feed, long from, Consumer<List<ResultWindow>> reply, Runnable gone) {
         var read = new Read(client, new Key(feed, from, null), reply, gone);
         if (!isAtHand(read.key()) && isLoad(read.key())) {
             loads.add(read);
@@ -109,12 +109,12 @@ public final class LargeWindows {
     }
 
     /** The copy of a window that the client must send. It counts until {@link #release}. */
-    public ResultWindow hold(Client client, ResultFeed feed, ResultWindow window) {
+    public ResultWindow hold(Client client, ResultSeries feed, ResultWindow window) {
         return hold(client, new Key(feed, window.window(), null), window, window);
     }
 
     /** The same for a tenant's part of it. */
-    public ResultWindow holdPart(Client client, ResultFeed feed, ResultWindow whole, String tenant) {
+    public ResultWindow holdPart(Client client, ResultSeries feed, ResultWindow whole, String tenant) {
         var key = new Key(feed, whole.window(), tenant);
         return hold(client, key, whole, copies.get(key) instanceof Copy copy ? copy.window : whole.partOf(tenant));
     }

@@ -1,7 +1,7 @@
 package dev.braid.gateway.live;
 
 import dev.braid.platform.Loop;
-import dev.braid.results.ResultFeed;
+import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
 import dev.braid.wire.Windows;
 import java.util.ArrayDeque;
@@ -21,7 +21,7 @@ public final class Subscription {
 
     private final WindowSubscriptions owner;
     private final Loop loop;
-    private final ResultFeed feed;
+    private final ResultSeries feed;
     private final WindowSubscriber subscriber;
     private final Queue<ResultWindow> fetched = new ArrayDeque<>(2);
     private long next;
@@ -32,7 +32,7 @@ public final class Subscription {
     private boolean advancing;
     private boolean cancelled;
 
-    Subscription(WindowSubscriptions owner, Loop loop, ResultFeed feed, long from, WindowSubscriber subscriber) {
+    Subscription(WindowSubscriptions owner, Loop loop, ResultSeries feed, long from, WindowSubscriber subscriber) {
         this.owner = owner;
         this.loop = loop;
         this.feed = feed;
@@ -72,7 +72,7 @@ public final class Subscription {
     }
 
     /** Whether a reader that wants this window next is far behind. */
-    public static boolean isReplay(ResultFeed feed, long next) {
+    public static boolean isReplay(ResultSeries feed, long next) {
         return next < feed.nextWindow() - LIVE_WINDOWS;
     }
 

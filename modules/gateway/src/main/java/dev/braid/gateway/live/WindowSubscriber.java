@@ -1,6 +1,6 @@
 package dev.braid.gateway.live;
 
-import dev.braid.results.ResultFeed;
+import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
 import java.util.List;
 import java.util.function.Consumer;
@@ -11,7 +11,7 @@ public interface WindowSubscriber {
     boolean ready();
 
     /** A subscriber that is short of memory may put a read off. */
-    default void read(ResultFeed feed, long from, Consumer<List<ResultWindow>> reply, Runnable gone) {
+    default void read(ResultSeries feed, long from, Consumer<List<ResultWindow>> reply, Runnable gone) {
         feed.read(from, reply, gone);
     }
 

@@ -1,7 +1,7 @@
 package dev.braid.gateway.live;
 
 import dev.braid.platform.Loop;
-import dev.braid.results.ResultFeed;
+import dev.braid.results.ResultSeries;
 import dev.braid.wire.Windows;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,7 +22,7 @@ public final class WindowSubscriptions {
     private final Loop loop;
 
     /** A feed can't be unwatched, so its entry stays for as long as the feed itself. */
-    private final Map<ResultFeed, Set<Subscription>> byFeed = new WeakHashMap<>();
+    private final Map<ResultSeries, Set<Subscription>> byFeed = new WeakHashMap<>();
 
     private final Set<Subscription> all = new LinkedHashSet<>();
     private boolean ticking;
@@ -33,12 +33,12 @@ public final class WindowSubscriptions {
     }
 
     /** Where a subscriber begins that names no window. */
-    public static long newest(ResultFeed feed) {
+    public static long newest(ResultSeries feed) {
         return Math.max(feed.oldestKeptFor(feed.nextWindow() - 1), feed.nextWindow() - 1);
     }
 
     /** The first event comes after this has returned. */
-    public Subscription subscribe(ResultFeed feed, long from, WindowSubscriber subscriber) {
+    public Subscription subscribe(ResultSeries feed, long from, WindowSubscriber subscriber) {
         var subscription = new Subscription(this, loop, feed, from, subscriber);
         byFeed.computeIfAbsent(feed, this::watch).add(subscription);
         all.add(subscription);
@@ -51,12 +51,12 @@ public final class WindowSubscriptions {
         return all.size();
     }
 
-    void remove(ResultFeed feed, Subscription subscription) {
+    void remove(ResultSeries feed, Subscription subscription) {
         replays.remove(subscription);
         if (all.remove(subscription)) Objects.requireNonNull(byFeed.get(feed)).remove(subscription);
     }
 
-    private Set<Subscription> watch(ResultFeed feed) {
+    private Set<Subscription> watch(ResultSeries feed) {
         var subscriptions = new LinkedHashSet<Subscription>();
         feed.watch(() -> {
             for (Subscription subscription : List.copyOf(subscriptions)) subscription.advance();

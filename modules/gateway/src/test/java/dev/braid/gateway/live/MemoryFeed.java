@@ -1,7 +1,7 @@
 package dev.braid.gateway.live;
 
 import dev.braid.platform.Loop;
-import dev.braid.results.ResultFeed;
+import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** A feed whose windows the test adds. With a read delay, it answers as if from disk. */
-public final class MemoryFeed implements ResultFeed {
+public final class MemoryFeed implements ResultSeries {
     private final Loop loop;
     private final NavigableMap<Long, ResultWindow> windows = new TreeMap<>();
     private final List<Runnable> listeners = new ArrayList<>();

@@ -7,7 +7,7 @@ import dev.braid.history.job.Caps;
 import dev.braid.history.job.Damaged;
 import dev.braid.history.job.Effort;
 import dev.braid.history.job.Job;
-import dev.braid.history.job.Outline;
+import dev.braid.history.job.QuestionInputs;
 import dev.braid.history.job.Split;
 import dev.braid.history.sites.Sites;
 import dev.braid.history.store.Scratch;
@@ -25,7 +25,7 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
 
     Answer answer(Job.Text text, Questions.Wanted wanted) throws IOException, InterruptedException {
         Catalog catalog = relations.requireReady();
-        Outline outline = seat.report(new Job.Check(text), Outline.class);
+        QuestionInputs outline = seat.report(new Job.Check(text), QuestionInputs.class);
         if (wanted == Questions.Wanted.ROWS) awaitNewest(outline, text.nowMillis());
         // Files are gathered only with an engine in hand, which bounds how many questions hold copies.
         seat.take();
@@ -79,7 +79,7 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
     }
 
     /** Some console may have shown any window that had ended when the question came. Those that don't come in time are a gap. */
-    private void awaitNewest(Outline outline, long nowMillis) throws IOException, InterruptedException {
+    private void awaitNewest(QuestionInputs outline, long nowMillis) throws IOException, InterruptedException {
         long sinceNanos = System.nanoTime();
         while (relations.awaitsWindows(outline, nowMillis, asker, caps.patience())) {
             long waitedMillis = (System.nanoTime() - sinceNanos) / 1_000_000;

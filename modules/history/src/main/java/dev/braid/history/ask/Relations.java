@@ -5,7 +5,7 @@ import dev.braid.catalog.KeyedTable;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.history.job.Effort;
 import dev.braid.history.job.Job;
-import dev.braid.history.job.Outline;
+import dev.braid.history.job.QuestionInputs;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
 import dev.braid.history.keep.LiveResults;
@@ -41,7 +41,7 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
     private static final long MOST_COPIED_BYTES = 256 << 20;
 
     /** What a question that came at some time wants. */
-    record Wish(Outline outline, long nowMillis, Questions.Wanted wanted, Asker asker) {}
+    record Wish(QuestionInputs outline, long nowMillis, Questions.Wanted wanted, Asker asker) {}
 
     Catalog requireReady() throws IOException, InterruptedException {
         LiveResults.View view = live.view(_ -> false);
@@ -50,7 +50,7 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
     }
 
     /** Whether the question could read a window that has yet to come, and may well come soon. */
-    boolean awaitsWindows(Outline outline, long nowMillis, Asker asker, Duration patience)
+    boolean awaitsWindows(QuestionInputs outline, long nowMillis, Asker asker, Duration patience)
             throws IOException, InterruptedException {
         for (Past past : live.view(query -> outline.find(query.name()) != null && asker.sees(query.tenantColumn()))
                 .pasts()
@@ -66,7 +66,7 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
     }
 
     List<Job.Relation> gather(Wish wish, Scratch scratch, Effort effort) throws IOException, InterruptedException {
-        Outline outline = wish.outline;
+        QuestionInputs outline = wish.outline;
         Asker asker = wish.asker;
         LiveResults.View view = live.view(query ->
                 (outline.listsAll() || outline.find(query.name()) != null) && asker.sees(query.tenantColumn()));
@@ -78,7 +78,7 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
                 .filter(table -> asker.sees(table.tenantColumn()))
                 .toList();
         List<StreamDefinition> streams = asker.isTenant() ? List.of() : catalog.streams();
-        for (Outline.Read read : outline.reads()) {
+        for (QuestionInputs.Read read : outline.reads()) {
             long matches = Stream.of(
                             pasts.stream().map(Past::name),
                             keyed.stream().map(KeyedTable::name),
@@ -91,7 +91,7 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
         }
         var relations = new ArrayList<Job.Relation>();
         for (Past past : pasts) {
-            if (outline.find(past.name()) instanceof Outline.Read read)
+            if (outline.find(past.name()) instanceof QuestionInputs.Read read)
                 relations.add(withRows(past, view, wish, read.byWindowTime(), scratch.inner(relations.size()), effort));
             else relations.add(relation(past, wish, List.of(), past.kept(), List.of()));
         }

@@ -2,7 +2,7 @@ package dev.braid.history.ask;
 
 import dev.braid.history.job.Answer;
 import dev.braid.history.job.Effort;
-import dev.braid.history.job.Engine;
+import dev.braid.history.job.EngineProcess;
 import dev.braid.history.job.Engines;
 import dev.braid.history.job.Job;
 import java.io.IOException;
@@ -29,16 +29,16 @@ final class Seat implements AutoCloseable {
     }
 
     Answer run(Job job, DoubleConsumer progress) throws IOException, InterruptedException {
-        Engine engine = take();
+        EngineProcess engine = take();
         return effort.on(engine, () -> engine.run(job, time, progress));
     }
 
     <T> T report(Job job, Class<T> type) throws IOException, InterruptedException {
-        Engine engine = take();
+        EngineProcess engine = take();
         return effort.on(engine, () -> engine.report(job, time, type));
     }
 
-    Engine take() throws IOException, InterruptedException {
+    EngineProcess take() throws IOException, InterruptedException {
         if (turn == null) turn = effort.await(() -> engines.take(shares));
         return turn.engine;
     }

@@ -42,7 +42,7 @@ record Divider(Database database, Syntax syntax, Job.Divide job) {
                             Unanswered.Cause.TOO_COSTLY,
                             "a question may read streams in " + MOST_PARTS + " places at most");
                 List<String> sites = sitesOf(reading, stream.name());
-                Span bounds = TimeBounds.of(database, reading, RawColumns.TIME);
+                Span bounds = QuestionSpans.of(database, reading, RawColumns.TIME);
                 String sql = replace(new Clauses(database, reading, stream), parts.size(), types);
                 parts.add(new Split.Part(
                         stream.name(), stream.columns(), sql, bounds.hasWindows() ? sites : List.of(), bounds));

@@ -2,9 +2,9 @@ package dev.braid.history.engine;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.history.job.Damaged;
-import dev.braid.history.job.Engine;
+import dev.braid.history.job.EngineProcess;
 import dev.braid.history.job.Job;
-import dev.braid.history.job.Outline;
+import dev.braid.history.job.QuestionInputs;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
 import dev.braid.history.store.Scratch;
@@ -66,7 +66,7 @@ public final class EngineMain {
             Files.writeString(OWN_STATUS.resolveSibling("oom_score_adj"), "1000");
             Thread.ofPlatform().daemon().start(this::watchMemory);
         }
-        send(reply(Engine.Reply.STARTED));
+        send(reply(EngineProcess.Reply.STARTED));
         while (true) {
             Job job = JSON.readValue(jobs.take(), Job.class);
             working = true;
@@ -85,7 +85,7 @@ public final class EngineMain {
         return database;
     }
 
-    private static WireWriter reply(Engine.Reply kind) {
+    private static WireWriter reply(EngineProcess.Reply kind) {
         return new WireWriter().u8(kind.ordinal());
     }
 
@@ -103,17 +103,17 @@ public final class EngineMain {
     private WireWriter attempt(Job job) throws IOException {
         Unanswered refusal;
         try {
-            WireWriter result = reply(Engine.Reply.RESULT);
+            WireWriter result = reply(EngineProcess.Reply.RESULT);
             runVerified(job, result);
             return result;
         } catch (Damaged e) {
-            return reply(Engine.Reply.DAMAGE).list(e.pieceNames(), WireWriter::text);
+            return reply(EngineProcess.Reply.DAMAGE).list(e.pieceNames(), WireWriter::text);
         } catch (SQLException e) {
             refusal = refusalOf(e, job);
         } catch (Unanswered e) {
             refusal = e;
         }
-        return reply(Engine.Reply.REFUSAL).u8(refusal.why().ordinal()).text(refusal.reason());
+        return reply(EngineProcess.Reply.REFUSAL).u8(refusal.why().ordinal()).text(refusal.reason());
     }
 
     /** Damage overrules an error too, since it may be the cause. */
@@ -137,19 +137,19 @@ public final class EngineMain {
                         new Divider(next, new Syntax(parser, divide.text().sql()), divide).split()));
             case Job.Part part ->
                 Parts.write(next, new Syntax(parser, part.text().sql()), part).writeTo(result);
-            case Job.Pack pack -> Packer.pack(next, pack).writeTo(result);
+            case Job.Pack pack -> FilePacker.pack(next, pack).writeTo(result);
         }
     }
 
-    private Outline outline(Job.Text text) throws SQLException, IOException {
+    private QuestionInputs outline(Job.Text text) throws SQLException, IOException {
         var syntax = new Syntax(parser, text.sql());
         parser.stopClock(text);
         var reads = new TreeMap<String, Span>(String.CASE_INSENSITIVE_ORDER);
         for (Reading reading : Reading.allIn(syntax))
-            reads.merge(reading.name(), TimeBounds.of(parser, reading, Scans.TIME), Span::around);
-        return new Outline(
+            reads.merge(reading.name(), QuestionSpans.of(parser, reading, Scans.TIME), Span::around);
+        return new QuestionInputs(
                 reads.entrySet().stream()
-                        .map(read -> new Outline.Read(read.getKey(), read.getValue()))
+                        .map(read -> new QuestionInputs.Read(read.getKey(), read.getValue()))
                         .toList(),
                 !syntax.catalogNames().isEmpty());
     }
@@ -159,7 +159,8 @@ public final class EngineMain {
             while (true) {
                 Thread.sleep(PROGRESS_MILLIS);
                 synchronized (this) {
-                    if (working) send(reply(Engine.Reply.PROGRESS).i64(Double.doubleToLongBits(next.progress())));
+                    if (working)
+                        send(reply(EngineProcess.Reply.PROGRESS).i64(Double.doubleToLongBits(next.progress())));
                 }
             }
         } catch (InterruptedException _) {
@@ -195,7 +196,7 @@ public final class EngineMain {
             while (true) {
                 Thread.sleep(WATCH_MILLIS);
                 if (working && residentBytes() > memoryBytes + memoryBytes / 4 + OVERHEAD_BYTES)
-                    Runtime.getRuntime().halt(Engine.OUT_OF_MEMORY);
+                    Runtime.getRuntime().halt(EngineProcess.OUT_OF_MEMORY);
             }
         } catch (IOException | InterruptedException _) {
             Runtime.getRuntime().halt(1);

@@ -25,7 +25,7 @@ record GapCheck(Database database, List<Job.Relation> relations) {
 
     private boolean reaches(Reading reading, Span gap) throws SQLException {
         if (!gap.hasWindows()) return false;
-        Span near = gap.within(TimeBounds.of(database, reading, Scans.TIME));
+        Span near = gap.within(QuestionSpans.of(database, reading, Scans.TIME));
         String seconds =
                 "(SELECT to_timestamp(range) AS " + Scans.TIME + " FROM range(" + near.from() + ", " + near.to() + "))";
         return near.hasWindows()

@@ -37,7 +37,7 @@ public final class Effort {
         progress = Math.max(progress, share);
     }
 
-    public <T> T on(Engine engine, Step<T> job) throws IOException, InterruptedException {
+    public <T> T on(EngineProcess engine, Step<T> job) throws IOException, InterruptedException {
         Runnable kill = () -> engine.kill(cancelled());
         stoppedBy(kill, engine::awaitStart);
         noteWorkingSince(System.nanoTime());

@@ -17,9 +17,9 @@ public final class Engines implements AutoCloseable {
 
     /** Compared by identity: the same engine may have been used and come back. */
     private static final class Idle {
-        final Engine engine;
+        final EngineProcess engine;
 
-        Idle(Engine engine) {
+        Idle(EngineProcess engine) {
             this.engine = engine;
         }
     }
@@ -28,16 +28,16 @@ public final class Engines implements AutoCloseable {
     private final Duration idleTime;
     private final Semaphore turns;
     private final ArrayDeque<Idle> idle = new ArrayDeque<>();
-    private final Set<Engine> all = new HashSet<>();
+    private final Set<EngineProcess> all = new HashSet<>();
     private boolean closed;
 
     /** The use of one engine. */
     public final class Turn implements AutoCloseable {
-        public final Engine engine;
+        public final EngineProcess engine;
 
         private final List<Semaphore> permits;
 
-        private Turn(Engine engine, List<Semaphore> permits) {
+        private Turn(EngineProcess engine, List<Semaphore> permits) {
             this.engine = engine;
             this.permits = permits;
         }
@@ -88,16 +88,16 @@ public final class Engines implements AutoCloseable {
         all.forEach(engine -> engine.kill(ended()));
     }
 
-    private synchronized Engine wake() throws IOException {
+    private synchronized EngineProcess wake() throws IOException {
         if (closed) throw ended();
         all.removeIf(engine -> !engine.isUsable());
         while (idle.pollLast() instanceof Idle rested) if (rested.engine.isUsable()) return rested.engine;
-        var engine = new Engine(caps);
+        var engine = new EngineProcess(caps);
         all.add(engine);
         return engine;
     }
 
-    private synchronized void rest(Engine engine) {
+    private synchronized void rest(EngineProcess engine) {
         var rested = new Idle(engine);
         idle.add(rested);
         CompletableFuture.delayedExecutor(idleTime.toMillis(), TimeUnit.MILLISECONDS)

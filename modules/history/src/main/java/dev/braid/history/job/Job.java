@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Job.Pack.class)
 })
 public sealed interface Job {
-    /** Refuses what no question may do, and reports an {@link Outline} of this one. */
+    /** Refuses what no question may do, and reports an {@link QuestionInputs} of this one. */
     record Check(Text text) implements Job {}
 
     /** A statement, and the time that {@code now()} stands for wherever a part of it runs. */

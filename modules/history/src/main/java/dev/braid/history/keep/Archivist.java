@@ -20,17 +20,17 @@ public final class Archivist {
     private final Archives archives;
     private final Chores chores;
     private final Packing packing;
-    private final Refill refill;
+    private final SpanFetcher refill;
     private final Duration pause;
     private boolean started;
 
-    public Archivist(LiveResults live, Peers peers, Packing packing, Chores chores, Duration pause) {
+    public Archivist(LiveResults live, PieceExchange peers, Packing packing, Chores chores, Duration pause) {
         this.live = live;
         this.packing = packing;
         this.chores = chores;
         this.pause = pause;
         archives = packing.archives();
-        refill = new Refill(archives, peers, packing);
+        refill = new SpanFetcher(archives, peers, packing);
     }
 
     /** Call once there is history to keep. Later calls do nothing. */

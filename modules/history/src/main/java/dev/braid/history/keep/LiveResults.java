@@ -6,7 +6,7 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.history.link.OnLoop;
-import dev.braid.results.ResultFeed;
+import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
 import dev.braid.results.Results;
 import java.io.IOException;
@@ -59,7 +59,7 @@ public record LiveResults(
     List<ResultWindow> read(String query, long from) throws InterruptedException {
         try {
             return OnLoop.await(loop, reply -> {
-                if (results.feed(query) instanceof ResultFeed feed && from < feed.nextWindow())
+                if (results.feed(query) instanceof ResultSeries feed && from < feed.nextWindow())
                     feed.read(from, reply::complete, () -> reply.complete(List.of()));
                 else reply.complete(List.of());
             });
@@ -77,7 +77,7 @@ public record LiveResults(
             named.computeIfAbsent(version.name(), _ -> new ArrayList<>()).add(version);
         var pasts = new TreeMap<String, Past>();
         named.forEach((name, versions) -> {
-            if (wanted.test(versions.getLast()) && results.feed(name) instanceof ResultFeed feed)
+            if (wanted.test(versions.getLast()) && results.feed(name) instanceof ResultSeries feed)
                 pasts.put(name, Past.of(versions, feed, wallMillis.getAsLong()));
         });
         Site here = now.topology().siteOf(self);

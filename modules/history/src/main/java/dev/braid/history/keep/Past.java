@@ -8,7 +8,7 @@ import dev.braid.history.job.Job;
 import dev.braid.history.store.Piece;
 import dev.braid.history.store.Shelf;
 import dev.braid.history.store.Span;
-import dev.braid.results.ResultFeed;
+import dev.braid.results.ResultSeries;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -27,7 +27,7 @@ public record Past(List<Query> versions, long firstVersion, Span kept, long read
         implements Holding {
 
     /** @param named every version with the name, oldest first */
-    public static Past of(List<Query> named, ResultFeed feed, long nowMillis) {
+    public static Past of(List<Query> named, ResultSeries feed, long nowMillis) {
         Query newest = named.getLast();
         long next = feed.nextWindow();
         long readableFrom = feed.oldestKeptFor(next - 1);

@@ -34,7 +34,7 @@ public final class Downloads {
     }
 
     /** A file at a peer, whose {@link Source} for this kind knows the name. */
-    public record Remote(NodeId peer, Calls.Kind kind, WireWriter name, long size) {}
+    public record Remote(NodeId peer, PeerRequests.Kind kind, WireWriter name, long size) {}
 
     /** Finds the files of one kind. */
     public interface Source {
@@ -42,14 +42,14 @@ public final class Downloads {
         Path find(WireReader name) throws IOException;
     }
 
-    private final Calls calls;
+    private final PeerRequests calls;
     private final Semaphore room = new Semaphore(MOST_CHUNKS_OF_ALL, true);
 
-    Downloads(Calls calls) {
+    Downloads(PeerRequests calls) {
         this.calls = calls;
     }
 
-    public void serve(Calls.Kind kind, Source source) {
+    public void serve(PeerRequests.Kind kind, Source source) {
         calls.serve(kind, (in, reply) -> reply.accept(new WireWriter().bytes(chunk(in.varint(), source, in))));
     }
 
@@ -57,7 +57,7 @@ public final class Downloads {
     public Outcome fetch(Remote file, Path copy, Duration silence, Duration mostTime)
             throws IOException, InterruptedException {
         long sinceNanos = System.nanoTime();
-        var asked = new ArrayDeque<Calls.Call>();
+        var asked = new ArrayDeque<PeerRequests.Call>();
         var arrivalNanos = new ArrayDeque<Long>();
         try (OutputStream out = Files.newOutputStream(copy)) {
             for (long offset = 0; offset < file.size; offset += CHUNK_BYTES) {
@@ -81,7 +81,7 @@ public final class Downloads {
     }
 
     /** It waits for room only if it has nothing under way, or downloads could wait for each other. */
-    private void askAhead(Remote file, long offset, int chunks, ArrayDeque<Calls.Call> asked)
+    private void askAhead(Remote file, long offset, int chunks, ArrayDeque<PeerRequests.Call> asked)
             throws InterruptedException {
         for (long next = offset + (long) asked.size() * CHUNK_BYTES;
                 next < file.size && asked.size() < chunks;
@@ -92,7 +92,7 @@ public final class Downloads {
         }
     }
 
-    private void end(Calls.Call call) {
+    private void end(PeerRequests.Call call) {
         call.close();
         room.release();
     }

@@ -32,9 +32,9 @@ record Change(
     private static final int MOST_CAST_TOKENS = 10;
 
     /** @param arguments each parameter, as {@link Values#expression} writes it */
-    static Change of(Statement statement, List<String> arguments) {
+    static Change of(ClientStatement statement, List<String> arguments) {
         List<String> tokens = withoutCasts(withValues(statement, arguments));
-        List<String> words = new Statement(tokens).words();
+        List<String> words = new ClientStatement(tokens).words();
         if (words.size() < 3) throw new Unanswered(Cause.BAD_SQL, "the statement names no table");
         String table = words.get(2).replace("\"", "");
         if (words.getFirst().equals("delete")) return new Change(table, "", String.join("", tokens), null);
@@ -74,22 +74,23 @@ record Change(
         return head.length() + body.length();
     }
 
-    private static List<String> withValues(Statement statement, List<String> arguments) {
+    private static List<String> withValues(ClientStatement statement, List<String> arguments) {
         if (statement.parameterCount() > arguments.size())
             throw new Unanswered(Cause.BAD_SQL, "$" + statement.parameterCount() + " has no value");
         var tokens = new ArrayList<String>();
         long length = 0;
         for (int at = 0; at < statement.tokens().size(); at++) {
             String token = statement.tokens().get(at);
-            int parameter = Statement.parameterOf(token);
+            int parameter = ClientStatement.parameterOf(token);
             if (statement.spells(at, "public", ".") || statement.spells(at, "\"public\"", ".")) at++;
             else if (parameter == 0) tokens.add(token);
             else {
                 length += arguments.get(parameter - 1).length();
                 if (length > Questions.MOST_SQL_BYTES)
                     throw new Unanswered(Cause.TOO_COSTLY, "the statement is too long with its values");
-                tokens.addAll(
-                        Statement.split(arguments.get(parameter - 1)).getFirst().tokens());
+                tokens.addAll(ClientStatement.split(arguments.get(parameter - 1))
+                        .getFirst()
+                        .tokens());
             }
         }
         return tokens;

@@ -26,7 +26,7 @@ sealed interface Login {
 
     record Refused() implements Login {}
 
-    static Login of(Socket socket, Admission admission, @Nullable Supplier<SSLContext> tls) throws IOException {
+    static Login of(Socket socket, Logins admission, @Nullable Supplier<SSLContext> tls) throws IOException {
         socket.setSoTimeout(SILENCE_MILLIS);
         var wire = new Wire(socket);
         ByteBuffer message = wire.readContent(MOST_BYTES);

@@ -35,7 +35,7 @@ public final class PostgresServer implements AutoCloseable {
     private final ServerSocket listener;
     private final Semaphore places = new Semaphore(MOST_SESSIONS);
     private final Semaphore memory = new Semaphore(MOST_HELD_BYTES);
-    private final Map<Long, Session> sessions = new ConcurrentHashMap<>();
+    private final Map<Long, ClientSession> sessions = new ConcurrentHashMap<>();
     private final ArrayDeque<Socket> strangers = new ArrayDeque<>();
     private final SecureRandom random = new SecureRandom();
 
@@ -53,7 +53,7 @@ public final class PostgresServer implements AutoCloseable {
     }
 
     /** @param tls if there is one, every client must use it */
-    public void serve(Admission admission, @Nullable Supplier<SSLContext> tls) {
+    public void serve(Logins admission, @Nullable Supplier<SSLContext> tls) {
         Thread.ofVirtual().name("postgres").start(() -> {
             while (!listener.isClosed()) {
                 try {
@@ -71,21 +71,21 @@ public final class PostgresServer implements AutoCloseable {
     @Override
     public void close() throws IOException {
         listener.close();
-        for (Session session : sessions.values()) session.cancel();
+        for (ClientSession session : sessions.values()) session.cancel();
     }
 
-    private void converse(Socket socket, Admission admission, @Nullable Supplier<SSLContext> tls) {
+    private void converse(Socket socket, Logins admission, @Nullable Supplier<SSLContext> tls) {
         try (socket) {
             socket.setTcpNoDelay(true);
             socket.setKeepAlive(true);
             switch (Login.of(socket, admission, tls)) {
                 case Login.Cancel(long key) -> {
-                    if (sessions.get(key) instanceof Session session) session.cancel();
+                    if (sessions.get(key) instanceof ClientSession session) session.cancel();
                 }
                 case Login.Admitted(Wire wire, Visit visit) -> {
                     try (visit) {
                         know(socket);
-                        run(wire, new Session(wire, visit, memory));
+                        run(wire, new ClientSession(wire, visit, memory));
                     }
                 }
                 case Login.Refused _ -> {}
@@ -100,7 +100,7 @@ public final class PostgresServer implements AutoCloseable {
         }
     }
 
-    private void run(Wire wire, Session session) throws IOException {
+    private void run(Wire wire, ClientSession session) throws IOException {
         if (!places.tryAcquire()) {
             wire.fatal(new Unanswered(Unanswered.Cause.BUSY, "this node has " + MOST_SESSIONS + " sessions already"));
             return;

@@ -71,7 +71,7 @@ final class Transaction {
         sync();
         if (changes.isEmpty()) return;
         String table = changes.getFirst().table();
-        for (Statement statement : Statement.split(sql))
+        for (ClientStatement statement : ClientStatement.split(sql))
             if (statement.words().contains(table) || statement.words().contains('"' + table + '"'))
                 throw new Unanswered(
                         Cause.UNSUPPORTED, "a transaction can't read " + table + " after changing it; commit first");

@@ -7,8 +7,8 @@ import dev.braid.cluster.Trio;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.history.keep.Chores;
 import dev.braid.history.keep.Packing;
-import dev.braid.history.keep.Peers;
-import dev.braid.history.keep.Refill;
+import dev.braid.history.keep.PieceExchange;
+import dev.braid.history.keep.SpanFetcher;
 import dev.braid.history.link.OnLoop;
 import dev.braid.history.store.Archive;
 import dev.braid.history.store.Archives;
@@ -53,10 +53,10 @@ public final class RowKeeper {
     }
 
     private final LiveLogs logs;
-    private final Peers peers;
+    private final PieceExchange peers;
     private final Archives archives;
     private final Chores chores;
-    private final Refill refill;
+    private final SpanFetcher refill;
     private final Duration pause;
     private final boolean foundFiles;
     private final Map<Shelf, ShelfWriter> writers = new ConcurrentHashMap<>();
@@ -78,13 +78,13 @@ public final class RowKeeper {
     private boolean isSaving;
     private boolean isTidying;
 
-    public RowKeeper(LiveLogs logs, Peers peers, Packing packing, Chores chores, Duration pause) {
+    public RowKeeper(LiveLogs logs, PieceExchange peers, Packing packing, Chores chores, Duration pause) {
         this.logs = logs;
         this.peers = peers;
         this.chores = chores;
         this.pause = pause;
         archives = packing.archives();
-        refill = new Refill(archives, peers, packing);
+        refill = new SpanFetcher(archives, peers, packing);
         foundFiles = archives.hasRows();
     }
 

@@ -29,7 +29,7 @@ public record RowPast(StreamDefinition stream, Trio trio, Site site, Span kept, 
     private static final long LEAST_BLOCK_WINDOWS = 60;
 
     static RowPast of(Catalog catalog, StreamDefinition stream, Trio trio, SealedLog log, long nowMillis) {
-        long first = catalog.feeds().stream()
+        long first = catalog.inputs().stream()
                 .filter(feed -> feed.trio().equals(trio.name()))
                 .mapToLong(feed -> feed.firstWindowOf(stream.name()))
                 .min()

@@ -3,7 +3,7 @@ package dev.braid.history.sites;
 import dev.braid.history.job.Caps;
 import dev.braid.history.job.Damaged;
 import dev.braid.history.job.Effort;
-import dev.braid.history.job.Engine;
+import dev.braid.history.job.EngineProcess;
 import dev.braid.history.job.Engines;
 import dev.braid.history.job.Job;
 import dev.braid.history.job.Unanswered;
@@ -40,7 +40,7 @@ public record PartMaker(LiveLogs logs, RowKeeper keeper, Archives archives, Engi
     private static final long POLL_MILLIS = 20;
 
     /** Waits until every batch that has a receipt by now is sealed, and returns the first window that is not. */
-    long awaitSeals(Order order, Effort effort) throws IOException, InterruptedException {
+    long awaitSeals(PartRequest order, Effort effort) throws IOException, InterruptedException {
         long present = Windows.of(logs.wallMillis().getAsLong());
         long sinceNanos = System.nanoTime();
         while (true) {
@@ -67,13 +67,14 @@ public record PartMaker(LiveLogs logs, RowKeeper keeper, Archives archives, Engi
     }
 
     /** Returns the file of its result, in the scratch directory. */
-    Path make(Order order, long sealedBefore, Scratch scratch, Effort effort) throws IOException, InterruptedException {
+    Path make(PartRequest order, long sealedBefore, Scratch scratch, Effort effort)
+            throws IOException, InterruptedException {
         var tries = new AtomicInteger();
         return Damaged.avoiding(
                 archives, () -> attempt(order, sealedBefore, scratch.inner(tries.getAndIncrement()), effort));
     }
 
-    private Path attempt(Order order, long sealedBefore, Scratch scratch, Effort effort)
+    private Path attempt(PartRequest order, long sealedBefore, Scratch scratch, Effort effort)
             throws IOException, InterruptedException {
         // Files are gathered only with an engine in hand, which bounds how many questions hold copies.
         try (Engines.Turn turn = effort.await(engines::take);
@@ -110,7 +111,7 @@ public record PartMaker(LiveLogs logs, RowKeeper keeper, Archives archives, Engi
         }
     }
 
-    private void copyFromLog(Order order, ShelfWriter writer, Span needed, Effort effort)
+    private void copyFromLog(PartRequest order, ShelfWriter writer, Span needed, Effort effort)
             throws IOException, InterruptedException {
         long sinceNanos = System.nanoTime();
         RowPast past = pastOf(order);
@@ -140,7 +141,7 @@ public record PartMaker(LiveLogs logs, RowKeeper keeper, Archives archives, Engi
         }
     }
 
-    private Path run(Engine engine, Job.Part job, Effort effort) throws IOException, InterruptedException {
+    private Path run(EngineProcess engine, Job.Part job, Effort effort) throws IOException, InterruptedException {
         long mostBytes = Math.clamp(archives.spareBytes(), LEAST_BYTES, MOST_BYTES);
         double before = effort.progress();
         Path result = Path.of(job.target());
@@ -161,7 +162,7 @@ public record PartMaker(LiveLogs logs, RowKeeper keeper, Archives archives, Engi
                         + " MiB of raw rows would have to be sent; filter or sum them in the SELECT whose FROM is just the stream");
     }
 
-    private RowPast pastOf(Order order) throws IOException, InterruptedException {
+    private RowPast pastOf(PartRequest order) throws IOException, InterruptedException {
         if (logs.pasts().get(order.shelf()) instanceof RowPast past) return past;
         throw new Unanswered(Cause.UNAVAILABLE, "it is not ready");
     }

@@ -4,7 +4,7 @@ import dev.braid.history.job.Effort;
 import dev.braid.history.job.Engines;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
-import dev.braid.history.link.Calls;
+import dev.braid.history.link.PeerRequests;
 import dev.braid.history.store.Scratch;
 import dev.braid.wire.WireWriter;
 import java.io.IOException;
@@ -40,16 +40,16 @@ public final class PartServer implements AutoCloseable {
     private final Map<Long, Work> works = new ConcurrentHashMap<>();
     private final ExecutorService threads;
 
-    public PartServer(Calls calls, PartMaker maker) {
+    public PartServer(PeerRequests calls, PartMaker maker) {
         this.maker = maker;
         threads = Executors.newCachedThreadPool(
                 task -> Thread.ofPlatform().daemon().name("question-part").unstarted(() -> {
                     maker.logs().yieldToLiveWork().run();
                     task.run();
                 }));
-        calls.serve(Calls.Kind.PART, (in, reply) -> take(Order.read(in), reply));
-        calls.downloads.serve(Calls.Kind.PART_BYTES, name -> resultOf(name.i64()));
-        calls.serve(Calls.Kind.PART_END, (in, _) -> end(in.i64()));
+        calls.serve(PeerRequests.Kind.PART, (in, reply) -> take(PartRequest.read(in), reply));
+        calls.downloads.serve(PeerRequests.Kind.PART_BYTES, name -> resultOf(name.i64()));
+        calls.serve(PeerRequests.Kind.PART_END, (in, _) -> end(in.i64()));
     }
 
     @Override
@@ -58,7 +58,7 @@ public final class PartServer implements AutoCloseable {
         threads.close();
     }
 
-    private void take(Order order, Consumer<WireWriter> reply) {
+    private void take(PartRequest order, Consumer<WireWriter> reply) {
         Work known = works.get(order.id());
         if (known == null && works.size() >= MOST_ORDERS) {
             reply.accept(refusal(Engines.busy()));
@@ -75,10 +75,12 @@ public final class PartServer implements AutoCloseable {
     private static WireWriter stateOf(Work work) {
         return switch (work.result.state()) {
             case RUNNING ->
-                new WireWriter().u8(Order.State.WORKING.ordinal()).i64(Double.doubleToLongBits(work.effort.progress()));
+                new WireWriter()
+                        .u8(PartRequest.State.WORKING.ordinal())
+                        .i64(Double.doubleToLongBits(work.effort.progress()));
             case SUCCESS ->
                 new WireWriter()
-                        .u8(Order.State.READY.ordinal())
+                        .u8(PartRequest.State.READY.ordinal())
                         .varint(work.result.resultNow().toFile().length());
             case FAILED, CANCELLED -> refusal((Unanswered) work.result.exceptionNow());
         };
@@ -86,12 +88,12 @@ public final class PartServer implements AutoCloseable {
 
     private static WireWriter refusal(Unanswered refusal) {
         return new WireWriter()
-                .u8(Order.State.REFUSED.ordinal())
+                .u8(PartRequest.State.REFUSED.ordinal())
                 .u8(refusal.why().ordinal())
                 .text(refusal.reason());
     }
 
-    private Work begin(Order order) {
+    private Work begin(PartRequest order) {
         var work = new Work();
         works.put(order.id(), work);
         threads.execute(() -> run(order, work));
@@ -99,7 +101,7 @@ public final class PartServer implements AutoCloseable {
         return work;
     }
 
-    private void run(Order order, Work work) {
+    private void run(PartRequest order, Work work) {
         try (Scratch scratch = maker.archives().newScratch()) {
             work.result.complete(maker.make(order, maker.awaitSeals(order, work.effort), scratch, work.effort));
             work.ended.await();

@@ -1,7 +1,7 @@
 package dev.braid.history.sites;
 
 import dev.braid.catalog.Catalog;
-import dev.braid.catalog.Feed;
+import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
 import dev.braid.history.job.Caps;
@@ -9,8 +9,8 @@ import dev.braid.history.job.Job;
 import dev.braid.history.job.Split;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
-import dev.braid.history.link.Calls;
 import dev.braid.history.link.Downloads;
+import dev.braid.history.link.PeerRequests;
 import dev.braid.history.rows.RowPast;
 import dev.braid.history.store.Archives;
 import dev.braid.history.store.Scratch;
@@ -45,14 +45,14 @@ public final class Sites {
     /** Those that another member may not share. */
     private static final Set<Cause> OF_ONE_MEMBER = Set.of(Cause.UNAVAILABLE, Cause.LACKS_A_SPAN, Cause.BEHIND);
 
-    private final Calls calls;
+    private final PeerRequests calls;
     private final Archives archives;
     private final Caps caps;
 
     /** By trio, so that a dead member costs only one question its wait. */
     private final Map<String, NodeId> lastAnswered = new ConcurrentHashMap<>();
 
-    public Sites(Calls calls, Archives archives, Caps caps) {
+    public Sites(PeerRequests calls, Archives archives, Caps caps) {
         this.calls = calls;
         this.archives = archives;
         this.caps = caps;
@@ -69,7 +69,7 @@ public final class Sites {
                 new ArrayList<>(),
                 progress);
         // A new trio takes no batch until it has a feed.
-        Set<String> opened = catalog.feeds().stream().map(Feed::trio).collect(Collectors.toSet());
+        Set<String> opened = catalog.inputs().stream().map(TrioInput::trio).collect(Collectors.toSet());
         var files = new ArrayList<List<String>>();
         for (Split.Part part : split.parts()) {
             files.add(new ArrayList<>());
@@ -140,7 +140,7 @@ public final class Sites {
         }
 
         private void fetchFrom(NodeId member, boolean insists) throws IOException, InterruptedException {
-            var order = new Order(
+            var order = new PartRequest(
                     ThreadLocalRandom.current().nextLong(),
                     new Shelf(part.stream(), trio.name()),
                     new Job.Text(part.sql(), gathering.nowMillis),
@@ -154,16 +154,16 @@ public final class Sites {
                 download(member, order, size);
                 note(1);
             } finally {
-                calls.tell(member, Calls.Kind.PART_END, new WireWriter().i64(order.id()));
+                calls.tell(member, PeerRequests.Kind.PART_END, new WireWriter().i64(order.id()));
             }
         }
 
-        private long awaitSize(NodeId member, Order order) throws InterruptedException {
+        private long awaitSize(NodeId member, PartRequest order) throws InterruptedException {
             // One that has begun is given longer, since its replies queue behind others' results.
             for (Duration wait = SILENCE; ; wait = SILENCE.plus(caps.patience())) {
-                if (!(calls.ask(member, Calls.Kind.PART, order.toWire(), wait) instanceof WireReader reply))
+                if (!(calls.ask(member, PeerRequests.Kind.PART, order.toWire(), wait) instanceof WireReader reply))
                     throw silent();
-                switch (reply.oneOf(Order.State.values())) {
+                switch (reply.oneOf(PartRequest.State.values())) {
                     case WORKING -> note(Double.longBitsToDouble(reply.i64()));
                     case REFUSED -> throw new Unanswered(reply.oneOf(Cause.values()), reply.text());
                     case READY -> {
@@ -173,8 +173,9 @@ public final class Sites {
             }
         }
 
-        private void download(NodeId member, Order order, long size) throws IOException, InterruptedException {
-            var result = new Downloads.Remote(member, Calls.Kind.PART_BYTES, new WireWriter().i64(order.id()), size);
+        private void download(NodeId member, PartRequest order, long size) throws IOException, InterruptedException {
+            var result =
+                    new Downloads.Remote(member, PeerRequests.Kind.PART_BYTES, new WireWriter().i64(order.id()), size);
             switch (calls.downloads.fetch(result, file, SILENCE.plus(caps.patience()), caps.time())) {
                 case WHOLE -> {}
                 case GONE, SILENCE -> throw silent();

@@ -2,8 +2,8 @@ package dev.braid.ingest.arrival;
 
 import dev.braid.frame.Batch;
 import dev.braid.ingest.SaveOutcome;
-import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
@@ -75,7 +75,7 @@ public final class Announcer {
 
     private final Loop loop;
     private final Pulse pulse;
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Store store;
     private final Ledger ledger;
     private final ArrivalIndex index;
@@ -87,7 +87,8 @@ public final class Announcer {
     private final List<Pending> fresh = new ArrayList<>(), stuck = new ArrayList<>();
     private long changesSeen;
 
-    public Announcer(Loop loop, Pulse pulse, Peers peers, Store store, Ledger ledger, ArrivalIndex index, Saver saver) {
+    public Announcer(
+            Loop loop, Pulse pulse, TrioPeers peers, Store store, Ledger ledger, ArrivalIndex index, Saver saver) {
         this.loop = loop;
         this.pulse = pulse;
         this.peers = peers;

@@ -1,9 +1,9 @@
 package dev.braid.ingest.closing;
 
 import dev.braid.ingest.link.Item;
-import dev.braid.ingest.link.Peer;
-import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
+import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.seal.Agreement;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.store.SourceId;
@@ -25,7 +25,7 @@ public final class Closer {
 
     private final Loop loop;
     private final Pulse pulse;
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Ledger ledger;
     private final Roster roster;
     private final Agreement agreement;
@@ -46,7 +46,7 @@ public final class Closer {
     public Closer(
             Loop loop,
             Pulse pulse,
-            Peers peers,
+            TrioPeers peers,
             Ledger ledger,
             Roster roster,
             Agreement agreement,
@@ -79,7 +79,7 @@ public final class Closer {
         }
     }
 
-    public void receiveJudged(Peer peer, WireReader in) {
+    public void receiveJudged(TrioPeer peer, WireReader in) {
         long judgedBefore = in.varint();
         if (roster.peersJudgedBefore() <= ledger.judgedBefore()) peerJudgedAt = roster.availability.nowAt();
         roster.peerJudged(peer.slot(), judgedBefore);
@@ -90,7 +90,7 @@ public final class Closer {
         if (waitsForSeal) pulse.wake();
     }
 
-    public void forget(Peer peer) {
+    public void forget(TrioPeer peer) {
         polls.forget(peer);
         toldBefore[peer.slot()] = 0;
         roster.peerJudged(peer.slot(), 0);
@@ -136,7 +136,7 @@ public final class Closer {
         // Copies wait for a sync to start, but the peers are waiting for the last of this member's.
         if (!hurried && roster.coveredHere(window)) {
             hurried = true;
-            for (Peer peer : peers) peer.flush();
+            for (TrioPeer peer : peers) peer.flush();
         }
         askForSpares(window, now - Windows.endMillis(window));
         return grace.giveUp(now);
@@ -146,13 +146,13 @@ public final class Closer {
     private void askForSpares(long window, long sinceEndMillis) {
         boolean bothPrompt = peers.bothPrompt();
         for (int slot = 0; slot < 2; slot++) {
-            Peer peer = peers.get(slot);
+            TrioPeer peer = peers.get(slot);
             if (!peer.isPrompt()) continue;
             boolean hasAll = window < roster.peerJudgedBefore(slot);
             if (hasAll ? askedForAll : askedStalled || bothPrompt || sinceEndMillis < GracePeriod.STALL_MILLIS)
                 continue;
             long waitMillis = hasAll && bothPrompt
-                    ? peerJudgedAt + Peers.COPY_LAG_NANOS / 1_000_000 - roster.availability.nowAt()
+                    ? peerJudgedAt + TrioPeers.COPY_LAG_NANOS / 1_000_000 - roster.availability.nowAt()
                     : 0;
             if (waitMillis > 0) {
                 wakeIn(waitMillis);

@@ -1,8 +1,8 @@
 package dev.braid.ingest.closing;
 
-import dev.braid.ingest.link.Peer;
-import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
+import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.platform.Loop;
@@ -33,7 +33,7 @@ public final class GracePeriod {
 
     private final Loop loop;
     private final Pulse pulse;
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Ledger ledger;
     private final Roster roster;
     private final Availability availability;
@@ -59,7 +59,7 @@ public final class GracePeriod {
     public GracePeriod(
             Loop loop,
             Pulse pulse,
-            Peers peers,
+            TrioPeers peers,
             Ledger ledger,
             Roster roster,
             PeerWatch peerWatch,
@@ -192,7 +192,7 @@ public final class GracePeriod {
             return new GraceVerdict(outages.isHalfMissing() ? Rule.OUTAGE_GRACE : Rule.GRACE, ownRemainingMillis);
         if (mayPoll) polls.askForEvidence(window, pending);
         int inTouch = 1;
-        for (Peer peer : peers) if (peer.isStoring()) inTouch++;
+        for (TrioPeer peer : peers) if (peer.isStoring()) inTouch++;
         boolean isPastDeadline = nowMillis > Windows.deadlineMillis(window);
         var longest = new GraceVerdict(Rule.GRACE, Long.MIN_VALUE);
         for (int i = 0; i < pending.size(); i++) {
@@ -252,7 +252,7 @@ public final class GracePeriod {
         askedPastAt = availability.nowAt();
         List<Source> sources = outages.overdue();
         long present = Windows.of(peers.siteMillis());
-        for (Peer peer : peers) {
+        for (TrioPeer peer : peers) {
             if (!peer.isPrompt() || 2 * sources.size() < roster.awaitedCount() || sources.isEmpty()) continue;
             polls.askForSpares(peer, present - 1, sources);
             polls.askForSpares(peer, present, sources);

@@ -1,8 +1,8 @@
 package dev.braid.ingest.closing;
 
 import dev.braid.ingest.link.Item;
-import dev.braid.ingest.link.Peer;
-import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.link.Watchdog;
 import dev.braid.platform.Loop;
 import java.util.function.Consumer;
@@ -31,9 +31,9 @@ public final class PeerWatch {
     }
 
     private final Loop loop;
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Availability availability;
-    private final Consumer<Peer> onPeerLost;
+    private final Consumer<TrioPeer> onPeerLost;
     private final Side[] sides = {new Side(), new Side()};
     private long expectedNanos;
     private long seenAt;
@@ -42,7 +42,7 @@ public final class PeerWatch {
     private boolean able;
     private boolean merged;
 
-    public PeerWatch(Loop loop, Peers peers, Availability availability, Consumer<Peer> onPeerLost) {
+    public PeerWatch(Loop loop, TrioPeers peers, Availability availability, Consumer<TrioPeer> onPeerLost) {
         this.loop = loop;
         expectedNanos = loop.nanos() + Watchdog.PERIOD_NANOS;
         this.peers = peers;
@@ -61,7 +61,7 @@ public final class PeerWatch {
         if (!able) availability.wasDown(beforeAt);
         if (!merged) availability.shutOut(beforeAt, seenAt);
         if (stallNanos == 0) return;
-        for (Peer peer : peers) {
+        for (TrioPeer peer : peers) {
             peer.stalled(stallNanos);
             peer.send(Item.STATUS);
         }
@@ -91,12 +91,12 @@ public final class PeerWatch {
     void checkLink(long sinceAt) {
         long heardAt = Math.max(sinceAt, Math.max(peerHeardAt, availability.hearing.requestAt()));
         long quietMillis = availability.readThrough.at() - heardAt;
-        if (quietMillis > Hearing.LEAST_CUT_MILLIS / 4) for (Peer peer : peers) peer.send(Item.PING);
+        if (quietMillis > Hearing.LEAST_CUT_MILLIS / 4) for (TrioPeer peer : peers) peer.send(Item.PING);
         if (quietMillis > Hearing.LEAST_CUT_MILLIS) availability.hearing.wasCutOff(heardAt);
     }
 
     public void step(boolean storing) {
-        for (Peer peer : peers) {
+        for (TrioPeer peer : peers) {
             Side side = sides[peer.slot()];
             if (side.storing != peer.isStoring()) {
                 side.storing = !side.storing;

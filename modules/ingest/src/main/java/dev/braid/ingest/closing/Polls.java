@@ -1,9 +1,9 @@
 package dev.braid.ingest.closing;
 
 import dev.braid.ingest.link.Item;
-import dev.braid.ingest.link.Peer;
-import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
+import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Polls {
     /** Sends a peer the batches of a window that go beyond where some sources have reached there. */
     public interface Spares {
-        void supply(Peer peer, long window, Map<SourceId, Long> reaches);
+        void supply(TrioPeer peer, long window, Map<SourceId, Long> reaches);
     }
 
     private record Question(long window, List<Source> sources, long askedAt) {}
@@ -35,7 +35,7 @@ public final class Polls {
         Answer answer;
     }
 
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Pulse pulse;
     private final Roster roster;
     private final RequestWitness witness;
@@ -47,7 +47,7 @@ public final class Polls {
     private boolean news;
 
     public Polls(
-            Peers peers,
+            TrioPeers peers,
             Pulse pulse,
             Roster roster,
             RequestWitness witness,
@@ -64,7 +64,7 @@ public final class Polls {
         this.spares = spares;
     }
 
-    public void receivePoll(Peer peer, WireReader in) {
+    public void receivePoll(TrioPeer peer, WireReader in) {
         boolean wantsEvidence = in.bool();
         long window = in.varint();
         var reaches = new LinkedHashMap<SourceId, Long>();
@@ -84,7 +84,7 @@ public final class Polls {
         });
     }
 
-    public void receiveEvidence(Peer peer, WireReader in) {
+    public void receiveEvidence(TrioPeer peer, WireReader in) {
         long window = in.varint();
         List<Evidence> all = in.list(Evidence::read);
         Side side = sides[peer.slot()];
@@ -98,7 +98,7 @@ public final class Polls {
         news = true;
     }
 
-    void askForSpares(Peer peer, long window, List<Source> sources) {
+    void askForSpares(TrioPeer peer, long window, List<Source> sources) {
         ask(peer, false, window, sources);
     }
 
@@ -108,7 +108,7 @@ public final class Polls {
             news = true;
             pulse.wake();
         });
-        for (Peer peer : peers) {
+        for (TrioPeer peer : peers) {
             Side side = sides[peer.slot()];
             if (side.unanswered != null || !peer.status().ready() || !peer.isCaughtUp()) continue;
             side.unanswered = new Question(window, sources, readThrough.nowAt());
@@ -156,11 +156,11 @@ public final class Polls {
         return false;
     }
 
-    void forget(Peer peer) {
+    void forget(TrioPeer peer) {
         sides[peer.slot()] = new Side();
     }
 
-    private static void ask(Peer peer, boolean wantsEvidence, long window, List<Source> sources) {
+    private static void ask(TrioPeer peer, boolean wantsEvidence, long window, List<Source> sources) {
         WireWriter out = peer.send(Item.POLL).bool(wantsEvidence).varint(window).varint(sources.size());
         for (Source source : sources) {
             source.id.write(out);

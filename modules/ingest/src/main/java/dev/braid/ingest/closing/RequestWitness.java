@@ -5,8 +5,8 @@ import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.closing.Evidence.Standing;
 import dev.braid.ingest.link.Item;
-import dev.braid.ingest.link.Peer;
-import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.wire.Windows;
@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Records how this member treats each source's requests, and gives its {@link Evidence} about a source. */
 public final class RequestWitness {
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Ledger ledger;
     private final Roster roster;
     private final Availability availability;
     private final PeerWatch peerWatch;
 
-    public RequestWitness(Peers peers, Ledger ledger, Roster roster, PeerWatch peerWatch) {
+    public RequestWitness(TrioPeers peers, Ledger ledger, Roster roster, PeerWatch peerWatch) {
         this.peers = peers;
         this.ledger = ledger;
         this.roster = roster;
@@ -144,7 +144,7 @@ public final class RequestWitness {
     private void declare(Source source, int failoverMillis, boolean forwarded) {
         Declaration declaration = source.declaration;
         boolean changed = declaration.set(failoverMillis, forwarded, availability.nowAt());
-        for (Peer peer : peers) {
+        for (TrioPeer peer : peers) {
             int session = peerWatch.session(peer.slot());
             if (!changed && declaration.sharedInSession[peer.slot()] == session) continue;
             declaration.sharedInSession[peer.slot()] = session;

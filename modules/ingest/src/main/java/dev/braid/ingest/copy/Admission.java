@@ -3,8 +3,8 @@ package dev.braid.ingest.copy;
 import dev.braid.ingest.closing.Roster;
 import dev.braid.ingest.copy.CopyReconciler.Purpose;
 import dev.braid.ingest.link.Item;
-import dev.braid.ingest.link.Peer;
-import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.seal.Seal;
@@ -37,7 +37,7 @@ public final class Admission {
     private final Store store;
     private final Ledger ledger;
     private final Roster roster;
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Disputes disputes;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads.
@@ -52,7 +52,7 @@ public final class Admission {
     /** How much the log will have written when it reaches its headroom. */
     private long writableBytes = Long.MAX_VALUE;
 
-    public Admission(Store store, Ledger ledger, Roster roster, Peers peers, Disputes disputes) {
+    public Admission(Store store, Ledger ledger, Roster roster, TrioPeers peers, Disputes disputes) {
         this.disputes = disputes;
         this.store = store;
         this.ledger = ledger;
@@ -148,7 +148,7 @@ public final class Admission {
     }
 
     /** Sends a peer the batches of a window that go beyond where some sources have reached there. */
-    public void supply(Peer peer, long window, Map<SourceId, Long> reaches) {
+    public void supply(TrioPeer peer, long window, Map<SourceId, Long> reaches) {
         reaches.forEach((source, reach) -> {
             for (Entry entry : store.batchesOf(source, window))
                 if (entry.label().until() > reach && store.content(entry) instanceof Content content)

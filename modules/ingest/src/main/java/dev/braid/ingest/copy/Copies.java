@@ -1,9 +1,9 @@
 package dev.braid.ingest.copy;
 
-import dev.braid.ingest.copy.Answers.Holding;
+import dev.braid.ingest.copy.CopyAnswers.Holding;
 import dev.braid.ingest.copy.CopyReconciler.Purpose;
 import dev.braid.ingest.link.Item;
-import dev.braid.ingest.link.Peer;
+import dev.braid.ingest.link.TrioPeer;
 import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
@@ -28,7 +28,7 @@ public final class Copies {
     /** @param entry null if the copy was not stored */
     private record Owed(@Nullable Entry entry, long ticket) {}
 
-    private final Peer peer;
+    private final TrioPeer peer;
     private final Admission admission;
     private final Transfers transfers;
     private final Log log;
@@ -39,7 +39,7 @@ public final class Copies {
     /** Copies that are safe here, and can't be confirmed until a dispute or a merge has ended. */
     private final List<Label> withheld = new ArrayList<>();
 
-    private final Answers answers;
+    private final CopyAnswers answers;
 
     /** Those whose receipts the peer has yet to tell of. It does within seconds. */
     private final ArrayDeque<Owed> answered = new ArrayDeque<>();
@@ -47,7 +47,7 @@ public final class Copies {
     private boolean ended;
 
     public Copies(
-            Peer peer,
+            TrioPeer peer,
             Admission admission,
             Transfers transfers,
             Log log,
@@ -59,10 +59,10 @@ public final class Copies {
         this.admission = admission;
         this.transfers = transfers;
         this.log = log;
-        answers = new Answers(peer);
+        answers = new CopyAnswers(peer);
     }
 
-    public static void send(Peer peer, Item item, Label label, Content content) {
+    public static void send(TrioPeer peer, Item item, Label label, Content content) {
         WireWriter out = peer.send(item);
         label.write(out);
         content.write(out);

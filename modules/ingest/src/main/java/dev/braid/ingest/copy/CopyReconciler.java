@@ -1,8 +1,8 @@
 package dev.braid.ingest.copy;
 
 import dev.braid.ingest.link.Calls;
-import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Pulse;
+import dev.braid.ingest.link.TrioPeer;
 import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
@@ -87,12 +87,12 @@ public final class CopyReconciler {
                 .counter("braid_ingest_fetched_records_total", "Batches and seals fetched from peers", "trio", trio);
     }
 
-    public void compare(Peer peer, Purpose purpose, long firstWindow, long lastWindow, Consumer<Result> done) {
+    public void compare(TrioPeer peer, Purpose purpose, long firstWindow, long lastWindow, Consumer<Result> done) {
         new Job(peer, purpose, Page.of(lastWindow), done).compareFrom(Math.max(0, Page.of(firstWindow)));
     }
 
     /** Fetches those of some records of a window that the peer has. */
-    void fetch(Peer peer, long window, List<Digest> keys, Consumer<Result> done) {
+    void fetch(TrioPeer peer, long window, List<Digest> keys, Consumer<Result> done) {
         var job = new Job(peer, Purpose.LIVE, 0, done);
         job.pull(Page.of(window), keys, () -> job.end(Result.DONE));
     }
@@ -103,7 +103,7 @@ public final class CopyReconciler {
     }
 
     /** A new session starts with the short timeout. */
-    public void forget(Peer peer) {
+    public void forget(TrioPeer peer) {
         failures[peer.slot()] = 0;
     }
 
@@ -112,13 +112,13 @@ public final class CopyReconciler {
     }
 
     private final class Job {
-        private final Peer peer;
+        private final TrioPeer peer;
         private final Purpose purpose;
         private final long lastPage;
         private final Consumer<Result> done;
         private boolean peerWhole = true;
 
-        Job(Peer peer, Purpose purpose, long lastPage, Consumer<Result> done) {
+        Job(TrioPeer peer, Purpose purpose, long lastPage, Consumer<Result> done) {
             this.peer = peer;
             this.purpose = purpose;
             this.lastPage = lastPage;

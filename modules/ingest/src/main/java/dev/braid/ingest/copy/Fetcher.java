@@ -1,8 +1,8 @@
 package dev.braid.ingest.copy;
 
-import dev.braid.ingest.link.Peer;
-import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
+import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Store;
 import dev.braid.platform.Loop;
@@ -30,7 +30,7 @@ public final class Fetcher {
 
     private final Loop loop;
     private final Pulse pulse;
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Store store;
     private final CopyReconciler reconciler;
     private final Map<Long, Attempt> wanted = new HashMap<>();
@@ -40,7 +40,7 @@ public final class Fetcher {
 
     private long changes;
 
-    public Fetcher(Loop loop, Pulse pulse, Peers peers, Store store, CopyReconciler reconciler) {
+    public Fetcher(Loop loop, Pulse pulse, TrioPeers peers, Store store, CopyReconciler reconciler) {
         this.loop = loop;
         this.pulse = pulse;
         this.peers = peers;
@@ -68,7 +68,7 @@ public final class Fetcher {
 
     private Attempt begin(long window) {
         var attempt = new Attempt();
-        loop.schedule(peers.bothPrompt() ? Peers.COPY_LAG_NANOS : FIRST_WAIT_NANOS, () -> ask(window, attempt));
+        loop.schedule(peers.bothPrompt() ? TrioPeers.COPY_LAG_NANOS : FIRST_WAIT_NANOS, () -> ask(window, attempt));
         return attempt;
     }
 
@@ -85,7 +85,7 @@ public final class Fetcher {
             end.run();
             return;
         }
-        for (Peer peer : peers) {
+        for (TrioPeer peer : peers) {
             var request = new Request(peer.slot(), window);
             if (!peer.isOpen() || !outstanding.add(request)) continue;
             reconciler.fetch(peer, window, asked, _ -> {

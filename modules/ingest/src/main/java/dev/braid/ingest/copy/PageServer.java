@@ -1,10 +1,10 @@
 package dev.braid.ingest.copy;
 
+import dev.braid.ingest.store.BatchPiece;
 import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Page;
-import dev.braid.ingest.store.Piece;
 import dev.braid.ingest.store.Store;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Digest;
@@ -83,7 +83,7 @@ public final class PageServer {
     }
 
     /** Sends a piece of the large batch that the request goes on to name, if it is intact. */
-    public void piece(Piece piece, WireReader in, Consumer<WireWriter> reply) {
+    public void piece(BatchPiece piece, WireReader in, Consumer<WireWriter> reply) {
         store.readPiece(
                 in.varint(),
                 in.digest(),

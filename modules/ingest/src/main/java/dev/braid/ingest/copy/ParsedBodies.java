@@ -2,8 +2,8 @@ package dev.braid.ingest.copy;
 
 import dev.braid.frame.Batch;
 import dev.braid.ingest.link.Item;
-import dev.braid.ingest.link.Peer;
-import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
@@ -25,17 +25,17 @@ public final class ParsedBodies {
     }
 
     private final Store store;
-    private final Peers peers;
+    private final TrioPeers peers;
     private final LinkedHashMap<Digest, Place> places = new LinkedHashMap<>();
 
-    public ParsedBodies(Store store, Peers peers) {
+    public ParsedBodies(Store store, TrioPeers peers) {
         this.store = store;
         this.peers = peers;
     }
 
     public void note(Digest fingerprint, Label batch) {
         remember(fingerprint, new Place(batch.firstWindow(), batch.key()));
-        for (Peer peer : peers)
+        for (TrioPeer peer : peers)
             peer.send(Item.PARSED)
                     .digest(fingerprint)
                     .varint(batch.firstWindow())

@@ -2,11 +2,11 @@ package dev.braid.ingest.copy;
 
 import dev.braid.ingest.copy.CopyReconciler.Purpose;
 import dev.braid.ingest.link.Calls;
-import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Pulse;
+import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.store.BatchPiece;
 import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Label;
-import dev.braid.ingest.store.Piece;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
 import dev.braid.overlay.Messenger;
@@ -66,7 +66,12 @@ public final class Transfers {
      *
      * @param fetchedFor null for a copy
      */
-    void fetch(Peer peer, Label label, Content theirs, @Nullable Purpose fetchedFor, Consumer<@Nullable Content> done) {
+    void fetch(
+            TrioPeer peer,
+            Label label,
+            Content theirs,
+            @Nullable Purpose fetchedFor,
+            Consumer<@Nullable Content> done) {
         if (running.size() == MOST_TRANSFERS) done.accept(null);
         else running.add(new Transfer(peer, label, theirs, fetchedFor, done));
         pulse.wake();
@@ -102,18 +107,18 @@ public final class Transfers {
     }
 
     private final class Transfer {
-        final Peer peer;
+        final TrioPeer peer;
         final Label label;
         final Content theirs;
         final @Nullable Purpose fetchedFor;
         final Consumer<@Nullable Content> done;
         final Lane lane;
-        final Piece[] own;
+        final BatchPiece[] own;
         int firstLacking;
         boolean failed;
 
         Transfer(
-                Peer peer,
+                TrioPeer peer,
                 Label label,
                 Content theirs,
                 @Nullable Purpose fetchedFor,
@@ -124,14 +129,15 @@ public final class Transfers {
             this.fetchedFor = fetchedFor;
             this.done = done;
             lane = lanes[peer.slot() + (fetchedFor == Purpose.HISTORY ? 2 : 0)];
-            own = new Piece[theirs.pieces().size()];
+            own = new BatchPiece[theirs.pieces().size()];
         }
 
         /** Takes the pieces that are here, up to the first that nobody is bringing, and says whether it has asked for that. */
         boolean askNext() {
             for (int index = firstLacking; index < own.length && !failed; index++) {
                 Digest digest = theirs.pieces().get(index).digest();
-                if (own[index] == null && store.pieces().reuse(digest, label) instanceof Piece held) own[index] = held;
+                if (own[index] == null && store.pieces().reuse(digest, label) instanceof BatchPiece held)
+                    own[index] = held;
                 if (own[index] != null) {
                     if (index == firstLacking) firstLacking++;
                 } else if (!isComing(digest)) {
@@ -150,7 +156,7 @@ public final class Transfers {
         }
 
         private void ask(int index) {
-            Piece piece = theirs.pieces().get(index);
+            BatchPiece piece = theirs.pieces().get(index);
             long sentNanos = loop.nanos();
             if (lane.asked++ == 0) lane.heardNanos = sentNanos;
             askedOf.put(piece.digest(), lane);
@@ -178,7 +184,7 @@ public final class Transfers {
                 return;
             }
             lane.heardNanos = loop.nanos();
-            own[index] = store.pieces().reuse(digest, label) instanceof Piece held
+            own[index] = store.pieces().reuse(digest, label) instanceof BatchPiece held
                     ? held
                     : store.pieces().add(digest, bytes, label);
             store.log().barrier();

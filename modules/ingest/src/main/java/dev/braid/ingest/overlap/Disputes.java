@@ -2,9 +2,9 @@ package dev.braid.ingest.overlap;
 
 import dev.braid.cluster.paxos.Ballot;
 import dev.braid.ingest.link.Item;
-import dev.braid.ingest.link.Peer;
-import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
+import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Page;
@@ -73,7 +73,7 @@ public final class Disputes {
     private final Loop loop;
     private final Pulse pulse;
     private final Store store;
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Context context;
     private final Map<Dispute.Id, Dispute> open = new LinkedHashMap<>();
 
@@ -82,7 +82,7 @@ public final class Disputes {
 
     private long logAgainAtNanos;
 
-    public Disputes(Loop loop, Pulse pulse, Store store, Peers peers, Context context) {
+    public Disputes(Loop loop, Pulse pulse, Store store, TrioPeers peers, Context context) {
         this.loop = loop;
         this.pulse = pulse;
         this.store = store;
@@ -167,7 +167,7 @@ public final class Disputes {
         return false;
     }
 
-    public void receive(Peer peer, WireReader in) {
+    public void receive(TrioPeer peer, WireReader in) {
         DisputeRecord record = DisputeRecord.read(new WireReader(in.bytes()));
         Dispute.Stances stances = Dispute.Stances.read(in);
         DisputeRecord verdict = verdictOn(record.low(), record.high());
@@ -192,7 +192,7 @@ public final class Disputes {
     }
 
     /** A session has ended: nothing that was said in it counts. */
-    public void forget(Peer peer) {
+    public void forget(TrioPeer peer) {
         for (Dispute dispute : open.values()) {
             dispute.heard[peer.slot()] = null;
             dispute.heardStances[peer.slot()] = null;
@@ -225,7 +225,7 @@ public final class Disputes {
         if (!write(dispute) || !isSynced(dispute)) return;
         boolean chosen = dispute.isChosen();
         DisputeRecord record = dispute.record(chosen);
-        for (Peer peer : peers) {
+        for (TrioPeer peer : peers) {
             if (!peer.status().ready() || (dispute.told[peer.slot()] && !chosen)) continue;
             dispute.told[peer.slot()] = true;
             dispute.stances.write(peer.send(Item.DISPUTE).bytes(record.toBytes()));
@@ -263,7 +263,7 @@ public final class Disputes {
     }
 
     private @Nullable Verdict judge(Dispute dispute) {
-        for (Peer peer : peers)
+        for (TrioPeer peer : peers)
             if (dispute.heard[peer.slot()] == null
                     && peer.isPrompt()
                     && !pulse.isDue(dispute.openedAtNanos + THIRD_WORD_NANOS)) return null;

@@ -1,8 +1,8 @@
 package dev.braid.ingest.overlap;
 
 import dev.braid.ingest.link.Item;
-import dev.braid.ingest.link.Peer;
-import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Store;
@@ -22,14 +22,14 @@ public final class Endorsements {
     /** Beyond this a peer gets no answer, and its sources send their batches again. */
     private static final int MAX_OWED = 4096;
 
-    private record Owed(Peer peer, long window, List<Digest> keys, long ticket) {}
+    private record Owed(TrioPeer peer, long window, List<Digest> keys, long ticket) {}
 
     private final Store store;
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Disputes disputes;
     private final List<Owed> owed = new ArrayList<>();
 
-    public Endorsements(Store store, Peers peers, Disputes disputes) {
+    public Endorsements(Store store, TrioPeers peers, Disputes disputes) {
         this.store = store;
         this.peers = peers;
         this.disputes = disputes;
@@ -56,14 +56,14 @@ public final class Endorsements {
                     .toBytes();
             if (!keep(ofWindow.getKey(), bytes)) return false;
             // A peer that is just back from a cut has confirmed the copy, and may still pass for silent.
-            for (Peer peer : peers)
+            for (TrioPeer peer : peers)
                 if (peer.status().storing())
                     peer.send(Item.ENDORSE).varint(ofWindow.getKey()).bytes(bytes);
         }
         return true;
     }
 
-    public void receive(Peer peer, WireReader in, boolean mayStore) {
+    public void receive(TrioPeer peer, WireReader in, boolean mayStore) {
         long window = in.varint();
         byte[] bytes = in.bytes();
         List<Digest> keys = keys(bytes);
@@ -72,7 +72,7 @@ public final class Endorsements {
     }
 
     /** A session has ended. */
-    public void forget(Peer peer) {
+    public void forget(TrioPeer peer) {
         owed.removeIf(each -> each.peer.equals(peer));
     }
 

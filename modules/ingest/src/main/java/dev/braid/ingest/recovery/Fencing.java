@@ -4,8 +4,8 @@ import dev.braid.cluster.NodeId;
 import dev.braid.ingest.copy.CopyReconciler;
 import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.link.Item;
-import dev.braid.ingest.link.Peer;
-import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.store.Fence;
 import dev.braid.ingest.store.Fence.Phase;
@@ -55,7 +55,7 @@ public final class Fencing {
     private final NodeId self;
     private final String trio;
     private final Calls calls;
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Store store;
     private final Ledger ledger;
     private final CopyReconciler reconciler;
@@ -90,7 +90,7 @@ public final class Fencing {
             NodeId self,
             String trio,
             Calls calls,
-            Peers peers,
+            TrioPeers peers,
             Store store,
             Ledger ledger,
             CopyReconciler reconciler) {
@@ -108,30 +108,30 @@ public final class Fencing {
     }
 
     /** Whether this member has no session with a peer, and must begin none. */
-    public boolean shutsOut(Peer peer) {
+    public boolean shutsOut(TrioPeer peer) {
         return mate != null && !mate.equals(peer.id());
     }
 
     /** Whether a start may do without a peer, because the other one holds all that this member may have lost. */
-    public boolean excuses(Peer peer) {
+    public boolean excuses(TrioPeer peer) {
         return fence.phase() == Phase.STANDING
                 && shutsOut(peer)
                 && heard[peers.other(peer).slot()] != null;
     }
 
     /** Whether a peer has the same fence on its disk. A start waits for that, or the peer might vouch for an earlier one. */
-    public boolean agreesWith(Peer peer) {
+    public boolean agreesWith(TrioPeer peer) {
         Notice notice = heard[peer.slot()];
         return notice != null && notice.fence.equals(written);
     }
 
     /** Whether a peer that is shut out is back, and can't be let in until the other has agreed. */
-    public boolean keepsWaiting(Peer peer) {
+    public boolean keepsWaiting(TrioPeer peer) {
         return shutsOut(peer) && thirdIsBack;
     }
 
     /** Notes any message from a peer. */
-    public void heardFrom(Peer peer) {
+    public void heardFrom(TrioPeer peer) {
         heardAtNanos[peer.slot()] = loop.nanos();
         if (peer.slot() == absentSlot) absence = 0;
         if (!shutsOut(peer)) mateHasAnswered = thirdIsBack;
@@ -142,18 +142,18 @@ public final class Fencing {
         }
     }
 
-    public void receive(Peer peer, WireReader in) {
+    public void receive(TrioPeer peer, WireReader in) {
         heard[peer.slot()] = Notice.read(in);
     }
 
     /** A session has ended. */
-    public void forget(Peer peer) {
+    public void forget(TrioPeer peer) {
         heard[peer.slot()] = told[peer.slot()] = null;
     }
 
     /** An operator's command: lets the third back in without the other fencer, and returns that one. */
     public @Nullable NodeId liftAlone() {
-        Peer peer = mate == null ? null : peers.find(mate);
+        TrioPeer peer = mate == null ? null : peers.find(mate);
         if (peer == null || peer.isOpen() || !thirdIsBack) return null;
         fence = fence.in(Phase.LIFTED);
         return peer.id();
@@ -162,7 +162,7 @@ public final class Fencing {
     /** @param whole this member is ready, and holds all that it ever confirmed */
     public void tick(boolean whole) {
         if (!whole || fence.phase() != Phase.LIFTED) return;
-        for (Peer peer : peers) {
+        for (TrioPeer peer : peers) {
             boolean missed = !peer.isOpen() && loop.nanos() - heardAtNanos[peer.slot()] > MISSED_NANOS;
             if (!missed || !peers.other(peer).isOpen() || (absence != 0 && absentSlot == peer.slot())) continue;
             absence = loop.random().nextLong() | 1;
@@ -176,7 +176,7 @@ public final class Fencing {
      * then knows of a later epoch, and has no session to say so in.
      */
     public void askForLaterFence() {
-        for (Peer peer : peers) {
+        for (TrioPeer peer : peers) {
             if (!keepsWaiting(peer) || peers.other(peer).isOpen() || loop.nanos() - askAgainAtNanos < 0) continue;
             askAgainAtNanos = loop.nanos() + RETRY_NANOS;
             calls.call(
@@ -190,7 +190,7 @@ public final class Fencing {
 
     /** Tells a peer only what a session would, so one that is shut out here learns nothing. */
     public void answer(NodeId from, Consumer<WireWriter> reply) {
-        Peer peer = peers.find(from);
+        TrioPeer peer = peers.find(from);
         if (peer == null || shutsOut(peer) || !isSynced()) return;
         var out = new WireWriter();
         fence.write(out);
@@ -207,7 +207,7 @@ public final class Fencing {
 
     /** @param keepStanding a standing fence is still needed, even if the third is back */
     public void step(boolean keepStanding) {
-        for (Peer peer : peers) {
+        for (TrioPeer peer : peers) {
             Notice notice = heard[peer.slot()];
             if (notice != null) follow(peer, notice);
         }
@@ -221,7 +221,7 @@ public final class Fencing {
             thirdIsBack = false;
             absence = 0;
         }
-        for (Peer peer : peers) tell(peer);
+        for (TrioPeer peer : peers) tell(peer);
     }
 
     /** Lifting takes the mate anyway, and one that has just died may need the fence to start from. */
@@ -229,7 +229,7 @@ public final class Fencing {
         return fence.phase() == Phase.PREPARED || (fence.phase() == Phase.STANDING && mateHasAnswered && !keepStanding);
     }
 
-    private void follow(Peer peer, Notice notice) {
+    private void follow(TrioPeer peer, Notice notice) {
         Fence theirs = notice.fence;
         boolean copied = absence != 0
                 && absentSlot != peer.slot()
@@ -259,7 +259,7 @@ public final class Fencing {
         NodeId next = mateIn(fence);
         if (next != null && !next.equals(mate)) {
             mate = next;
-            for (Peer peer : peers) if (shutsOut(peer)) peer.reset();
+            for (TrioPeer peer : peers) if (shutsOut(peer)) peer.reset();
         }
         if (!store.note(fence)) return;
         if (fence.phase() == Phase.STANDING)
@@ -272,7 +272,7 @@ public final class Fencing {
         return fence.equals(written) && store.startSynced() && store.log().reached(ticket);
     }
 
-    private void tell(Peer peer) {
+    private void tell(TrioPeer peer) {
         if (!peer.isOpen()) return;
         var notice = new Notice(fence, absentSlot == peer.slot() ? 0 : absence, copiedFor, closedBeforeCopy);
         if (notice.equals(told[peer.slot()])) return;
@@ -280,7 +280,7 @@ public final class Fencing {
         notice.write(peer.send(Item.FENCE));
     }
 
-    private void copyFrom(Peer peer) {
+    private void copyFrom(TrioPeer peer) {
         Notice notice = heard[peer.slot()];
         if (notice == null || notice.absence == 0 || notice.absence == copiedFor) return;
         if (copying || loop.nanos() - copyAgainAtNanos < 0) return;

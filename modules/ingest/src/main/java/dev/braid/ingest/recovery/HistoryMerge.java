@@ -1,8 +1,8 @@
 package dev.braid.ingest.recovery;
 
 import dev.braid.ingest.copy.CopyReconciler;
-import dev.braid.ingest.link.Peer;
-import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.store.Page;
 import dev.braid.platform.Loop;
@@ -29,7 +29,7 @@ public final class HistoryMerge {
     private record Pages(long first, long last) {}
 
     private final Loop loop;
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Ledger ledger;
     private final CopyReconciler reconciler;
     private final Refill refill;
@@ -49,7 +49,7 @@ public final class HistoryMerge {
     private boolean mergingAhead;
     private final Map<Pages, Vouching> vouchings = new HashMap<>();
 
-    public HistoryMerge(Loop loop, Peers peers, Ledger ledger, CopyReconciler reconciler, Refill refill) {
+    public HistoryMerge(Loop loop, TrioPeers peers, Ledger ledger, CopyReconciler reconciler, Refill refill) {
         this.refill = refill;
         this.loop = loop;
         this.peers = peers;
@@ -91,22 +91,22 @@ public final class HistoryMerge {
         return window < doubtBefore;
     }
 
-    public void due(Peer peer) {
+    public void due(TrioPeer peer) {
         due[peer.slot()] = true;
     }
 
     /** The windows from {@code liveFrom} on are being fetched already. */
-    void due(Peer peer, long liveFrom) {
+    void due(TrioPeer peer, long liveFrom) {
         due(peer);
         doubtBefore = doubtBefore == Long.MAX_VALUE ? liveFrom : Math.max(doubtBefore, liveFrom);
     }
 
-    void doWithout(Peer peer) {
+    void doWithout(TrioPeer peer) {
         mergedOnce[peer.slot()] = true;
         refill.doWithout(peer);
     }
 
-    boolean isMerging(Peer peer) {
+    boolean isMerging(TrioPeer peer) {
         return running && turn == peer.slot();
     }
 
@@ -117,7 +117,7 @@ public final class HistoryMerge {
     public void tick() {
         if (running || loop.nanos() - restUntilNanos < 0) return;
         for (int tried = 0; tried < 2 && !running; tried++) {
-            Peer peer = peers.get(turn ^= 1);
+            TrioPeer peer = peers.get(turn ^= 1);
             // A member that was fenced off has no session until both fencers agree, and copies meanwhile what it can.
             if (due[turn] && (peer.isCaughtUp() || isAlone())) merge(peer);
         }
@@ -140,7 +140,7 @@ public final class HistoryMerge {
         return !peers.get(0).isOpen() && !peers.get(1).isOpen();
     }
 
-    private void merge(Peer peer) {
+    private void merge(TrioPeer peer) {
         running = true;
         due[peer.slot()] = false;
         long doubted = doubtBefore;
@@ -184,14 +184,14 @@ public final class HistoryMerge {
         void start() {
             started = true;
             vouchings.put(pages, this);
-            Peer first = peers.get(peers.get(0).isPrompt() || !peers.get(1).isPrompt() ? 0 : 1);
+            TrioPeer first = peers.get(peers.get(0).isPrompt() || !peers.get(1).isPrompt() ? 0 : 1);
             ask(first);
             loop.schedule(SILENCE_NANOS, () -> {
                 if (!ended && asked == 1) ask(peers.other(first));
             });
         }
 
-        private void ask(Peer peer) {
+        private void ask(TrioPeer peer) {
             asked++;
             long first = pages.first * Page.WINDOWS, last = pages.last * Page.WINDOWS;
             reconciler.compare(peer, CopyReconciler.Purpose.LIVE, first, last, result -> {

@@ -2,9 +2,9 @@ package dev.braid.ingest.recovery;
 
 import dev.braid.ingest.copy.CopyReconciler;
 import dev.braid.ingest.link.Item;
-import dev.braid.ingest.link.Peer;
-import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
+import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.store.Log;
 import dev.braid.platform.Loop;
@@ -34,7 +34,7 @@ public final class Recopying {
 
     private final Loop loop;
     private final Pulse pulse;
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Log log;
     private final Ledger ledger;
     private final CopyReconciler reconciler;
@@ -45,7 +45,7 @@ public final class Recopying {
     public Recopying(
             Loop loop,
             Pulse pulse,
-            Peers peers,
+            TrioPeers peers,
             Log log,
             Ledger ledger,
             CopyReconciler reconciler,
@@ -63,29 +63,29 @@ public final class Recopying {
 
     /** Call only once neither peer talks to this seat's earlier holder any more. */
     void ask() {
-        for (Peer peer : peers) {
+        for (TrioPeer peer : peers) {
             Side side = sides[peer.slot()];
             if (!side.asked) peer.send(Item.RECOPY);
             side.asked = true;
         }
     }
 
-    public void receiveRequest(Peer asker) {
+    public void receiveRequest(TrioPeer asker) {
         sides[asker.slot()].work = Work.DUE;
         sides[asker.slot()].dueNanos = loop.nanos();
     }
 
-    public void receiveAnswer(Peer copier) {
+    public void receiveAnswer(TrioPeer copier) {
         refill.doWithout(peers.other(copier));
     }
 
-    void forget(Peer peer) {
+    void forget(TrioPeer peer) {
         sides[peer.slot()] = new Side();
     }
 
     /** Only a member that has merged with its peers may call this. */
     void step() {
-        for (Peer asker : peers) {
+        for (TrioPeer asker : peers) {
             Side side = sides[asker.slot()];
             if (side.work == Work.DUE && mayCopyFrom(peers.other(asker)) && pulse.isDue(side.dueNanos))
                 copy(peers.other(asker), side);
@@ -96,14 +96,14 @@ public final class Recopying {
         }
     }
 
-    private boolean mayCopyFrom(Peer holder) {
+    private boolean mayCopyFrom(TrioPeer holder) {
         // An old disk passes for filled until its member has merged.
         if (!holder.status().ready() || !holder.isCaughtUp()) return false;
         // Two comparisons at once would fetch everything twice.
         return refill.isFilled() && refill.saysFilled(holder) && !history.isMerging(holder);
     }
 
-    private void copy(Peer holder, Side side) {
+    private void copy(TrioPeer holder, Side side) {
         side.work = Work.COPYING;
         Side holders = sides[holder.slot()];
         long first = ledger.oldestKept() - Ledger.MARGIN_WINDOWS;

@@ -4,8 +4,8 @@ import dev.braid.cluster.NodeId;
 import dev.braid.ingest.closing.Roster;
 import dev.braid.ingest.copy.CopyReconciler;
 import dev.braid.ingest.link.Item;
-import dev.braid.ingest.link.Peer;
-import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.link.Watchdog;
 import dev.braid.ingest.seal.AcceptorState;
 import dev.braid.ingest.seal.Agreement;
@@ -53,7 +53,7 @@ public final class Recovery {
 
     private final Loop loop;
     private final long startedNanos;
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Store store;
     private final Ledger ledger;
     private final Roster roster;
@@ -80,7 +80,7 @@ public final class Recovery {
 
     public Recovery(
             Loop loop,
-            Peers peers,
+            TrioPeers peers,
             Store store,
             Ledger ledger,
             Roster roster,
@@ -127,7 +127,7 @@ public final class Recovery {
      * prove nothing.
      */
     public boolean mayHaveTheOnlyDisk() {
-        for (Peer peer : peers) if (sides[peer.slot()].greeting != null && !isBlank(peer)) return false;
+        for (TrioPeer peer : peers) if (sides[peer.slot()].greeting != null && !isBlank(peer)) return false;
         return hasHistory(ledger.progress().settledBefore(), ledger.oldestKept());
     }
 
@@ -137,7 +137,7 @@ public final class Recovery {
      */
     public boolean needsFence() {
         if (lacksSealedWindows()) return false;
-        for (Peer peer : peers)
+        for (TrioPeer peer : peers)
             if (!fencing.shutsOut(peer) && (sides[peer.slot()].greeting == null || isBlank(peer) != isBlank()))
                 return true;
         return false;
@@ -151,7 +151,7 @@ public final class Recovery {
         ledger.skipTo(first, first);
         ledger.closeBefore(first);
         // The peers learn of it from new greetings.
-        for (Peer peer : peers) peer.reset();
+        for (TrioPeer peer : peers) peer.reset();
         return true;
     }
 
@@ -169,7 +169,7 @@ public final class Recovery {
     public String activity() {
         if (!store.startSynced() || (merged[0] && merged[1])) return "waiting for its own disk";
         var waiting = new ArrayList<NodeId>();
-        for (Peer peer : peers)
+        for (TrioPeer peer : peers)
             if (!merged[peer.slot()] && (inherited || !isGreeted(peer) || peer.isSilent())) waiting.add(peer.id());
         return waiting.isEmpty() ? "comparing its disk with the others'" : "waiting to merge with " + waiting;
     }
@@ -184,11 +184,11 @@ public final class Recovery {
             refill.lackNothing();
             return peers.get(isBlank(peers.get(0)) ? 0 : 1).id();
         }
-        if (ready && refill.unfilledPeer() instanceof Peer peer) {
+        if (ready && refill.unfilledPeer() instanceof TrioPeer peer) {
             refill.lackNothing();
             return peer.id();
         }
-        if (!(onlyAbsentPeer() instanceof Peer absent)) return null;
+        if (!(onlyAbsentPeer() instanceof TrioPeer absent)) return null;
         doWithout(absent);
         return absent.id();
     }
@@ -198,8 +198,8 @@ public final class Recovery {
         return onlyAbsentPeer() != null && loop.nanos() - startedNanos > LONG_WAIT_NANOS;
     }
 
-    private @Nullable Peer onlyAbsentPeer() {
-        for (Peer peer : peers)
+    private @Nullable TrioPeer onlyAbsentPeer() {
+        for (TrioPeer peer : peers)
             if (!ready
                     && !merged[peer.slot()]
                     && !peer.isOpen()
@@ -207,16 +207,16 @@ public final class Recovery {
         return null;
     }
 
-    public void greet(Peer peer) {
+    public void greet(TrioPeer peer) {
         refill.tell(peer);
         new Greeting(members, ledger.progress(), agreement.votes().undecided()).write(peer.send(Item.GREETING));
     }
 
-    public void receive(Peer peer, Greeting greeting) {
+    public void receive(TrioPeer peer, Greeting greeting) {
         sides[peer.slot()].greeting = greeting;
     }
 
-    public void forget(Peer peer) {
+    public void forget(TrioPeer peer) {
         sides[peer.slot()] = new Side(loop.nanos());
         recopying.forget(peer);
     }
@@ -227,26 +227,27 @@ public final class Recovery {
         if (ready) {
             recopying.step();
             // A peer that is still merging may have nothing, which would pass for there being nothing to miss.
-            for (Peer peer : peers) if (!peer.isCaughtUp() && peer.status().ready()) catchUp(peer);
+            for (TrioPeer peer : peers) if (!peer.isCaughtUp() && peer.status().ready()) catchUp(peer);
             return;
         }
         if (!store.startSynced()) return;
-        for (Peer peer : peers)
+        for (TrioPeer peer : peers)
             if (!merged[peer.slot()] && fencing.excuses(peer) && isGreeted(peers.other(peer))) doWithout(peer);
         if (lacksHistory()) {
             // A peer may yet return on its own disk, and must then be merged from anew.
             inherited = false;
-            for (Peer peer : peers) if (isGreeted(peer)) merged[peer.slot()] = false;
+            for (TrioPeer peer : peers) if (isGreeted(peer)) merged[peer.slot()] = false;
             return;
         }
         // A peer that has fallen silent since its greeting may have closed a window whose batches died with it.
-        for (Peer peer : peers) if (!inherited && !merged[peer.slot()] && (!isGreeted(peer) || peer.isSilent())) return;
+        for (TrioPeer peer : peers)
+            if (!inherited && !merged[peer.slot()] && (!isGreeted(peer) || peer.isSilent())) return;
         if (awaitsRecopying()) return;
         // A member that died just after the others began would otherwise come back looking as if it had lost its disk.
         if (!inherited && isUnused() && isUnused(peers.get(0)) && isUnused(peers.get(1)) && !refill.begin()) return;
-        for (Peer peer : peers) if (!inherited && !merged[peer.slot()] && !inherit(peer)) return;
+        for (TrioPeer peer : peers) if (!inherited && !merged[peer.slot()] && !inherit(peer)) return;
         inherited = true;
-        for (Peer peer : peers) if (!merged[peer.slot()] && isGreeted(peer)) catchUp(peer);
+        for (TrioPeer peer : peers) if (!merged[peer.slot()] && isGreeted(peer)) catchUp(peer);
         if (!merged[0] || !merged[1]) return;
         agreement.advance();
         if (readyTicket == 0) {
@@ -260,7 +261,7 @@ public final class Recovery {
         LOG.info("Merged with {}, from window {} on", members, ledger.sealedBefore());
         agreement.votes().reconsiderBaselessCloses();
         roster.rebuild(store, peers.siteMillis());
-        for (Peer peer : peers) {
+        for (TrioPeer peer : peers) {
             peer.send(Item.STATUS);
             // One peer may have been merged from long before the other, and the trio has moved on since.
             peer.caughtUp(false);
@@ -270,14 +271,14 @@ public final class Recovery {
     public void tick() {
         lackingTicks = lacksHistory() ? lackingTicks + 1 : 0;
         // Silence shows only when an answer is owed.
-        for (Peer peer : peers) if (!inherited && isGreeted(peer) && !peer.isSilent()) peer.send(Item.PING);
+        for (TrioPeer peer : peers) if (!inherited && isGreeted(peer) && !peer.isSilent()) peer.send(Item.PING);
         boolean behind = false;
-        for (Peer peer : peers) behind |= peer.status().syncedSealsBefore() > ledger.sealedBefore();
+        for (TrioPeer peer : peers) behind |= peer.status().syncedSealsBefore() > ledger.sealedBefore();
         behindTicks = ready && behind && sealedAtTick == ledger.sealedBefore() ? behindTicks + 1 : 0;
         sealedAtTick = ledger.sealedBefore();
         if (behindTicks < BEHIND_TICKS) return;
         behindTicks = 0;
-        for (Peer peer : peers) if (peer.status().syncedSealsBefore() > ledger.sealedBefore()) peer.caughtUp(false);
+        for (TrioPeer peer : peers) if (peer.status().syncedSealsBefore() > ledger.sealedBefore()) peer.caughtUp(false);
     }
 
     /**
@@ -287,7 +288,7 @@ public final class Recovery {
     private boolean awaitsRecopying() {
         if (!isHeir || inherited || trustsOneDisk || !isBlank() || refill.areBothCopied()) return false;
         // Without a peer, or beside a full one, the trio needs this member now.
-        for (Peer peer : peers)
+        for (TrioPeer peer : peers)
             if (merged[peer.slot()] || (peer.status().ready() && !peer.status().storing())) return false;
         return !isUnused(peers.get(0)) || !isUnused(peers.get(1));
     }
@@ -302,7 +303,7 @@ public final class Recovery {
         int blank = isBlank() ? 1 : 0;
         long reached = Math.max(ledger.progress().settledBefore(), refill.closedByAllBefore());
         long kept = ledger.oldestKept();
-        for (Peer peer : peers) {
+        for (TrioPeer peer : peers) {
             if (isBlank(peer) || (awaitsRecopying() && refill.saysUnfilled(peer))) blank++;
             if (!(sides[peer.slot()].greeting instanceof Greeting greeting)) continue;
             reached = Math.max(reached, greeting.progress().settledBefore());
@@ -321,7 +322,7 @@ public final class Recovery {
         return (!ready && ledger.closedBefore() < refill.closedByAllBefore()) || (isUnused() && !refill.isFilled());
     }
 
-    private boolean isBlank(Peer peer) {
+    private boolean isBlank(TrioPeer peer) {
         return startsBehind(peer, refill.closedByAllBefore()) || (isUnused(peer) && !refill.saysFilled(peer));
     }
 
@@ -330,11 +331,11 @@ public final class Recovery {
         return !ready && ledger.closedBefore() <= ledger.firstWindow();
     }
 
-    private boolean isUnused(Peer peer) {
+    private boolean isUnused(TrioPeer peer) {
         return startsBehind(peer, ledger.firstWindow() + 1);
     }
 
-    private boolean startsBehind(Peer peer, long window) {
+    private boolean startsBehind(TrioPeer peer, long window) {
         return sides[peer.slot()].greeting instanceof Greeting greeting
                 && !peer.status().ready()
                 && greeting.progress().closedBefore() < window;
@@ -344,7 +345,7 @@ public final class Recovery {
     private boolean lacksSealedWindows() {
         if (ready || (!isGreeted(peers.get(0)) && !isGreeted(peers.get(1)))) return false;
         long reached = ledger.closedBefore();
-        for (Peer peer : peers) {
+        for (TrioPeer peer : peers) {
             if (!merged[peer.slot()] && !isGreeted(peer)) return false;
             if (sides[peer.slot()].greeting instanceof Greeting greeting)
                 reached = Math.max(reached, greeting.progress().closedBefore());
@@ -353,7 +354,7 @@ public final class Recovery {
         return reached < knownSealedBefore;
     }
 
-    private void doWithout(Peer peer) {
+    private void doWithout(TrioPeer peer) {
         merged[peer.slot()] = true;
         history.doWithout(peer);
     }
@@ -362,7 +363,7 @@ public final class Recovery {
      * A peer that knows other members may still be talking to the one that this member replaces. One that knows of a later move of buckets
      * may have agreed to it on the word of this member's lost disk.
      */
-    private boolean isGreeted(Peer peer) {
+    private boolean isGreeted(TrioPeer peer) {
         Greeting greeting = sides[peer.slot()].greeting;
         return greeting != null
                 && fencing.agreesWith(peer)
@@ -370,7 +371,7 @@ public final class Recovery {
                 && Set.copyOf(greeting.members()).equals(Set.copyOf(members));
     }
 
-    private boolean inherit(Peer peer) {
+    private boolean inherit(TrioPeer peer) {
         Greeting greeting = Objects.requireNonNull(sides[peer.slot()].greeting);
         ledger.skipTo(greeting.progress().settledBefore(), greeting.progress().oldestKept());
         ledger.closeBefore(greeting.progress().closedBefore());
@@ -380,11 +381,11 @@ public final class Recovery {
         return true;
     }
 
-    private void catchUp(Peer peer) {
+    private void catchUp(TrioPeer peer) {
         Side side = sides[peer.slot()];
         if (side.greeting == null || side.running || loop.nanos() - side.retryAtNanos < 0) return;
         // One peer at a time, or both would send everything.
-        Peer other = peers.other(peer);
+        TrioPeer other = peers.other(peer);
         if (sides[other.slot()].running && (!ready || other.isPrompt())) return;
         side.running = true;
         ledger.skipTo(

@@ -1,8 +1,8 @@
 package dev.braid.ingest.recovery;
 
 import dev.braid.ingest.link.Item;
-import dev.braid.ingest.link.Peer;
-import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.store.Reach;
 import dev.braid.ingest.store.Store;
@@ -34,7 +34,7 @@ public final class Refill {
         long heardClosedBefore;
     }
 
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Store store;
     private final Ledger ledger;
     private final Session[] sessions = {new Session(), new Session()};
@@ -52,7 +52,7 @@ public final class Refill {
     private long syncingClosedBefore;
     private long closingTicket;
 
-    public Refill(Peers peers, Store store, Ledger ledger) {
+    public Refill(TrioPeers peers, Store store, Ledger ledger) {
         this.peers = peers;
         this.store = store;
         this.ledger = ledger;
@@ -76,14 +76,14 @@ public final class Refill {
     }
 
     /** A peer that is as unfilled as this member, so that neither can be filled. */
-    public @Nullable Peer unfilledPeer() {
-        for (Peer peer : peers)
+    public @Nullable TrioPeer unfilledPeer() {
+        for (TrioPeer peer : peers)
             if (lacksBefore != NOTHING && !filledFrom[peer.slot()] && saysUnfilled(peer)) return peer;
         return null;
     }
 
     /** Tells a peer what is on this disk. That goes ahead of the greeting. */
-    public void tell(Peer peer) {
+    public void tell(TrioPeer peer) {
         Session session = sessions[peer.slot()];
         boolean news =
                 session.told != syncedLacksBefore || syncedClosedBefore >= session.toldClosedBefore + NEWS_WINDOWS;
@@ -97,7 +97,7 @@ public final class Refill {
     }
 
     /** True if this member can now be filled from the peer. */
-    public boolean receive(Peer peer, WireReader in) {
+    public boolean receive(TrioPeer peer, WireReader in) {
         Session session = sessions[peer.slot()];
         boolean wasFilled = saysFilled(peer);
         session.heard = peerLacksBefore[peer.slot()] = in.varint();
@@ -112,7 +112,7 @@ public final class Refill {
         return lacksBefore != NOTHING && !wasFilled && saysFilled(peer);
     }
 
-    public void forget(Peer peer) {
+    public void forget(TrioPeer peer) {
         sessions[peer.slot()] = new Session();
     }
 
@@ -125,7 +125,7 @@ public final class Refill {
             syncingClosedBefore = store.log().writtenClosedBefore();
             closingTicket = store.log().lazyBarrier();
         }
-        for (Peer peer : peers) if (peer.isOpen()) tell(peer);
+        for (TrioPeer peer : peers) if (peer.isOpen()) tell(peer);
     }
 
     /** No disk that its member has kept is behind this. */
@@ -138,11 +138,11 @@ public final class Refill {
         return filledFrom[0] && filledFrom[1];
     }
 
-    boolean saysUnfilled(Peer peer) {
+    boolean saysUnfilled(TrioPeer peer) {
         return sessions[peer.slot()].heard > NOTHING;
     }
 
-    boolean saysFilled(Peer peer) {
+    boolean saysFilled(TrioPeer peer) {
         return sessions[peer.slot()].heard == NOTHING;
     }
 
@@ -160,13 +160,13 @@ public final class Refill {
     }
 
     /** What to run if a merge of a peer's history that begins now succeeds. */
-    Runnable merging(Peer peer) {
+    Runnable merging(TrioPeer peer) {
         Session session = sessions[peer.slot()];
         boolean filled = peer.isOpen() && session.heard <= NOTHING;
         return () -> filledFrom[peer.slot()] |= filled && session.equals(sessions[peer.slot()]);
     }
 
-    void doWithout(Peer peer) {
+    void doWithout(TrioPeer peer) {
         filledFrom[peer.slot()] = true;
     }
 

@@ -5,9 +5,9 @@ import dev.braid.cluster.paxos.Acceptor;
 import dev.braid.cluster.paxos.Ballot;
 import dev.braid.cluster.paxos.Proposal;
 import dev.braid.ingest.link.Item;
-import dev.braid.ingest.link.Peer;
-import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
+import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.overlap.Claim;
 import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.store.Entry;
@@ -66,7 +66,7 @@ public final class Agreement {
     private final Pulse pulse;
     private final Store store;
     private final Ledger ledger;
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Context context;
     private final Disputes disputes;
     private final Unions unions;
@@ -86,7 +86,7 @@ public final class Agreement {
             NodeId self,
             Store store,
             Ledger ledger,
-            Peers peers,
+            TrioPeers peers,
             Disputes disputes,
             Context context) {
         this.disputes = disputes;
@@ -129,7 +129,7 @@ public final class Agreement {
         return instance != null && instance.plain;
     }
 
-    public void receivePlain(Peer peer, long window) {
+    public void receivePlain(TrioPeer peer, long window) {
         if (isInReach(window)) votes.instance(window).sides[peer.slot()].plain = true;
     }
 
@@ -145,7 +145,7 @@ public final class Agreement {
         return instance != null && instance.anyPeerClosed();
     }
 
-    public void receiveAcceptorState(Peer peer, WireReader in) {
+    public void receiveAcceptorState(TrioPeer peer, WireReader in) {
         AcceptorState reported = AcceptorState.read(in);
         boolean plain = in.bool();
         BatchSet alsoHeld = in.bool() ? BatchSet.read(in) : null;
@@ -162,16 +162,16 @@ public final class Agreement {
         instance.sides[peer.slot()].heldThere = alsoHeld;
     }
 
-    public void receiveDecided(Peer peer, long window, Seal seal) {
+    public void receiveDecided(TrioPeer peer, long window, Seal seal) {
         if (isInReach(window)) votes.instance(window).sides[peer.slot()].decided = seal;
     }
 
-    public void receiveAskForKeys(Peer peer, long window) {
+    public void receiveAskForKeys(TrioPeer peer, long window) {
         resolver.answer(peer, window, votes.instances.get(window));
     }
 
     /** A session has begun or ended: nothing that was said in an earlier one counts. */
-    public void forget(Peer peer) {
+    public void forget(TrioPeer peer) {
         for (Instance instance : votes.instances.values()) instance.sides[peer.slot()] = new Instance.Side();
     }
 
@@ -249,7 +249,7 @@ public final class Agreement {
     }
 
     private void step(Instance instance) {
-        for (Peer peer : peers) {
+        for (TrioPeer peer : peers) {
             Seal decided = instance.sides[peer.slot()].decided;
             BatchSet batches = decided == null ? null : resolver.withKeys(instance, peer, decided.batches());
             if (decided == null || batches == null) continue;
@@ -264,14 +264,15 @@ public final class Agreement {
             unanimous.add(instance.window);
             if (unanimous.size() > MAX_UNDECIDED) unanimous.pollFirst();
             instance.decided = new Seal(resolver.onTime(instance), List.of());
-            for (Peer peer : peers) if (isInARound(instance.sides[peer.slot()].reported)) tellDecided(instance, peer);
+            for (TrioPeer peer : peers)
+                if (isInARound(instance.sides[peer.slot()].reported)) tellDecided(instance, peer);
             return;
         }
-        for (Peer peer : peers) follow(instance, peer);
+        for (TrioPeer peer : peers) follow(instance, peer);
         if (instance.window >= ledger.countsFrom()) return;
         if (!instance.state.promised().isAbove(Ballot.NONE))
             open(instance, peers.get(0).isPrompt(), peers.get(1).isPrompt());
-        for (Peer peer : peers) holdProposersSet(instance, peer);
+        for (TrioPeer peer : peers) holdProposersSet(instance, peer);
         if (!mayBecomeUnanimous(instance)) propose(instance);
         if (!store.log().reached(instance.ticket) || !instance.state.promised().isAbove(Ballot.NONE)) return;
         announce(instance);
@@ -293,7 +294,7 @@ public final class Agreement {
     }
 
     /** Fetches what a proposer has and this member lacks, and tells it so, which it needs for a first vote. */
-    private void holdProposersSet(Instance instance, Peer peer) {
+    private void holdProposersSet(Instance instance, TrioPeer peer) {
         Instance.Side side = instance.sides[peer.slot()];
         AcceptorState reported = side.reported;
         if (reported == null || reported.acceptor().value() != null || instance.state.value() != null) return;
@@ -346,7 +347,7 @@ public final class Agreement {
                         || !isStanding(reported.acceptor().promised()));
     }
 
-    private void follow(Instance instance, Peer peer) {
+    private void follow(Instance instance, TrioPeer peer) {
         AcceptorState reported = instance.sides[peer.slot()].reported;
         if (reported == null) return;
         Acceptor<Seal> theirs = reported.acceptor();
@@ -368,7 +369,7 @@ public final class Agreement {
         Ballot ballot = instance.own;
         if (ballot == null || !ballot.equals(instance.state.promised()) || ballot.equals(instance.state.accepted()))
             return;
-        for (Peer peer : peers) {
+        for (TrioPeer peer : peers) {
             AcceptorState reported = instance.sides[peer.slot()].reported;
             if (reported == null) continue;
             var proposal = new Proposal<NodeId, Seal>(ballot, self, members.size());
@@ -398,7 +399,7 @@ public final class Agreement {
     private void retry(Instance instance) {
         if (!instance.anyPeerClosed()) return;
         long roundTrip = 0;
-        for (Peer peer : peers) if (peer.isPrompt()) roundTrip = Math.max(roundTrip, peer.roundTripNanos());
+        for (TrioPeer peer : peers) if (peer.isPrompt()) roundTrip = Math.max(roundTrip, peer.roundTripNanos());
         int turns = rank() + members.size();
         if (isStanding(instance.state.promised()) && instance.own == null) turns = rank();
         else if (isStanding(instance.state.promised()) && instance.state.value() == null) turns = Math.max(1, rank());
@@ -434,12 +435,12 @@ public final class Agreement {
     /** How many members that answer promptly come before this one. */
     public int rank() {
         int rank = 0;
-        for (Peer peer : peers) if (peer.isPrompt() && members.indexOf(peer.id()) < members.indexOf(self)) rank++;
+        for (TrioPeer peer : peers) if (peer.isPrompt() && members.indexOf(peer.id()) < members.indexOf(self)) rank++;
         return rank;
     }
 
     private void announce(Instance instance) {
-        for (Peer peer : peers) {
+        for (TrioPeer peer : peers) {
             Instance.Side side = instance.sides[peer.slot()];
             if (side.told || !peer.status().ready()) continue;
             side.told = true;
@@ -454,14 +455,14 @@ public final class Agreement {
 
     private void decide(Instance instance, Seal seal) {
         instance.decided = seal;
-        for (Peer peer : peers) {
+        for (TrioPeer peer : peers) {
             Instance.Side side = instance.sides[peer.slot()];
             boolean willKnow = side.decided != null || (side.told && votedAlike(instance, peer.slot()));
             if (!willKnow) tellDecided(instance, peer);
         }
     }
 
-    private void tellDecided(Instance instance, Peer peer) {
+    private void tellDecided(Instance instance, TrioPeer peer) {
         if (peer.status().ready() && instance.decided instanceof Seal seal)
             seal.write(peer.send(Item.DECIDED).varint(instance.window), instance.sides[peer.slot()].wantsKeys);
     }

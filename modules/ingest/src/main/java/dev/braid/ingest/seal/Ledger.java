@@ -1,7 +1,7 @@
 package dev.braid.ingest.seal;
 
-import dev.braid.ingest.link.Peer;
-import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Frontiers;
 import dev.braid.ingest.store.Label;
@@ -143,13 +143,13 @@ public final class Ledger {
     }
 
     /** Works out how far the seals are on this member's disk, and on two. */
-    public void settle(Peers peers) {
+    public void settle(TrioPeers peers) {
         if (store.log().reached(syncingTicket)) {
             syncedSealsBefore = Math.max(syncedSealsBefore, syncingSealsBefore);
             syncingSealsBefore = sealedBefore;
             syncingTicket = store.log().lazyBarrier();
         }
-        for (Peer peer : peers) {
+        for (TrioPeer peer : peers) {
             long onBoth = Math.min(syncedSealsBefore, peer.status().syncedSealsBefore());
             settledBefore =
                     Math.max(settledBefore, Math.max(onBoth, peer.status().settledBefore()));

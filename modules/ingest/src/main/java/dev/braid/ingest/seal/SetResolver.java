@@ -1,9 +1,9 @@
 package dev.braid.ingest.seal;
 
 import dev.braid.ingest.link.Item;
-import dev.braid.ingest.link.Peer;
-import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
+import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.wire.Digest;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
 /** Turns the fingerprints that peers send into sets of batches: by matching one that is here, or else by asking. */
 final class SetResolver {
     private final Pulse pulse;
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Ledger ledger;
     private final Unions unions;
     private final BiConsumer<Long, List<Digest>> fetch;
 
-    SetResolver(Pulse pulse, Peers peers, Ledger ledger, Unions unions, BiConsumer<Long, List<Digest>> fetch) {
+    SetResolver(Pulse pulse, TrioPeers peers, Ledger ledger, Unions unions, BiConsumer<Long, List<Digest>> fetch) {
         this.pulse = pulse;
         this.peers = peers;
         this.ledger = ledger;
@@ -27,7 +27,7 @@ final class SetResolver {
 
     /** The set with its keys, once this member holds all of its batches. Until then it asks for what it lacks. */
     @Nullable
-    BatchSet held(Instance instance, Peer peer, BatchSet set) {
+    BatchSet held(Instance instance, TrioPeer peer, BatchSet set) {
         BatchSet batches = withKeys(instance, peer, set);
         if (batches == null || (instance.onTime != null && batches.matches(instance.onTime))) return batches;
         List<Digest> lacking = unions.lacking(instance.window, doubtful(instance, batches));
@@ -37,7 +37,7 @@ final class SetResolver {
     }
 
     @Nullable
-    BatchSet withKeys(Instance instance, Peer peer, BatchSet set) {
+    BatchSet withKeys(Instance instance, TrioPeer peer, BatchSet set) {
         if (set.hasKeys()) return set;
         Seal vote = instance.state.value();
         if (vote != null && vote.batches().matches(set)) return vote.batches();
@@ -48,7 +48,7 @@ final class SetResolver {
         if (own != null && own.matches(set)) return own;
         boolean copiesMayCome =
                 !ledger.isClosed(instance.window) && unions.held(instance.window) < set.size() && peers.bothPrompt();
-        if (copiesMayCome && !pulse.isDue(instance.changedAtNanos + Peers.COPY_LAG_NANOS)) return null;
+        if (copiesMayCome && !pulse.isDue(instance.changedAtNanos + TrioPeers.COPY_LAG_NANOS)) return null;
         if (!side.askedForKeys) peer.send(Item.ASK_FOR_KEYS).varint(instance.window);
         side.askedForKeys = true;
         return null;
@@ -68,7 +68,7 @@ final class SetResolver {
         return set.minus(instance.heldEarly);
     }
 
-    void answer(Peer peer, long window, @Nullable Instance instance) {
+    void answer(TrioPeer peer, long window, @Nullable Instance instance) {
         Seal decided =
                 instance != null ? instance.decided : window < ledger.sealedBefore() ? ledger.seal(window) : null;
         if (decided != null) decided.write(peer.send(Item.DECIDED).varint(window), true);

@@ -5,8 +5,8 @@ import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.arrival.ArrivalIndex;
 import dev.braid.ingest.arrival.Arrivals;
 import dev.braid.ingest.copy.CopyReconciler;
-import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.recovery.HistoryMerge;
 import dev.braid.ingest.seal.Ledger;
@@ -43,7 +43,7 @@ public final class Exports {
     private final Receipts receipts;
     private final Lateness lateness;
     private final Pulse pulse;
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Disputes disputes;
     private final SealedWindows sealed;
     private final Arrivals arrivals;
@@ -51,7 +51,7 @@ public final class Exports {
     public Exports(
             Loop loop,
             Pulse pulse,
-            Peers peers,
+            TrioPeers peers,
             Store store,
             Ledger ledger,
             HistoryMerge history,

@@ -9,8 +9,8 @@ import dev.braid.frame.StreamDefinition;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.closing.Roster;
 import dev.braid.ingest.copy.Admission;
-import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.recovery.HistoryMerge;
 import dev.braid.ingest.seal.Ledger;
@@ -57,7 +57,7 @@ public final class Intake {
     private final Loop loop;
     private final Pulse pulse;
     private final Disputes disputes;
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Store store;
     private final Ledger ledger;
     private final Roster roster;
@@ -75,7 +75,7 @@ public final class Intake {
             Loop loop,
             Pulse pulse,
             Disputes disputes,
-            Peers peers,
+            TrioPeers peers,
             Store store,
             Ledger ledger,
             Roster roster,

@@ -3,20 +3,20 @@ package dev.braid.ingest.serve;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.arrival.Announcer;
 import dev.braid.ingest.closing.Roster;
-import dev.braid.ingest.copy.Answers;
 import dev.braid.ingest.copy.Copies;
+import dev.braid.ingest.copy.CopyAnswers;
 import dev.braid.ingest.link.Item;
-import dev.braid.ingest.link.Peer;
-import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
+import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.overlap.Endorsements;
 import dev.braid.ingest.seal.Agreement;
+import dev.braid.ingest.store.BatchPiece;
 import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Log;
 import dev.braid.ingest.store.Notice;
-import dev.braid.ingest.store.Piece;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
@@ -100,7 +100,7 @@ public final class Receipts {
 
     private final Loop loop;
     private final Pulse pulse;
-    private final Peers peers;
+    private final TrioPeers peers;
     private final Log log;
     private final Lateness lateness;
     private final Disputes disputes;
@@ -141,7 +141,7 @@ public final class Receipts {
             Platform platform,
             String trio,
             Pulse pulse,
-            Peers peers,
+            TrioPeers peers,
             Log log,
             Lateness lateness,
             Disputes disputes,
@@ -218,17 +218,17 @@ public final class Receipts {
     }
 
     /** A batch doesn't time out while a peer is fetching its pieces, however long that takes. */
-    public void noteAskedFor(Piece piece) {
+    public void noteAskedFor(BatchPiece piece) {
         for (Waiting batch : inPieces) if (batch.content.pieces().contains(piece)) batch.progressNanos = loop.nanos();
     }
 
-    public void receiveLacking(Peer peer, WireReader in) {
+    public void receiveLacking(TrioPeer peer, WireReader in) {
         Waiting batch = waiting.get(in.digest());
         if (batch != null) copy(peer, batch);
     }
 
-    public void receiveHeld(Peer peer, WireReader in) {
-        Answers.Run run = Answers.Run.read(in);
+    public void receiveHeld(TrioPeer peer, WireReader in) {
+        CopyAnswers.Run run = CopyAnswers.Run.read(in);
         ArrayDeque<Waiting> copies = owed.get(peer.slot());
         if (run.count() > copies.size()) throw new MalformedException("a peer answers copies that it was not sent");
         int bit = 1 << peer.slot();
@@ -236,13 +236,13 @@ public final class Receipts {
             Waiting batch = copies.remove();
             untold.get(peer.slot()).add(batch);
             batch.owedBy &= ~bit;
-            if (run.holding() != Answers.Holding.NONE) batch.peerMarks[peer.slot()] = run.onTimeFrom();
-            if (run.holding() == Answers.Holding.CLAIMED) batch.claimedBy |= bit;
+            if (run.holding() != CopyAnswers.Holding.NONE) batch.peerMarks[peer.slot()] = run.onTimeFrom();
+            if (run.holding() == CopyAnswers.Holding.CLAIMED) batch.claimedBy |= bit;
             if (!batch.answered) confirmed.add(batch);
         }
     }
 
-    public void receiveStored(Peer peer, WireReader in) {
+    public void receiveStored(TrioPeer peer, WireReader in) {
         Waiting batch = waiting.get(in.digest());
         long mark = in.varint();
         if (batch == null) return;
@@ -250,7 +250,7 @@ public final class Receipts {
         confirmed.add(batch);
     }
 
-    public void receiveEndorsed(Peer peer, WireReader in) {
+    public void receiveEndorsed(TrioPeer peer, WireReader in) {
         for (Digest key : in.list(WireReader::digest)) {
             Waiting batch = waiting.get(key);
             if (batch == null || batch.endorsementTicket == 0) continue;
@@ -260,7 +260,7 @@ public final class Receipts {
     }
 
     /** A session has begun or ended, and the peer may have lost its disk. */
-    public void forget(Peer peer) {
+    public void forget(TrioPeer peer) {
         owed.get(peer.slot()).clear();
         untold.get(peer.slot()).clear();
         for (Waiting batch : waiting.values()) {
@@ -316,11 +316,11 @@ public final class Receipts {
             answer(batch, new SaveOutcome.Saved(late, Windows.startMillis(openFrom)));
         }
         endorse();
-        for (Peer peer : peers) tellOfReceipts(peer);
+        for (TrioPeer peer : peers) tellOfReceipts(peer);
     }
 
     /** A peer that knows of a receipt can answer a hedge at once. */
-    private void tellOfReceipts(Peer peer) {
+    private void tellOfReceipts(TrioPeer peer) {
         ArrayDeque<Waiting> copies = untold.get(peer.slot());
         while (!copies.isEmpty() && copies.peek().answered) {
             boolean onTime = copies.peek().savedOnTime;
@@ -415,7 +415,7 @@ public final class Receipts {
      * the source's next batch, which may be waiting for this receipt.
      */
     private void forgiveIfDoomed(Waiting batch) {
-        for (Peer peer : peers) if (peer.isStoring() && batch.peerMarks[peer.slot()] == UNHEARD) return;
+        for (TrioPeer peer : peers) if (peer.isStoring() && batch.peerMarks[peer.slot()] == UNHEARD) return;
         long onTimeFrom = batch.onTimeFrom();
         if (onTimeFrom != UNHEARD && batch.label.firstWindow() < onTimeFrom)
             roster.forgive(batch.label.source(), Math.min(onTimeFrom - 1, batch.label.lastWindow()));
@@ -430,11 +430,11 @@ public final class Receipts {
         confirmed.add(batch);
         if (!batch.disputed) return;
         batch.disputed = false;
-        for (Peer peer : peers) copy(peer, batch);
+        for (TrioPeer peer : peers) copy(peer, batch);
         pulse.wake();
     }
 
-    private void copy(Peer peer, Waiting batch) {
+    private void copy(TrioPeer peer, Waiting batch) {
         // A peer takes a request for a copy to mean that this member held no rival first.
         batch.disputed |= disputes.standing(batch.label) != Disputes.Standing.CLEAR;
         if (batch.disputed) return;

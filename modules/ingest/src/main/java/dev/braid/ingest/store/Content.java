@@ -8,7 +8,7 @@ import java.util.List;
  * A record's bytes: those that are in memory, and then those that lie in a log. A large batch is stored, copied and passed around in
  * this form, so that it takes a few kilobytes wherever it waits. See journal/pieces.md.
  */
-public record Content(byte[] head, List<Piece> pieces) {
+public record Content(byte[] head, List<BatchPiece> pieces) {
     /** The store keeps a batch of more bytes in pieces. */
     public static final int LARGE_BYTES = 256 << 10;
 
@@ -20,7 +20,7 @@ public record Content(byte[] head, List<Piece> pieces) {
 
     /** Its pieces lie in the log of whoever wrote it. */
     public static Content read(WireReader in) {
-        return new Content(in.bytes(), in.bool() ? in.list(Piece::read) : List.of());
+        return new Content(in.bytes(), in.bool() ? in.list(BatchPiece::read) : List.of());
     }
 
     public void write(WireWriter out) {
@@ -46,6 +46,6 @@ public record Content(byte[] head, List<Piece> pieces) {
     /** The most that storing it adds to the log which has its pieces. */
     public int roomBytes() {
         int cuts = head.length / Pieces.PIECE_BYTES;
-        return head.length + (pieces.size() + 2 * cuts) * Piece.MOST_ENCODED_BYTES;
+        return head.length + (pieces.size() + 2 * cuts) * BatchPiece.MOST_ENCODED_BYTES;
     }
 }

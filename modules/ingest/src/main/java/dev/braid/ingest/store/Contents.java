@@ -37,14 +37,14 @@ final class Contents {
         start.u8();
         Label.read(start);
         byte[] head = start.raw(Pieces.HEAD_BYTES);
-        var pieces = new ArrayList<Piece>();
+        var pieces = new ArrayList<BatchPiece>();
         for (int from = START_BYTES - start.remaining(), size; from < length; from += size) {
             size = Pieces.endOfPiece(from, length) - from;
             WireReader in = records.bytes(bodyAt + from, size);
             if (in == null) return null;
             Digest digest = Digest.of(in.array(), in.position(), size);
             int checksum = RecordFile.checksum(in.array(), in.position(), size);
-            pieces.add(new Piece(digest, size, checksum, entry.segment.salt, bodyAt + from));
+            pieces.add(new BatchPiece(digest, size, checksum, entry.segment.salt, bodyAt + from));
         }
         return new Content(head, pieces);
     }

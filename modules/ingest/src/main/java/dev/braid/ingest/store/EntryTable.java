@@ -29,7 +29,7 @@ final class EntryTable {
     private static final Label.Era[] ERAS = Label.Era.values();
 
     private final long multiplier;
-    private final Slots slots = new Slots();
+    private final EntryIndex slots = new EntryIndex();
     private final BitSet savedOnTime = new BitSet();
     private long[][] numbers = new long[4][];
     /** Nearly all are to objects that many entries share. */
@@ -45,7 +45,7 @@ final class EntryTable {
     @Nullable
     Entry get(Digest key) {
         int place = slots.place(slotOf(key));
-        return place == Slots.NO_PLACE ? null : at(place);
+        return place == EntryIndex.NO_PLACE ? null : at(place);
     }
 
     long touch(Digest key) {
@@ -56,7 +56,7 @@ final class EntryTable {
     int put(Entry entry) {
         Digest key = entry.label().key();
         int slot = slotOf(key), place = slots.place(slot);
-        if (place == Slots.NO_PLACE) {
+        if (place == EntryIndex.NO_PLACE) {
             place = extend();
             slots.set(slot, hash(key), place);
         }
@@ -174,7 +174,8 @@ final class EntryTable {
     /** The key's slot, or the free one where it belongs. */
     private int slotOf(Digest key) {
         int hash = hash(key), slot = slots.first(hash);
-        while (slots.place(slot) != Slots.NO_PLACE && !hasKey(slots.place(slot), key)) slot = slots.after(slot, hash);
+        while (slots.place(slot) != EntryIndex.NO_PLACE && !hasKey(slots.place(slot), key))
+            slot = slots.after(slot, hash);
         return slot;
     }
 

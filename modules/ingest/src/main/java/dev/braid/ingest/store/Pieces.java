@@ -11,7 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes and reads the {@linkplain Piece pieces} of a log. It knows the newest by their digests, so a batch that comes again with another
+ * Writes and reads the {@linkplain BatchPiece pieces} of a log. It knows the newest by their digests, so a batch that comes again with another
  * stamp, or inside a notice, is neither copied nor written again, and a copy that broke off goes on where it was.
  */
 public final class Pieces {
@@ -25,7 +25,7 @@ public final class Pieces {
 
     private final Disk disk;
     private final Log log;
-    private final LinkedHashMap<Digest, Piece> newest = new LinkedHashMap<>(16, 0.75f, true);
+    private final LinkedHashMap<Digest, BatchPiece> newest = new LinkedHashMap<>(16, 0.75f, true);
     /** Other threads read only the segments' names. */
     private final Map<Long, Segment> segmentsBySalt = new ConcurrentHashMap<>();
 
@@ -43,8 +43,8 @@ public final class Pieces {
     }
 
     /** An intact piece with this digest, if one was written lately. It is then kept for as long as the label's record would be. */
-    public @Nullable Piece reuse(Digest digest, Label user) {
-        Piece piece = newest.get(digest);
+    public @Nullable BatchPiece reuse(Digest digest, Label user) {
+        BatchPiece piece = newest.get(digest);
         if (piece == null) return null;
         if (!read(piece, piece.length() <= scratch.length ? scratch : new byte[piece.length()], 0)) {
             newest.remove(digest);
@@ -55,18 +55,18 @@ public final class Pieces {
     }
 
     /** Appends a piece, for which the log must have room. */
-    public Piece add(Digest digest, byte[] bytes, Label user) {
-        Piece piece = remember(digest, bytes, log.appendPiece(bytes));
+    public BatchPiece add(Digest digest, byte[] bytes, Label user) {
+        BatchPiece piece = remember(digest, bytes, log.appendPiece(bytes));
         keep(piece, user);
         return piece;
     }
 
     /** Notes bytes of the active segment that another record may want to share. */
-    Piece remember(Digest digest, byte[] bytes, int position) {
+    BatchPiece remember(Digest digest, byte[] bytes, int position) {
         Segment segment = log.active();
         segmentsBySalt.putIfAbsent(segment.salt, segment);
-        var piece =
-                new Piece(digest, bytes.length, RecordFile.checksum(bytes, 0, bytes.length), segment.salt, position);
+        var piece = new BatchPiece(
+                digest, bytes.length, RecordFile.checksum(bytes, 0, bytes.length), segment.salt, position);
         newest.put(digest, piece);
         if (newest.size() > MOST_REMEMBERED) newest.pollFirstEntry();
         return piece;
@@ -74,17 +74,17 @@ public final class Pieces {
 
     /** Appends those pieces of a large batch that aren't here. */
     Content cut(byte[] whole, Label label) {
-        var pieces = new ArrayList<Piece>();
+        var pieces = new ArrayList<BatchPiece>();
         for (int from = HEAD_BYTES, until; from < whole.length; from = until) {
             until = endOfPiece(from, whole.length);
             Digest digest = Digest.of(whole, from, until - from);
-            Piece held = reuse(digest, label);
+            BatchPiece held = reuse(digest, label);
             pieces.add(held != null ? held : add(digest, Arrays.copyOfRange(whole, from, until), label));
         }
         return new Content(Arrays.copyOf(whole, HEAD_BYTES), pieces);
     }
 
-    void keep(Piece piece, Label user) {
+    void keep(BatchPiece piece, Label user) {
         keep(piece.salt(), Page.of(user.lastWindow()));
     }
 
@@ -97,12 +97,12 @@ public final class Pieces {
         segmentsBySalt.remove(deleted.salt);
     }
 
-    boolean isWritten(Piece piece) {
+    boolean isWritten(BatchPiece piece) {
         return log.pending(piece.salt(), piece.position()) == null;
     }
 
     /** False if the piece is damaged or gone. */
-    boolean read(Piece piece, byte[] into, int offset) {
+    boolean read(BatchPiece piece, byte[] into, int offset) {
         WireReader pending = log.pending(piece.salt(), piece.position());
         if (pending == null) return readWritten(piece, into, offset);
         if (pending.remaining() < piece.length()) return false;
@@ -111,7 +111,7 @@ public final class Pieces {
     }
 
     /** The same on any thread, for a piece that {@link #isWritten}. */
-    boolean readWritten(Piece piece, byte[] into, int offset) {
+    boolean readWritten(BatchPiece piece, byte[] into, int offset) {
         return segmentsBySalt.get(piece.salt()) instanceof Segment segment
                 && disk.read(segment.name, piece.position(), into, offset, piece.length()) == piece.length()
                 && RecordFile.checksum(into, offset, piece.length()) == piece.checksum();
@@ -119,7 +119,7 @@ public final class Pieces {
 
     /** One of the two ways to read. */
     interface Reader {
-        boolean read(Piece piece, byte[] into, int offset);
+        boolean read(BatchPiece piece, byte[] into, int offset);
     }
 
     /** All of a content's bytes, or null if a piece is damaged. */
@@ -132,7 +132,7 @@ public final class Pieces {
         var joined = new byte[until - from];
         copyOverlap(content.head(), 0, joined, from);
         int at = content.head().length;
-        for (Piece piece : content.pieces()) {
+        for (BatchPiece piece : content.pieces()) {
             int end = at + piece.length();
             if (at >= from && end <= until) {
                 if (!reader.read(piece, joined, at - from)) return null;
@@ -154,8 +154,8 @@ public final class Pieces {
 
     /** On any thread. It holds one piece at a time. */
     boolean areIntact(Content content) {
-        var buffer =
-                new byte[content.pieces().stream().mapToInt(Piece::length).max().orElse(0)];
+        var buffer = new byte
+                [content.pieces().stream().mapToInt(BatchPiece::length).max().orElse(0)];
         return content.pieces().stream().allMatch(piece -> readWritten(piece, buffer, 0));
     }
 }

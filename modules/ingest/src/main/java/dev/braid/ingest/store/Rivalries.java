@@ -11,7 +11,7 @@ final class Rivalries {
     private final EntryTable entries;
     private final long multiplier;
     /** The newest place of each chain. */
-    private final Slots newest = new Slots();
+    private final EntryIndex newest = new EntryIndex();
     /** By place: the one before it in its chain, and the latest end in the chain so far. */
     private final IntArrayList previous = new IntArrayList();
 
@@ -28,7 +28,7 @@ final class Rivalries {
         previous.size(place);
         previous.add(before);
         reach.size(place);
-        reach.add(before == Slots.NO_PLACE ? label.until() : Math.max(label.until(), reach.getLong(before)));
+        reach.add(before == EntryIndex.NO_PLACE ? label.until() : Math.max(label.until(), reach.getLong(before)));
         newest.set(slot, hash, place);
         return !overlapping(label, before).isEmpty();
     }
@@ -50,7 +50,7 @@ final class Rivalries {
     List<Entry> batchesOf(SourceId source, long window) {
         var found = new ArrayList<Entry>();
         for (int place = newest.place(newest.first(hash(source)));
-                place != Slots.NO_PLACE && reach.getLong(place) >= Windows.startMillis(window);
+                place != EntryIndex.NO_PLACE && reach.getLong(place) >= Windows.startMillis(window);
                 place = previous.getInt(place)) {
             Entry entry = entries.at(place);
             Label label = entry.label();
@@ -64,7 +64,7 @@ final class Rivalries {
     private List<Entry> overlapping(Label label, int from) {
         List<Entry> found = List.of();
         for (int place = from;
-                place != Slots.NO_PLACE && reach.getLong(place) > label.from();
+                place != EntryIndex.NO_PLACE && reach.getLong(place) > label.from();
                 place = previous.getInt(place)) {
             Entry other = entries.at(place);
             if (!other.label().overlaps(label) || !other.label().rivalry().equals(label.rivalry())) continue;

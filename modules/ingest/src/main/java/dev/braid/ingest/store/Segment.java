@@ -158,7 +158,7 @@ final class Segment {
 
     void borrow(Label label, Content content) {
         int before = borrowed.size();
-        for (Piece piece : content.pieces())
+        for (BatchPiece piece : content.pieces())
             if (piece.salt() != salt) borrowed.merge(piece.salt(), Page.of(label.lastWindow()), Math::max);
         indexBytes += (borrowed.size() - before) * PART_OVERHEAD_BYTES;
     }

@@ -158,7 +158,7 @@ public final class Store {
         boolean isNotice = Notice.is(label), isBatch = label.kind() == Label.Kind.BATCH && !isNotice;
         if (isNotice) content = prepareNotice(label, content);
         else if (isBatch && content.isWhole() && content.isLarge()) content = pieces.cut(content.head(), label);
-        if (!content.isWhole()) for (Piece piece : content.pieces()) pieces.keep(piece, label);
+        if (!content.isWhole()) for (BatchPiece piece : content.pieces()) pieces.keep(piece, label);
         boolean isNew = find(label.firstWindow(), label.key()) == null;
         boolean isSmallBatch = isBatch && content.isWhole();
         long cachedAt =
@@ -179,9 +179,9 @@ public final class Store {
         for (Label mention : notice.mentions(label))
             if (!holds(mention.firstWindow(), mention.key())) add(mention, Content.EMPTY);
         if (content.isLarge()) return content;
-        var shared = new ArrayList<Piece>();
+        var shared = new ArrayList<BatchPiece>();
         for (Notice.Late late : notice.batches())
-            if (pieces.reuse(late.key(), label) instanceof Piece piece) shared.add(piece);
+            if (pieces.reuse(late.key(), label) instanceof BatchPiece piece) shared.add(piece);
             else return content;
         return new Content(notice.header().toBytes(), shared);
     }
@@ -372,7 +372,7 @@ public final class Store {
     }
 
     /** Reads a piece of the batch with this key for a peer. It gives null if the piece is damaged or gone. */
-    public void readPiece(long window, Digest key, Piece piece, Consumer<byte @Nullable []> done) {
+    public void readPiece(long window, Digest key, BatchPiece piece, Consumer<byte @Nullable []> done) {
         var bytes = new byte[piece.length()];
         if (!pieces.isWritten(piece)) done.accept(pieces.read(piece, bytes, 0) ? bytes : null);
         else

@@ -35,7 +35,7 @@ final class AnswerCheck {
     }
 
     /** Returns how many answers were compared with the oracle's. */
-    long run(List<Span> spans, Path spillDirectory) throws SQLException {
+    long run(List<Period> spans, Path spillDirectory) throws SQLException {
         answers.values().forEach(byQuery -> byQuery.values().forEach(this::checkAgreement));
         long compared = 0;
         long last = Math.min(evidence.lastWindow(), evidence.input.firstUncertainWindow() - 1);

@@ -34,45 +34,45 @@ public final class Check {
     }
 
     /** Tells of a fault that was injected from outside, to any node. */
-    public void addFault(Span seconds) {
+    public void addFault(Period seconds) {
         Clock clock = evidence.clock;
         evidence.faults.add(new ClusterRecord.Fault(
                 "outside", clock.millisAt((double) seconds.from()), clock.millisAt((double) seconds.until()), "*"));
     }
 
     /** Asks for the figures of some seconds on their own. */
-    public void addPhase(String name, Span seconds) {
+    public void addPhase(String name, Period seconds) {
         evidence.phases.put(
                 name, new Scenario.Phase(seconds.from(), seconds.until(), null, null, null, Map.of(), Map.of()));
     }
 
     /** The seconds whose windows the scenario wants compared with the oracle's: the last ones. */
-    public Span usualSpan() {
+    public Period usualSpan() {
         return spanUpTo(evidence.lastWindow());
     }
 
     /** The usual span, and the last seconds of each query that was changed from outside. */
-    public List<Span> lastSpans() {
+    public List<Period> lastSpans() {
         return Stream.concat(Stream.of(evidence.lastWindow()), evidence.changedAfter.values().stream())
                 .map(this::spanUpTo)
                 .toList();
     }
 
-    private Span spanUpTo(long window) {
+    private Period spanUpTo(long window) {
         long until = window + 1 - evidence.clock.firstMeasuredWindow();
-        return new Span(
+        return new Period(
                 Math.max(
                         -evidence.clock.warmUp(),
                         until - evidence.scenario.expect().checkedWindows()),
                 until);
     }
 
-    public RunReport run(Span compared, Path scratch) throws IOException {
+    public RunReport run(Period compared, Path scratch) throws IOException {
         return run(List.of(compared), scratch);
     }
 
     /** Everything but the comparison with the oracle covers the whole run. A check can be run once. */
-    public RunReport run(List<Span> compared, Path scratch) throws IOException {
+    public RunReport run(List<Period> compared, Path scratch) throws IOException {
         var results = new AnswerCheck(evidence);
         long comparedAnswers;
         try {

@@ -24,7 +24,7 @@ public record OverlayFigures(
     private static final int MINUTE_SECONDS = 60;
 
     /** Null if no node was asked. */
-    static @Nullable OverlayFigures of(RunFacts evidence, Span span) {
+    static @Nullable OverlayFigures of(RunFacts evidence, Period span) {
         long zero = evidence.clock.firstMeasuredWindow();
         // A sample is taken late in its second, so the one before the span is where its counters start.
         Collection<List<OverlaySample>> nodes = evidence.records.clusters().stream()

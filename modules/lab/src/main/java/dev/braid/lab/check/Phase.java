@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The figures of some seconds of a run. Delays are one query's, but for the slowest query's p99. */
 public record Phase(
         String name,
-        Span seconds,
+        Period seconds,
         long rowsPerSecond,
         long savedRowsPerSecond,
         String query,
@@ -42,8 +42,8 @@ public record Phase(
 
     static Phase of(String name, RunFacts evidence, Map<String, Timing> timings, RunReport.Usage usage) {
         Scenario.Phase wanted = evidence.phase(name);
-        Span span = Span.of(wanted);
-        Span against = Span.of(
+        Period span = Period.of(wanted);
+        Period against = Period.of(
                 wanted.against() == null
                         ? evidence.phases.values().iterator().next()
                         : evidence.phase(wanted.against()));
@@ -106,7 +106,7 @@ public record Phase(
     }
 
     /** The emulator counts the bytes, and where there is none the nodes do. */
-    private static double regionMbit(RunFacts evidence, Span span, @Nullable String cable) {
+    private static double regionMbit(RunFacts evidence, Period span, @Nullable String cable) {
         long from = evidence.clock.firstMeasuredWindow() + span.from();
         long until = evidence.clock.firstMeasuredWindow() + span.until();
         long bytes = traffic(evidence, span)
@@ -119,7 +119,7 @@ public record Phase(
         return 8e-6 * bytes / Math.max(1, until - from);
     }
 
-    private static Stream<ClusterRecord.Traffic> traffic(RunFacts evidence, Span span) {
+    private static Stream<ClusterRecord.Traffic> traffic(RunFacts evidence, Period span) {
         return evidence.records.clusters().stream()
                 .flatMap(cluster -> cluster.traffic().values().stream())
                 .filter(traffic -> span.contains(traffic.second() - evidence.clock.firstMeasuredWindow()));

@@ -19,7 +19,7 @@ public final class Ramp {
      * @param cores NaN if the meter missed a second
      * @param worstDelayMs {@link #NEVER} if a window didn't come
      */
-    public record Level(Span seconds, long rowsPerSecond, double cores, int worstDelayMs, int labLagMs) {
+    public record Level(Period seconds, long rowsPerSecond, double cores, int worstDelayMs, int labLagMs) {
         public boolean held() {
             return worstDelayMs <= Clock.DEADLINE_MILLIS && labKeptUp();
         }
@@ -52,7 +52,7 @@ public final class Ramp {
             var worst = delays.worstMsBySecond().subMap(from, until).values();
             var cpuMillis = usage.cpuMillisBySecond().subMap(from, until).values();
             levels.add(new Level(
-                    new Span(from, until),
+                    new Period(from, until),
                     ResourceUse.total(usage.rowsBySecond().subMap(from, until).values()) / length,
                     cpuMillis.size() < length ? Double.NaN : ResourceUse.total(cpuMillis) / 1000.0 / length,
                     worst.size() < length ? NEVER : Collections.max(worst),

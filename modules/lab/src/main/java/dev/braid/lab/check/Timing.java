@@ -21,7 +21,7 @@ final class Timing {
     private final Histogram all = new Histogram(3);
     private final Histogram underFaults = new Histogram(3);
     private final SortedMap<Long, Integer> worstBySecond = new TreeMap<>();
-    private final Map<Span, Histogram> byPhase = new HashMap<>();
+    private final Map<Period, Histogram> byPhase = new HashMap<>();
     private long demanded;
     private long onTime;
     private int worstConsole;
@@ -29,7 +29,7 @@ final class Timing {
 
     Timing(RunFacts evidence) {
         this.evidence = evidence;
-        evidence.phases.values().forEach(phase -> byPhase.put(Span.of(phase), new Histogram(3)));
+        evidence.phases.values().forEach(phase -> byPhase.put(Period.of(phase), new Histogram(3)));
     }
 
     void add(int console, Following following, List<WatchRecord.Subscription> copies) {
@@ -60,12 +60,12 @@ final class Timing {
         worstConsoleP99 = own.getValueAtPercentile(99);
     }
 
-    Histogram during(Span phase) {
+    Histogram during(Period phase) {
         return Objects.requireNonNull(byPhase.get(phase));
     }
 
     /** The delay of the second slowest window, at its slowest console. */
-    int nextWorstMillis(Span phase) {
+    int nextWorstMillis(Period phase) {
         return worstBySecond.subMap(phase.from(), phase.until()).values().stream()
                 .sorted(Comparator.reverseOrder())
                 .skip(1)

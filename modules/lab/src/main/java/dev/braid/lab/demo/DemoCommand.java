@@ -40,7 +40,7 @@ public final class DemoCommand implements Tool {
         Path directory = Directories.fresh(null);
         var place = new Run.Place(directory, LabCommand.home(), LabCommand.home(), null);
         Consumer<String> say = System.out::println;
-        var ticker = new Ticker(System.out);
+        var ticker = new Headlines(System.out);
         Plan plan;
         RunRecords records;
         try (var run = new Run(scenario, place, say, ticker);

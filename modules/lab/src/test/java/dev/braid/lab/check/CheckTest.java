@@ -94,9 +94,9 @@ class CheckTest {
     void aPhaseHasOnlyItsOwnFigures() throws IOException {
         delays[WINDOWS - 1] = 900;
         var check = new Check(plan, records());
-        check.addPhase("calm", new Span(0, 5));
-        check.addPhase("slow", new Span(5, 7));
-        RunReport report = check.run(List.of(new Span(0, 1), new Span(5, 7)), scratch);
+        check.addPhase("calm", new Period(0, 5));
+        check.addPhase("slow", new Period(5, 7));
+        RunReport report = check.run(List.of(new Period(0, 1), new Period(5, 7)), scratch);
         assertThat(report.comparedAnswers()).isEqualTo(6);
         assertThat(report.phases()).extracting(Phase::maxMs).containsExactly(300L, 900L);
         assertThat(report.phases())
@@ -125,15 +125,15 @@ class CheckTest {
             overlay.add(new OverlaySample(START + 1 + second, "ams-1", metrics, List.of(flow)));
         });
         var check = new Check(plan, records());
-        check.addPhase("all", new Span(0, 200));
-        assertThat(check.run(new Span(0, 1), scratch).phases().getFirst().overlay())
+        check.addPhase("all", new Period(0, 200));
+        assertThat(check.run(new Period(0, 1), scratch).phases().getFirst().overlay())
                 .isEqualTo(new OverlayFigures(5, 1, 6, 1, 0, 150, 0, 0));
     }
 
     private List<Promise> brokenBy(String limits) throws IOException {
         var phases = "phases={calm: {from: 0, until: 5}, slow: {from: 5, until: 7, " + limits + "}}";
         return new Check(planWith(List.of(phases)), records())
-                .run(new Span(0, 1), scratch).broken().stream()
+                .run(new Period(0, 1), scratch).broken().stream()
                         .map(Finding::promise)
                         .toList();
     }
@@ -147,7 +147,7 @@ class CheckTest {
     @Test
     void catchesConsolesThatDisagreeOutsideTheSample() throws IOException {
         answers.add(changed(answers.get(2 * VICTIM), 1, List.of()));
-        RunReport report = new Check(plan, records()).run(new Span(1, 2), scratch);
+        RunReport report = new Check(plan, records()).run(new Period(1, 2), scratch);
         assertThat(report.broken()).extracting(Finding::promise).containsExactly(Promise.EXACT);
     }
 
@@ -237,7 +237,7 @@ class CheckTest {
                         new Check(plan, new RunRecords(List.of(), records().watches(), List.of())))
                 .hasMessageContaining("load record of 127.0.0.1 is missing");
         RunReport report =
-                new Check(plan, new RunRecords(List.of(load()), List.of(), List.of())).run(new Span(0, 1), scratch);
+                new Check(plan, new RunRecords(List.of(load()), List.of(), List.of())).run(new Period(0, 1), scratch);
         assertThat(report.broken()).extracting(Finding::promise).contains(Promise.EVIDENCE);
     }
 

@@ -6,8 +6,8 @@ import dev.braid.operators.plan.Program;
 import dev.braid.operators.vector.Boxes;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
+import dev.braid.operators.vector.RowStore;
 import dev.braid.operators.vector.Sink;
-import dev.braid.operators.vector.Table;
 import dev.braid.operators.vector.Vector;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
@@ -133,7 +133,7 @@ public final class FrameReader {
         List<Type> types = List.of(column.type(), Type.BIGINT);
         FrameReader reader = entryReaders[c];
         if (reader == null) entryReaders[c] = reader = new FrameReader(Chunk.blankColumns(types));
-        var entries = new Table(types);
+        var entries = new RowStore(types);
         while (entries.size() < total) {
             Chunk block = reader.readBlock(in, coder);
             if (block.size() == total && entries.size() == 0) {

@@ -19,10 +19,10 @@ public final class Evaluator {
 
     /** What the texts in one vector take. A short row can give a long text, so a chunk of them is not bounded by its input. */
     private static final class TextBytes {
-        private final Scope scope;
+        private final RunContext scope;
         private long held;
 
-        TextBytes(Scope scope) {
+        TextBytes(RunContext scope) {
             this.scope = scope;
         }
 
@@ -45,7 +45,7 @@ public final class Evaluator {
     /** By step, for those that give text. Steps that share a vector share this too. */
     private final @Nullable TextBytes[] texts;
 
-    public Evaluator(List<Expr> exprs, Scope scope) {
+    public Evaluator(List<Expr> exprs, RunContext scope) {
         var compiler = new ExprCompiler(scope);
         results = new int[exprs.size()];
         for (int i = 0; i < results.length; i++) results[i] = compiler.slotOf(exprs.get(i));
@@ -66,7 +66,7 @@ public final class Evaluator {
     }
 
     /** For {@link #test}. */
-    public static Evaluator ofCondition(Expr condition, Scope scope) {
+    public static Evaluator ofCondition(Expr condition, RunContext scope) {
         return new Evaluator(List.of(ExprAnalysis.isTrue(condition)), scope);
     }
 

@@ -20,9 +20,9 @@ final class ExprCompiler {
     final List<Evaluator.Step> steps = new ArrayList<>();
 
     private final Map<String, Integer> known = new HashMap<>();
-    private final Scope scope;
+    private final RunContext scope;
 
-    ExprCompiler(Scope scope) {
+    ExprCompiler(RunContext scope) {
         this.scope = scope;
     }
 

@@ -14,7 +14,7 @@ abstract class RowKernel implements Kernel {
     /** Hears of the characters of each text that it makes. */
     IntConsumer made = _ -> {};
 
-    /** See {@link Scope#progress}. */
+    /** See {@link RunContext#progress}. */
     Runnable progress = () -> {};
 
     /** Any value that {@link Casts} can bring to the result's type, or null. */

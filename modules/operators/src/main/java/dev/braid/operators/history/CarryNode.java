@@ -10,9 +10,9 @@ import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.KeyTable;
 import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Order;
+import dev.braid.operators.vector.RowStore;
 import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Sorter;
-import dev.braid.operators.vector.Table;
 import dev.braid.operators.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,8 +25,8 @@ public final class CarryNode extends OperatorNode {
     private final List<SortKey> order;
     private final List<SortKey> byGroup = new ArrayList<>();
     private final KeyTable groups;
-    private final Table givers;
-    private final Table takers;
+    private final RowStore givers;
+    private final RowStore takers;
     private final Selector selector = new Selector();
     private final Selector carried = new Selector();
     private final int[] ids = new int[Chunk.ROWS];
@@ -42,8 +42,8 @@ public final class CarryNode extends OperatorNode {
         for (int column : keyColumns) byGroup.add(new SortKey(column, false, false));
         byGroup.addAll(order);
         groups = new KeyTable(Shape.pick(types, sequence.groups()));
-        givers = new Table(types);
-        takers = new Table(types);
+        givers = new RowStore(types);
+        takers = new RowStore(types);
     }
 
     @Override

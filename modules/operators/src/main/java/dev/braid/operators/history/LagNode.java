@@ -1,7 +1,7 @@
 package dev.braid.operators.history;
 
 import dev.braid.frame.Type;
-import dev.braid.operators.expr.Scope;
+import dev.braid.operators.expr.RunContext;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.plan.Succession;
@@ -9,10 +9,10 @@ import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.IdBatch;
 import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Order;
+import dev.braid.operators.vector.RowStore;
 import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Sink;
 import dev.braid.operators.vector.Sorter;
-import dev.braid.operators.vector.Table;
 import dev.braid.operators.vector.Vector;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ public final class LagNode extends SequenceNode {
     private final Succession.Lag lag;
     private final List<SortKey> order;
     private final int timeColumn;
-    private final Table rows;
+    private final RowStore rows;
     private final Selector selector = new Selector();
     private final Vector groupOfRow = Vector.of(Type.BIGINT);
     private final Vector earlier;
@@ -38,7 +38,7 @@ public final class LagNode extends SequenceNode {
     private Vector values;
     private long textBytes;
 
-    public LagNode(List<Type> types, Operator.Sequence sequence, Succession.Lag lag, Scope scope) {
+    public LagNode(List<Type> types, Operator.Sequence sequence, Succession.Lag lag, RunContext scope) {
         super(types, sequence.groups(), List.of(types.get(lag.column()), Type.TIMESTAMP), scope);
         this.lag = lag;
         timeColumn = lag.rangeWindows() == 0 ? -1 : sequence.order().getFirst().column();
@@ -46,7 +46,7 @@ public final class LagNode extends SequenceNode {
         var keys = new ArrayList<>(sequence.order());
         keys.addFirst(new SortKey(types.size(), false, false));
         order = Order.total(keys, types.size());
-        rows = new Table(
+        rows = new RowStore(
                 new Chunk(Chunk.blankColumns(types), 0).with(groupOfRow.blank()).columns());
         earlier = Vector.of(types.get(lag.column()));
         values = earlier.blank();

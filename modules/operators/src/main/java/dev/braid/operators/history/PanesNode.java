@@ -3,7 +3,7 @@ package dev.braid.operators.history;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameReader;
 import dev.braid.operators.codec.FrameWriter;
-import dev.braid.operators.expr.Scope;
+import dev.braid.operators.expr.RunContext;
 import dev.braid.operators.join.Lookup;
 import dev.braid.operators.node.GroupNode;
 import dev.braid.operators.node.OperatorNode;
@@ -26,7 +26,7 @@ public final class PanesNode extends OperatorNode implements Lookup, Seeded {
     private final Shape shape;
     private final Rollup rollup;
     private final GroupNode input;
-    private final Scope scope;
+    private final RunContext scope;
     /** The panes that don't count whole yet, and until it has begun, all of them. */
     private final PaneSet waiting;
 
@@ -38,7 +38,7 @@ public final class PanesNode extends OperatorNode implements Lookup, Seeded {
     private long firstWindow = Long.MIN_VALUE;
     private boolean givesRows;
 
-    public PanesNode(Shape shape, Rollup rollup, GroupNode input, Scope scope) {
+    public PanesNode(Shape shape, Rollup rollup, GroupNode input, RunContext scope) {
         this.shape = shape;
         this.rollup = rollup;
         this.input = input;

@@ -1,16 +1,16 @@
 package dev.braid.operators.history;
 
 import dev.braid.frame.Type;
-import dev.braid.operators.expr.Scope;
+import dev.braid.operators.expr.RunContext;
 import dev.braid.operators.node.OperatorNode;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.StateReader;
 import dev.braid.operators.node.StateWriter;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.KeyTable;
+import dev.braid.operators.vector.RowStore;
 import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Sink;
-import dev.braid.operators.vector.Table;
 import dev.braid.operators.vector.Vector;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,7 +21,7 @@ abstract sealed class SequenceNode extends OperatorNode permits LagNode, Session
     private static final int SLACK_ENTRIES = 8192;
 
     final List<Type> types;
-    final Scope scope;
+    final RunContext scope;
     final int[] ids = new int[Chunk.ROWS];
     KeyTable groups;
 
@@ -31,7 +31,7 @@ abstract sealed class SequenceNode extends OperatorNode permits LagNode, Session
     /** The input's columns and then some more, so that slices divide the state as they do the input. */
     private final List<Type> savedTypes;
 
-    SequenceNode(List<Type> types, List<Integer> groupColumns, List<Type> savedBeside, Scope scope) {
+    SequenceNode(List<Type> types, List<Integer> groupColumns, List<Type> savedBeside, RunContext scope) {
         this.types = types;
         this.groupColumns = groupColumns;
         this.scope = scope;
@@ -90,7 +90,7 @@ abstract sealed class SequenceNode extends OperatorNode permits LagNode, Session
     }
 
     private Chunk saved() {
-        var saved = new Table(savedTypes);
+        var saved = new RowStore(savedTypes);
         save(saved::append);
         return saved.rows();
     }

@@ -1,15 +1,15 @@
 package dev.braid.operators.history;
 
 import dev.braid.frame.Type;
-import dev.braid.operators.expr.Scope;
+import dev.braid.operators.expr.RunContext;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.Succession;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.IdBatch;
 import dev.braid.operators.vector.Limits;
+import dev.braid.operators.vector.RowStore;
 import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Sink;
-import dev.braid.operators.vector.Table;
 import dev.braid.operators.vector.Vector;
 import dev.braid.wire.Windows;
 import java.util.Arrays;
@@ -43,7 +43,7 @@ public final class SessionNode extends SequenceNode {
     private int closedCount;
 
     private @Nullable Run[] runs = {};
-    private Table rows;
+    private RowStore rows;
 
     /** For each row, the one that its group had before, or {@link #NONE}. */
     private int[] before = {};
@@ -53,12 +53,12 @@ public final class SessionNode extends SequenceNode {
     private long heldWeight;
     private long openRuns;
 
-    public SessionNode(List<Type> types, Operator.Sequence sequence, Succession.Sessions sessions, Scope scope) {
+    public SessionNode(List<Type> types, Operator.Sequence sequence, Succession.Sessions sessions, RunContext scope) {
         super(types, sequence.groups(), SAVED, scope);
         this.sessions = sessions;
         gapMillis = Windows.startMillis(sessions.gapWindows());
         timeColumn = sequence.order().getFirst().column();
-        rows = new Table(types);
+        rows = new RowStore(types);
     }
 
     @Override
@@ -212,7 +212,7 @@ public final class SessionNode extends SequenceNode {
     void empty() {
         super.empty();
         runs = new Run[0];
-        rows = new Table(types);
+        rows = new RowStore(types);
         before = new int[0];
         heldRows = heldWeight = openRuns = 0;
     }

@@ -10,9 +10,9 @@ import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.KeyTable;
 import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Prefetch;
+import dev.braid.operators.vector.RowStore;
 import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Sink;
-import dev.braid.operators.vector.Table;
 import dev.braid.operators.vector.Vector;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -164,7 +164,7 @@ final class SlidingGroups implements Sink {
 
     /** Closed windows never change, so only the keys are copied. Their rows are nearly sorted, as the sites sent them. */
     List<Consumer<Sink>> frozenWindows() {
-        var keys = new Table(shape.types());
+        var keys = new RowStore(shape.types());
         for (int from = 0; from < groups.keys.size(); from += Chunk.ROWS) {
             int count = Math.min(Chunk.ROWS, groups.keys.size() - from);
             for (int i = 0; i < count; i++) ids[i] = from + i;

@@ -5,8 +5,8 @@ import dev.braid.operators.node.OperatorNode;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.KeyTable;
 import dev.braid.operators.vector.Limits;
+import dev.braid.operators.vector.RowStore;
 import dev.braid.operators.vector.Selector;
-import dev.braid.operators.vector.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,7 +15,7 @@ import java.util.List;
 public final class IndexNode extends OperatorNode implements Lookup {
     private final int[] keyColumns;
     private final List<Type> keyTypes = new ArrayList<>();
-    private final Table rows;
+    private final RowStore rows;
     private final Selector selector = new Selector();
     private final int[] ids = new int[Chunk.ROWS];
     private KeyTable keys;
@@ -28,7 +28,7 @@ public final class IndexNode extends OperatorNode implements Lookup {
     public IndexNode(List<Type> types, int[] keyColumns) {
         this.keyColumns = keyColumns;
         for (int column : keyColumns) keyTypes.add(types.get(column));
-        rows = new Table(types);
+        rows = new RowStore(types);
         keys = new KeyTable(keyTypes);
     }
 

@@ -4,7 +4,7 @@ import dev.braid.operators.aggregate.Aggregation;
 import dev.braid.operators.aggregate.Finisher;
 import dev.braid.operators.aggregate.States;
 import dev.braid.operators.expr.Evaluator;
-import dev.braid.operators.expr.Scope;
+import dev.braid.operators.expr.RunContext;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
@@ -17,7 +17,7 @@ public final class JoinAggregateNode extends ProbeNode implements Matcher.Pairs 
     private final long growthPerRow;
     private long growthThisWindow;
 
-    public JoinAggregateNode(Shape left, Matcher matcher, Aggregation aggregation, Scope scope) {
+    public JoinAggregateNode(Shape left, Matcher matcher, Aggregation aggregation, RunContext scope) {
         super(left, matcher);
         inputs = new Evaluator(aggregation.inputs(), scope);
         states = new States(aggregation);

@@ -3,7 +3,7 @@ package dev.braid.operators.join;
 import dev.braid.frame.Net;
 import dev.braid.frame.Type;
 import dev.braid.operators.expr.Evaluator;
-import dev.braid.operators.expr.Scope;
+import dev.braid.operators.expr.RunContext;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.plan.Match;
 import dev.braid.operators.vector.Chunk;
@@ -49,7 +49,7 @@ public final class Matcher {
      * @param keyOrder for each of the lookup's keys, its position among the match's {@link #columns}
      * @param needed the columns of the pairs that are read
      */
-    public Matcher(Match match, Lookup right, int[] keyOrder, BitSet needed, Scope scope) {
+    public Matcher(Match match, Lookup right, int[] keyOrder, BitSet needed, RunContext scope) {
         this.right = right;
         int[] leftColumns = columns(match, true);
         keyColumns = new int[keyOrder.length];

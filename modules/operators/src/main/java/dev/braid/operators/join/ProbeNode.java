@@ -4,19 +4,19 @@ import dev.braid.operators.node.OperatorNode;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
+import dev.braid.operators.vector.RowStore;
 import dev.braid.operators.vector.Selector;
-import dev.braid.operators.vector.Table;
 
 /** The left side of a join. Its rows pass straight through once the right side is ready, and wait until then. */
 abstract class ProbeNode extends OperatorNode {
     final Matcher matcher;
-    private final Table waiting;
+    private final RowStore waiting;
     private final Selector selector = new Selector();
     private long absorbedWeight;
 
     ProbeNode(Shape left, Matcher matcher) {
         this.matcher = matcher;
-        waiting = new Table(left.blankColumns());
+        waiting = new RowStore(left.blankColumns());
         leadsToProbe = true;
     }
 

@@ -1,7 +1,7 @@
 package dev.braid.operators.node;
 
 import dev.braid.operators.expr.Evaluator;
-import dev.braid.operators.expr.Scope;
+import dev.braid.operators.expr.RunContext;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
@@ -30,7 +30,7 @@ public final class GroupNode extends OperatorNode {
         groups = new Groups(shape);
     }
 
-    public static GroupNode aggregating(Shape shape, List<Expr> keys, Scope scope) {
+    public static GroupNode aggregating(Shape shape, List<Expr> keys, RunContext scope) {
         var exprs = new ArrayList<>(keys);
         exprs.addAll(shape.partial().inputs());
         return new GroupNode(shape, new Evaluator(exprs, scope), Chunk.everyRow(keys.size()), keys.size());

@@ -8,9 +8,9 @@ import dev.braid.operators.plan.SliceBy;
 import dev.braid.operators.plan.SliceKey;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
+import dev.braid.operators.vector.RowStore;
 import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Sink;
-import dev.braid.operators.vector.Table;
 import dev.braid.operators.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +29,7 @@ public final class Slicer {
     private Slicer() {}
 
     public static List<byte[]> slice(Shape shape, SliceKey key, byte[] frame, List<KeyRange> ranges, Coding coding) {
-        var table = new Table(shape.blankColumns());
+        var table = new RowStore(shape.blankColumns());
         shape.newReader().read(frame, chunk -> {
             table.append(chunk);
             Limits.checkTable(table.weight(), "what one stage divides among slices");

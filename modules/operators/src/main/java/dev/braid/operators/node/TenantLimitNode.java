@@ -5,9 +5,9 @@ import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.FairShare;
 import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Order;
+import dev.braid.operators.vector.RowStore;
 import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Sorter;
-import dev.braid.operators.vector.Table;
 import dev.braid.operators.vector.Vector;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,7 +29,7 @@ public final class TenantLimitNode extends OperatorNode implements ResultLimit {
     private final int tenantColumn;
     private final int shownColumns;
     private final List<SortKey> order;
-    private final Table rows;
+    private final RowStore rows;
     private final Selector selector = new Selector();
     private final Map<String, Tenant> tenants = new HashMap<>();
     private final List<Tenant> inOrder = new ArrayList<>();
@@ -39,7 +39,7 @@ public final class TenantLimitNode extends OperatorNode implements ResultLimit {
         this.tenantColumn = tenantColumn;
         this.shownColumns = shownColumns == 0 ? shape.types().size() : shownColumns;
         this.order = Order.total(order, shape.types().size());
-        rows = new Table(shape.types());
+        rows = new RowStore(shape.types());
     }
 
     /** Counts rows of the result, whether or not they come this far. */

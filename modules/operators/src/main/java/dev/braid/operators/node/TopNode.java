@@ -6,9 +6,9 @@ import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Order;
+import dev.braid.operators.vector.RowStore;
 import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Sorter;
-import dev.braid.operators.vector.Table;
 import dev.braid.operators.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +27,7 @@ public final class TopNode extends OperatorNode {
     private final boolean ranksCanTie;
     private final Selector selector = new Selector();
     private final int[] chosen = new int[Chunk.ROWS];
-    private Table rows;
+    private RowStore rows;
     private int keptByPruning;
     /** Rows that come after this much weight are of no use. */
     private long usefulWeight = Long.MAX_VALUE;
@@ -43,7 +43,7 @@ public final class TopNode extends OperatorNode {
         offset = top.offset();
         lastRank = offset + Math.min(top.limit(), Long.MAX_VALUE - offset);
         ranksCanTie = ranking == Operator.Ranking.RANK || ranking == Operator.Ranking.DENSE_RANK;
-        rows = new Table(shape.types());
+        rows = new RowStore(shape.types());
     }
 
     public static TopNode sorting(Shape shape, List<SortKey> order) {
@@ -139,7 +139,7 @@ public final class TopNode extends OperatorNode {
 
     private void prune() {
         Ranked ranked = rank();
-        var kept = new Table(shape.types());
+        var kept = new RowStore(shape.types());
         selector.send(rows.rows(), ranked.rows(), useful(ranked), kept::append);
         rows = kept;
         keptByPruning = kept.size();

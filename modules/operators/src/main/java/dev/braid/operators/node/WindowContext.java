@@ -1,11 +1,11 @@
 package dev.braid.operators.node;
 
 import dev.braid.frame.Batch;
-import dev.braid.operators.expr.Scope;
+import dev.braid.operators.expr.RunContext;
 import java.util.List;
 
 /** What a pipeline is running on just now. It supplies the window. */
-public final class WindowContext implements Scope {
+public final class WindowContext implements RunContext {
     private static final long UNMEASURED_BYTES = 1 << 20;
 
     final String region;

@@ -253,7 +253,7 @@ public final class LatePaths {
     }
 
     private int width(int stage, int index) {
-        return Lineage.ofEach(plan, stage, Lineage.Detail.EXACT)
+        return Provenance.ofEach(plan, stage, Provenance.Detail.EXACT)
                 .get(index)
                 .columns()
                 .size();

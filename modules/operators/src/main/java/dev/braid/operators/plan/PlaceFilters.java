@@ -19,7 +19,7 @@ public final class PlaceFilters {
     public static QueryPlan liftedFrom(QueryPlan plan, List<TableBranch> branches) {
         var stages = new ArrayList<>(plan.stages());
         for (TableBranch branch : branches) {
-            List<String> columns = Lineage.ofOutput(plan, branch.siteStage(), Lineage.Detail.EXACT)
+            List<String> columns = Provenance.ofOutput(plan, branch.siteStage(), Provenance.Detail.EXACT)
                     .columns();
             if (branch.kept() instanceof Operator.Latest latest
                     && latest.keys().stream()

@@ -29,7 +29,7 @@ public record StageTable(String id, String ownId, String deleted, int stage, int
             if (Program.isTooDeep(plan)) return List.of();
             List<Operator> operators = Program.decode(stage.program()).operators();
             if (operators.stream().noneMatch(Operator::keepsTable)) continue;
-            List<Lineage> lineages = Lineage.ofEach(plan, index, Lineage.Detail.EXACT);
+            List<Provenance> lineages = Provenance.ofEach(plan, index, Provenance.Detail.EXACT);
             for (int operator = 0; operator < operators.size(); operator++) {
                 if (!operators.get(operator).keepsTable()) continue;
                 boolean regional = stage.scope() == Stage.Scope.REGION
@@ -39,7 +39,7 @@ public record StageTable(String id, String ownId, String deleted, int stage, int
                     tables.add(new StageTable(id, id, "", index, operator, regional));
                     continue;
                 }
-                Lineage rows = lineages.get(latest.input()).settled();
+                Provenance rows = lineages.get(latest.input()).settled();
                 QueryPlan lifted = PlaceFilters.liftedFrom(plan, TableBranch.at(plan, index, operator));
                 String ownId = idOf(plan, index, latest);
                 String id = lifted.equals(plan) ? ownId : idOf(lifted, index, latest);
@@ -59,7 +59,7 @@ public record StageTable(String id, String ownId, String deleted, int stage, int
     }
 
     private static String idOf(QueryPlan plan, int stage, Operator.Latest latest) {
-        Lineage rows = Lineage.ofEach(plan, stage, Lineage.Detail.EXACT)
+        Provenance rows = Provenance.ofEach(plan, stage, Provenance.Detail.EXACT)
                 .get(latest.input())
                 .settled();
 
@@ -91,9 +91,10 @@ public record StageTable(String id, String ownId, String deleted, int stage, int
     public static Outline outline(QueryPlan plan, int stage, int operator) {
         var latest = (Operator.Latest)
                 Program.decode(plan.stages().get(stage).program()).operators().get(operator);
-        List<Set<String>> columns = Lineage.ofEach(plan, stage, Lineage.Detail.OUTLINE).get(operator).columns().stream()
-                .map(column -> Set.copyOf(List.of(column.split(Lineage.OR, -1))))
-                .toList();
+        List<Set<String>> columns =
+                Provenance.ofEach(plan, stage, Provenance.Detail.OUTLINE).get(operator).columns().stream()
+                        .map(column -> Set.copyOf(List.of(column.split(Provenance.OR, -1))))
+                        .toList();
         return new Outline(columns, latest.keys().stream().map(columns::get).toList());
     }
 

@@ -61,19 +61,20 @@ public record TableBranch(int stage, int operator, int branch, int edge, int sit
 
     /** What 0.4 called its shares. */
     public String nameIn04(QueryPlan plan) {
-        return name(plan, Lineage.Detail.EXACT);
+        return name(plan, Provenance.Detail.EXACT);
     }
 
     /** What 0.3 called them, as it may have called another table's. */
     public String nameIn03(QueryPlan plan) {
-        return name(plan, Lineage.Detail.FORMER);
+        return name(plan, Provenance.Detail.FORMER);
     }
 
-    private String name(QueryPlan plan, Lineage.Detail detail) {
+    private String name(QueryPlan plan, Provenance.Detail detail) {
         var latest = (Operator.Latest) kept;
-        return Digest.of(plan.stages().get(siteStage).stream() + " " + Lineage.ofOutput(plan, siteStage, detail) + " "
-                        + latest.keys() + " "
-                        + latest.order().stream().map(SortKey::column).toList())
+        return Digest.of(
+                        plan.stages().get(siteStage).stream() + " " + Provenance.ofOutput(plan, siteStage, detail) + " "
+                                + latest.keys() + " "
+                                + latest.order().stream().map(SortKey::column).toList())
                 .toString();
     }
 

@@ -9,7 +9,7 @@ import dev.braid.operators.node.Slicer;
 import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.SliceKey;
 import dev.braid.operators.vector.Chunk;
-import dev.braid.operators.vector.Table;
+import dev.braid.operators.vector.RowStore;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,7 @@ final class FrameOutput {
     private final FrameWriter writer;
     private final Coding coding;
     private final @Nullable ResultLimit limit;
-    private @Nullable Table kept;
+    private @Nullable RowStore kept;
     private int lastKept;
 
     /** The limit is the one that these rows have passed, if they are a result's. */
@@ -49,7 +49,7 @@ final class FrameOutput {
 
     /** Keeps the next window's rows for {@link #divideKept}, and writes none of them to its frame. */
     void keepRows(Shape shape) {
-        kept = new Table(shape.blankColumns()).reserve(lastKept + lastKept / 8);
+        kept = new RowStore(shape.blankColumns()).reserve(lastKept + lastKept / 8);
     }
 
     /** What {@link Slicer} would make of a frame with the kept rows. */

@@ -1,7 +1,7 @@
 package dev.braid.operators.table;
 
 import dev.braid.frame.Type;
-import dev.braid.operators.expr.Scope;
+import dev.braid.operators.expr.RunContext;
 import dev.braid.operators.node.OperatorNode;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.IdBatch;
@@ -39,7 +39,7 @@ public final class DerivedTable extends TableNode {
             int[] inputColumns,
             int[] outputColumns,
             List<OperatorNode> steps,
-            Scope scope) {
+            RunContext scope) {
         super(types);
         this.steps = steps;
         sources = new OperatorNode[] {source};

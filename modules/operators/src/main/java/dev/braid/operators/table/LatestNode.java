@@ -4,7 +4,7 @@ import dev.braid.frame.Type;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameWriter;
 import dev.braid.operators.expr.Evaluator;
-import dev.braid.operators.expr.Scope;
+import dev.braid.operators.expr.RunContext;
 import dev.braid.operators.join.Lookup;
 import dev.braid.operators.node.Seeded;
 import dev.braid.operators.node.Shape;
@@ -48,7 +48,7 @@ public final class LatestNode extends TableNode implements Lookup, Seeded {
     private final int[] keyColumns;
     private final List<SortKey> order;
     private final Evaluator deleted;
-    private final Scope scope;
+    private final RunContext scope;
 
     /** A key's number is that of its row. */
     private KeyTable keys;
@@ -74,7 +74,7 @@ public final class LatestNode extends TableNode implements Lookup, Seeded {
     private Contest lateRows = Contest.BY_ALL_COLUMNS;
     private long firstWindow = Long.MIN_VALUE;
 
-    public LatestNode(Shape shape, Operator.Latest latest, Scope scope) {
+    public LatestNode(Shape shape, Operator.Latest latest, RunContext scope) {
         super(shape.types());
         this.shape = shape;
         this.scope = scope;

@@ -1,6 +1,6 @@
 package dev.braid.overlay.congestion;
 
-import dev.braid.overlay.geography.Reach;
+import dev.braid.overlay.geography.Nearness;
 import dev.braid.overlay.packet.Lane;
 import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Nanos;
@@ -37,7 +37,7 @@ public final class Bottleneck {
     private long overloadedAt;
     private long usedAt;
 
-    Bottleneck(Loop loop, Reach reach, List<RelayShare> relays, long initialSpreadNanos) {
+    Bottleneck(Loop loop, Nearness reach, List<RelayShare> relays, long initialSpreadNanos) {
         long now = loop.nanos();
 
         this.relays = relays;
@@ -45,8 +45,8 @@ public final class Bottleneck {
         catchUp = new CatchUpRate(loop, reach, this::narrow);
         live = new BurstRate(initialSpreadNanos, !relays.isEmpty(), congestion, loop, now);
 
-        liveLine = new PacedLine(reach == Reach.SITE ? null : live, relays, now);
-        catchUpLine = new PacedLine(reach == Reach.SITE ? null : catchUp, relays, now);
+        liveLine = new PacedLine(reach == Nearness.SITE ? null : live, relays, now);
+        catchUpLine = new PacedLine(reach == Nearness.SITE ? null : catchUp, relays, now);
 
         usedAt = now;
         answeredAt = queuedAt = fullAt = limitedAt = overflowAt = overloadedAt = now - Nanos.AGES;

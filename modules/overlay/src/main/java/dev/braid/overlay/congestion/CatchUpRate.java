@@ -1,6 +1,6 @@
 package dev.braid.overlay.congestion;
 
-import dev.braid.overlay.geography.Reach;
+import dev.braid.overlay.geography.Nearness;
 import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
@@ -26,7 +26,7 @@ final class CatchUpRate implements RateController {
     private record Train(long endedAt, boolean usedUp) {}
 
     private final Loop loop;
-    private final Reach reach;
+    private final Nearness reach;
     private final LongPredicate narrow;
 
     private double allowanceBytes;
@@ -49,7 +49,7 @@ final class CatchUpRate implements RateController {
     private long queueNanos;
     private boolean dropped;
 
-    CatchUpRate(Loop loop, Reach reach, LongPredicate narrow) {
+    CatchUpRate(Loop loop, Nearness reach, LongPredicate narrow) {
         this.loop = loop;
         this.reach = reach;
         this.narrow = narrow;
@@ -62,7 +62,7 @@ final class CatchUpRate implements RateController {
         if (Windows.of(loop.wallMillis()) != second) beginTrain(secondBeganAt);
         if (now - sentAt > FORGET_NANOS) restart(now);
         if (unreviewed != null && answeredSendAt - unreviewed.endedAt >= 0) review(unreviewed);
-        opensAt = secondBeganAt + (reach == Reach.WORLD ? Math.min(200, 45 + (long) (200 * gain)) * Nanos.MILLI : 0);
+        opensAt = secondBeganAt + (reach == Nearness.WORLD ? Math.min(200, 45 + (long) (200 * gain)) * Nanos.MILLI : 0);
         boolean fits = sentBytes < allowanceBytes && now + queueNanos * 3 / 2 - deadline < 0;
         // However full the link looks, a packet leaves now and then, so that catch-up always ends.
         if (fits || now - sentAt > 2 * Nanos.SECOND) return opensAt;
@@ -82,7 +82,7 @@ final class CatchUpRate implements RateController {
     }
 
     private void restart(long now) {
-        allowanceBytes = reach != Reach.WORLD ? 1 << 20 : narrow.test(now) ? LEAST_BYTES : 8 << 10;
+        allowanceBytes = reach != Nearness.WORLD ? 1 << 20 : narrow.test(now) ? LEAST_BYTES : 8 << 10;
         gain = narrow.test(now) ? MOST_GAIN / 2 : MOST_GAIN;
         queueNanos = calmTrains = 0;
         sentBytes = 0;

@@ -1,6 +1,6 @@
 package dev.braid.overlay.congestion;
 
-import dev.braid.overlay.geography.Reach;
+import dev.braid.overlay.geography.Nearness;
 import dev.braid.overlay.time.Nanos;
 import java.util.Queue;
 
@@ -15,13 +15,13 @@ public final class CongestionDetector {
 
     static final double HEAVY_LOSS = 0.08;
 
-    private final Reach reach;
+    private final Nearness reach;
     private final DelayEstimator delays;
     private final Bottleneck bottleneck;
     private final NodeConditions node;
     private final LossEstimator loss = new LossEstimator();
 
-    public CongestionDetector(Reach reach, DelayEstimator delays, Bottleneck bottleneck, NodeConditions node) {
+    public CongestionDetector(Nearness reach, DelayEstimator delays, Bottleneck bottleneck, NodeConditions node) {
         this.reach = reach;
         this.delays = delays;
         this.bottleneck = bottleneck;
@@ -31,7 +31,7 @@ public final class CongestionDetector {
     /** An acknowledgement has come, and the delays know it. */
     public void answered(long now) {
         bottleneck.answered(delays.newestQueueNanos() - delays.peerStallNanos() > QUEUE_IN_SIGHT_NANOS, now);
-        if (reach != Reach.WORLD) return;
+        if (reach != Nearness.WORLD) return;
         long newest = believesDelay(now) ? delays.newestBurstQueueNanos() - delays.peerStallNanos() : 0;
         long queue = Math.max(
                 node.confirmedQueueNanos(delays, newest, now),
@@ -43,7 +43,7 @@ public final class CongestionDetector {
     public void arrived(SentPacket packet, long now) {
         bottleneck.count(false);
         loss.count(false, queueInSight() || nodeCongested(now));
-        if (reach != Reach.SITE) node.count(false, now);
+        if (reach != Nearness.SITE) node.count(false, now);
 
         if (packet.controller == null) return;
         long queue = queueInSight() && overflowedLately(now) ? delays.standingQueueNanos() : delays.burstQueueNanos();
@@ -59,7 +59,7 @@ public final class CongestionDetector {
     /** Inside a region, and between machines that stall, a busy process is the likelier cause until packets are dropped. */
     private boolean believesDelay(long now) {
         long stall = Math.max(delays.peerStallNanos(), node.stallMillis() * Nanos.MILLI);
-        return (reach == Reach.WORLD && stall < STALLING_NANOS)
+        return (reach == Nearness.WORLD && stall < STALLING_NANOS)
                 || bottleneck.sinceOverflowNanos(now) < 30 * Nanos.SECOND;
     }
 
@@ -78,8 +78,8 @@ public final class CongestionDetector {
         boolean overflow = !refused && (queued || shortQueue || (bottleneck.loss() > MAX_RANDOM_LOSS && !timedOut));
 
         if (!refused && (!timedOut || alone)) loss.count(true, overflow || timedOut || nodeCongested(now));
-        if (alone && reach != Reach.SITE && !overflow && !overflowedLately(now)) node.count(true, now);
-        if (reach == Reach.WORLD) node.congestion.sawLoss();
+        if (alone && reach != Nearness.SITE && !overflow && !overflowedLately(now)) node.count(true, now);
+        if (reach == Nearness.WORLD) node.congestion.sawLoss();
         bottleneck.congestion.sawLoss();
         if (!overflow) return false;
         bottleneck.overflowed(now);
@@ -89,7 +89,7 @@ public final class CongestionDetector {
 
     /** A full queue drops the tail of a burst, so it shows in the last answers and is then a silence. */
     public void timedOut(Queue<SentPacket> flight, long now) {
-        if (reach != Reach.WORLD) return;
+        if (reach != Nearness.WORLD) return;
         if (believesDelay(now)) {
             node.congestion.sawLoss();
             bottleneck.congestion.sawLoss();
@@ -118,17 +118,17 @@ public final class CongestionDetector {
     }
 
     public Congestion.State nodeState(long now) {
-        return reach == Reach.WORLD ? node.congestion.state(now) : Congestion.State.CLEAR;
+        return reach == Nearness.WORLD ? node.congestion.state(now) : Congestion.State.CLEAR;
     }
 
     /** How much longer an answer may take because of queues that this path has not met yet. */
     public long allowanceNanos(long now) {
-        return reach == Reach.WORLD ? Math.min(node.congestion.longestQueueNanos(now), MAX_ALLOWANCE_NANOS) : 0;
+        return reach == Nearness.WORLD ? Math.min(node.congestion.longestQueueNanos(now), MAX_ALLOWANCE_NANOS) : 0;
     }
 
     /** Whether a second copy of a small frame is worth its bytes here. */
     public boolean wantsDoubles(long now) {
-        return reach != Reach.SITE && node.lossy() && !overflowedLately(now) && !nodeCongested(now);
+        return reach != Nearness.SITE && node.lossy() && !overflowedLately(now) && !nodeCongested(now);
     }
 
     public boolean knowsLoss() {

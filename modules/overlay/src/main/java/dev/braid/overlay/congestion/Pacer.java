@@ -1,7 +1,7 @@
 package dev.braid.overlay.congestion;
 
 import dev.braid.overlay.datagram.Route;
-import dev.braid.overlay.geography.Reach;
+import dev.braid.overlay.geography.Nearness;
 import dev.braid.overlay.packet.Lane;
 import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Alarm;
@@ -37,9 +37,9 @@ public final class Pacer {
     }
 
     /** @param place the peer's region, or its site inside this region, or its name inside this site */
-    private record Key(Route route, Reach reach, String place) {
+    private record Key(Route route, Nearness reach, String place) {
         boolean isStraightToRegion() {
-            return route.isDirect() && reach == Reach.WORLD;
+            return route.isDirect() && reach == Nearness.WORLD;
         }
     }
 
@@ -59,12 +59,12 @@ public final class Pacer {
         alarm = new Alarm(loop, runTask);
     }
 
-    public Bottleneck bottleneck(Route route, Reach reach, String place) {
+    public Bottleneck bottleneck(Route route, Nearness reach, String place) {
         return bottlenecks.computeIfAbsent(new Key(route, reach, place), _ -> {
             var relays = new ArrayList<RelayShare>();
             if (route.relays() > 0) relays.add(share(route.first()));
             if (route.relays() > 1) relays.add(share(route.second()));
-            long spread = reach != Reach.WORLD ? 0 : route.isDirect() ? DIRECT_SPREAD_NANOS : DETOUR_SPREAD_NANOS;
+            long spread = reach != Nearness.WORLD ? 0 : route.isDirect() ? DIRECT_SPREAD_NANOS : DETOUR_SPREAD_NANOS;
             return new Bottleneck(loop, reach, relays, spread);
         });
     }

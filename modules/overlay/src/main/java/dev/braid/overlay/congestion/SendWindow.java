@@ -1,6 +1,6 @@
 package dev.braid.overlay.congestion;
 
-import dev.braid.overlay.geography.Reach;
+import dev.braid.overlay.geography.Nearness;
 import dev.braid.overlay.packet.Lane;
 
 /** How many bytes a path may have under way. It protects the peer's socket, and bounds a burst that nothing paces yet. */
@@ -11,8 +11,8 @@ public final class SendWindow {
     private final long leastBytes;
     private long limitBytes;
 
-    public SendWindow(Reach reach) {
-        insideSite = reach == Reach.SITE;
+    public SendWindow(Nearness reach) {
+        insideSite = reach == Nearness.SITE;
         limitBytes = leastBytes = insideSite ? 256 << 10 : 1 << 20;
     }
 

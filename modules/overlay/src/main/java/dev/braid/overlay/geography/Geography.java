@@ -59,9 +59,9 @@ public final class Geography {
         return topology.site(node.site()).region();
     }
 
-    public Reach reach(Node node) {
-        if (node.site().equals(self.site())) return Reach.SITE;
-        return region(node).equals(region(self)) ? Reach.REGION : Reach.WORLD;
+    public Nearness reach(Node node) {
+        if (node.site().equals(self.site())) return Nearness.SITE;
+        return region(node).equals(region(self)) ? Nearness.REGION : Nearness.WORLD;
     }
 
     public boolean located(Node node) {

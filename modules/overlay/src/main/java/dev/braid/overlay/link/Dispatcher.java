@@ -2,7 +2,7 @@ package dev.braid.overlay.link;
 
 import dev.braid.overlay.congestion.Pacer;
 import dev.braid.overlay.congestion.SentPacket;
-import dev.braid.overlay.geography.Reach;
+import dev.braid.overlay.geography.Nearness;
 import dev.braid.overlay.packet.AckDelay;
 import dev.braid.overlay.packet.Lane;
 import dev.braid.overlay.packet.PacketChunk;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Empties one peer's outbox onto its paths: urgent chunks at once, and the others through the pacer. */
 final class Dispatcher {
     private final Pacer pacer;
-    private final Reach reach;
+    private final Nearness reach;
     private final SendQueue sendQueue;
     private final PathSet paths;
     private final PacketWriter packets;
@@ -29,7 +29,7 @@ final class Dispatcher {
 
     Dispatcher(
             Pacer pacer,
-            Reach reach,
+            Nearness reach,
             SendQueue sendQueue,
             PathSet paths,
             PacketWriter packets,
@@ -101,7 +101,7 @@ final class Dispatcher {
     private AckDelay urgentAnswer(Path path, boolean routine, boolean raced) {
         if (path.crowded(Lane.URGENT)) return AckDelay.NOW;
         if (routine) return AckDelay.NEXT_ROUND;
-        return (reach == Reach.SITE ? !path.awaitsSeveralAnswers() : raced) ? AckDelay.LEISURELY : AckDelay.SOON;
+        return (reach == Nearness.SITE ? !path.awaitsSeveralAnswers() : raced) ? AckDelay.LEISURELY : AckDelay.SOON;
     }
 
     private SentPacket write(Path path, Lane lane, List<PacketChunk> chunks, AckDelay answer, boolean copy, long now) {
@@ -135,7 +135,7 @@ final class Dispatcher {
 
             List<PacketChunk> chunks = owner.sendQueue.take(lane);
             boolean last = owner.sendQueue.nextPaced() == null;
-            boolean ackNow = path.crowded(lane) ? last || !path.sound() : last && owner.reach != Reach.SITE;
+            boolean ackNow = path.crowded(lane) ? last || !path.sound() : last && owner.reach != Nearness.SITE;
             if (!path.awaitsPromptAnswer()) owner.afterPacedSend.run();
             return owner.write(path, lane, chunks, ackNow ? AckDelay.NOW : AckDelay.SOON, false, now);
         }

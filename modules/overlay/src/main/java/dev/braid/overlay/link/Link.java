@@ -1,14 +1,14 @@
 package dev.braid.overlay.link;
 
 import dev.braid.cluster.NodeId;
-import dev.braid.overlay.geography.Reach;
+import dev.braid.overlay.geography.Nearness;
 import dev.braid.overlay.packet.PacketChunk;
 
 /** The way to one node, which may be this one. A link is forgotten when idle, so look it up for each use. */
 public interface Link {
     NodeId id();
 
-    Reach reach();
+    Nearness reach();
 
     /** Queues a chunk. It leaves at the end of this pass of the loop at the earliest. */
     void send(PacketChunk chunk);

@@ -9,7 +9,7 @@ import dev.braid.overlay.datagram.Header;
 import dev.braid.overlay.datagram.Keyring;
 import dev.braid.overlay.datagram.Protocol;
 import dev.braid.overlay.geography.Geography;
-import dev.braid.overlay.geography.Reach;
+import dev.braid.overlay.geography.Nearness;
 import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.path.Detours;
 import dev.braid.overlay.time.Nanos;
@@ -258,7 +258,7 @@ public final class Links {
         Node node = peer != null ? peer.node() : geography.topology().findNode(code);
         if (node == null) return;
         network.send(node.peer(), buffer, offset, length);
-        if ((peer != null ? peer.reach() : geography.reach(node)) == Reach.WORLD)
+        if ((peer != null ? peer.reach() : geography.reach(node)) == Nearness.WORLD)
             regionBytes.add(length + UDP_AND_IP_BYTES);
     }
 }

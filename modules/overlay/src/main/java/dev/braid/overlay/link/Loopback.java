@@ -1,7 +1,7 @@
 package dev.braid.overlay.link;
 
 import dev.braid.cluster.NodeId;
-import dev.braid.overlay.geography.Reach;
+import dev.braid.overlay.geography.Nearness;
 import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
@@ -23,8 +23,8 @@ final class Loopback implements Link {
     }
 
     @Override
-    public Reach reach() {
-        return Reach.SITE;
+    public Nearness reach() {
+        return Nearness.SITE;
     }
 
     @Override

@@ -6,7 +6,7 @@ import dev.braid.overlay.Routes;
 import dev.braid.overlay.datagram.Header;
 import dev.braid.overlay.datagram.Route;
 import dev.braid.overlay.datagram.Session;
-import dev.braid.overlay.geography.Reach;
+import dev.braid.overlay.geography.Nearness;
 import dev.braid.overlay.packet.Ack;
 import dev.braid.overlay.packet.AckDelay;
 import dev.braid.overlay.packet.Note;
@@ -38,7 +38,7 @@ public final class Peer implements Link {
 
     private final Links links;
     private final Node node;
-    private final Reach reach;
+    private final Nearness reach;
     private final Session session;
     private final SendQueue sendQueue;
     private final PathSet paths;
@@ -89,7 +89,7 @@ public final class Peer implements Link {
     }
 
     @Override
-    public Reach reach() {
+    public Nearness reach() {
         return reach;
     }
 

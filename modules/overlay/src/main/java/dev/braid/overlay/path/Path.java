@@ -8,7 +8,7 @@ import dev.braid.overlay.congestion.NodeConditions;
 import dev.braid.overlay.congestion.SendWindow;
 import dev.braid.overlay.congestion.SentPacket;
 import dev.braid.overlay.datagram.Route;
-import dev.braid.overlay.geography.Reach;
+import dev.braid.overlay.geography.Nearness;
 import dev.braid.overlay.packet.Ack;
 import dev.braid.overlay.packet.AckDelay;
 import dev.braid.overlay.packet.Lane;
@@ -92,7 +92,7 @@ public final class Path {
             Route forward,
             Route back,
             DelayEstimator delays,
-            Reach reach,
+            Nearness reach,
             Bottleneck bottleneck,
             NodeConditions conditions,
             TimeoutBackoff backoff,

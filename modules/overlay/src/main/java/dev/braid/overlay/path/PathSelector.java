@@ -1,6 +1,6 @@
 package dev.braid.overlay.path;
 
-import dev.braid.overlay.geography.Reach;
+import dev.braid.overlay.geography.Nearness;
 import dev.braid.overlay.packet.Lane;
 import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Nanos;
@@ -15,7 +15,7 @@ public final class PathSelector {
 
     private static final long LATELY_NANOS = 10 * Nanos.SECOND;
 
-    private final Reach reach;
+    private final Nearness reach;
     private final List<Path> all;
     private final Path direct;
     private final List<Path> justDirect;
@@ -27,7 +27,7 @@ public final class PathSelector {
     private long bulkAt;
 
     /** @param all the paths as they come and go, the direct one first */
-    PathSelector(Reach reach, List<Path> all, PrimaryPath primary, TimeoutBackoff backoff, long now) {
+    PathSelector(Nearness reach, List<Path> all, PrimaryPath primary, TimeoutBackoff backoff, long now) {
         this.reach = reach;
         this.all = all;
         this.primary = primary;
@@ -55,7 +55,7 @@ public final class PathSelector {
     }
 
     boolean spills(long now) {
-        return reach == Reach.WORLD && direct.bottleneck.overloaded(now) && backoff.nanos(now) < Nanos.SECOND;
+        return reach == Nearness.WORLD && direct.bottleneck.overloaded(now) && backoff.nanos(now) < Nanos.SECOND;
     }
 
     /** A detour out of a jam helps only if it has room. Otherwise it loads two full cables in place of one. */
@@ -67,7 +67,7 @@ public final class PathSelector {
     @Nullable
     public Path lead(long now) {
         // Inside a site a lost packet costs less than any detour, so there the direct path is never held down.
-        if (reach == Reach.SITE && direct.sound()) return direct;
+        if (reach == Nearness.SITE && direct.sound()) return direct;
         if (primary.path().sound()) return primary.path();
         Path lead = null;
         for (Path path : all) if (standsIn(path, now) && (lead == null || path.cost() < lead.cost())) lead = path;
@@ -82,7 +82,7 @@ public final class PathSelector {
                 && !pointless(path, now)
                 && (main.sound()
                         || main.failedBeside(path)
-                        || (reach == Reach.WORLD && !main.down() && !backoff.noticeable(now))
+                        || (reach == Nearness.WORLD && !main.down() && !backoff.noticeable(now))
                         || path == direct);
     }
 
@@ -149,7 +149,7 @@ public final class PathSelector {
         Path lead = lead(now);
         if (lead == null) return List.of();
         boolean straight = lead == primary.path() && lead.forward.isDirect();
-        if (!lead.sound() || reach != Reach.WORLD || (straight && !spills)) return List.of(lead);
+        if (!lead.sound() || reach != Nearness.WORLD || (straight && !spills)) return List.of(lead);
         var carriers = new ArrayList<Path>();
         if (straight || !lead.forward.isDirect()) carriers.add(lead);
         boolean rationed = false;

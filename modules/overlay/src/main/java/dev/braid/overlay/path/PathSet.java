@@ -6,7 +6,7 @@ import dev.braid.overlay.congestion.DelayEstimator;
 import dev.braid.overlay.congestion.Pacer;
 import dev.braid.overlay.datagram.Route;
 import dev.braid.overlay.geography.Geography;
-import dev.braid.overlay.geography.Reach;
+import dev.braid.overlay.geography.Nearness;
 import dev.braid.overlay.packet.Ack;
 import dev.braid.overlay.packet.SendQueue;
 import dev.braid.overlay.path.Detours.Purpose;
@@ -41,7 +41,7 @@ public final class PathSet {
     private final Detours detours;
     private final Pacer pacer;
     private final Node peer;
-    private final Reach reach;
+    private final Nearness reach;
     private final SendQueue sendQueue;
     private final List<Path> all = new ArrayList<>();
     private final TimeoutBackoff backoff = new TimeoutBackoff();
@@ -101,7 +101,7 @@ public final class PathSet {
     public void restart(Route arrivedBy, long now) {
         // A neighbour that is back needs none of the ways overseas that were tried for it, and each would be probed at
         // once.
-        if (reach != Reach.WORLD && arrivedBy.isDirect()) {
+        if (reach != Nearness.WORLD && arrivedBy.isDirect()) {
             for (Path path : List.copyOf(all)) if (!path.sound() && path != primary.path()) drop(path);
             nominatedAt = now - Nanos.AGES;
         }
@@ -165,11 +165,11 @@ public final class PathSet {
         troubledAt = now;
         if (now - nominatedAt < RENOMINATE_NANOS || (primary.isDirect() && direct.overrun(now))) return;
         // One silence is more often loss than a cut, and one detour will tell which.
-        if (reach == Reach.WORLD && primary.isDirect() && direct.missedOnce() && !selector.carriesBulk(now)) {
+        if (reach == Nearness.WORLD && primary.isDirect() && direct.missedOnce() && !selector.carriesBulk(now)) {
             if (all.size() == 1) nominate(1, purpose(now), now);
             return;
         }
-        nominate(reach == Reach.SITE ? 1 : reach == Reach.REGION ? 2 : MAX_OCEAN_DETOURS, purpose(now), now);
+        nominate(reach == Nearness.SITE ? 1 : reach == Nearness.REGION ? 2 : MAX_OCEAN_DETOURS, purpose(now), now);
         nominatedAt = now;
         // If only the way back is cut, the data can still go straight.
         Path detour = primary.path();
@@ -180,7 +180,7 @@ public final class PathSet {
 
     /** The usual path and a detour have both fallen silent. Reports can't help yet: they are older than the cut. */
     private boolean mayNeedTwoRelays(long now) {
-        if (reach != Reach.WORLD) return false;
+        if (reach != Nearness.WORLD) return false;
         boolean probablyLoss = primary.path().missedOnce() && direct.feedback.wantsDoubles(now);
         if (probablyLoss) return false;
         if (backoff.noticeable(now) || direct.feedback.nodeCongested(now)) return false;
@@ -212,9 +212,9 @@ public final class PathSet {
         int standbys = selector.carriesBulk(now) ? BULK_STANDBYS : selector.guardsAgainstCuts(now) ? 1 : 0;
         // The quickest way round is drawn again and again while it is cut, so each that fails is backed by one more.
         if (standbys > 0 && !direct.feedback.nodeCongested(now)) standbys += (int) failingStandbys.value();
-        if (reach != Reach.WORLD) standbys = 0;
+        if (reach != Nearness.WORLD) standbys = 0;
         // Busy machines often answer late, and the copies and probes on needless detours would make them busier.
-        boolean falseAlarm = reach != Reach.WORLD && direct.wasOnlyLate();
+        boolean falseAlarm = reach != Nearness.WORLD && direct.wasOnlyLate();
         if (falseAlarm) nominatedAt = now - Nanos.AGES;
         if (falseAlarm || now - troubledAt > CALM_AFTER_NANOS) {
             for (int i = all.size() - 1; i > 0; i--) if (!suitsAsStandby(all.get(i), now)) drop(all.get(i));
@@ -230,7 +230,7 @@ public final class PathSet {
 
     private void gamble(long now) {
         // A peer that has been silent for long is probably dead, and gets fewer tries.
-        int tries = reach == Reach.WORLD && now - workedAt < 3 * Nanos.SECOND ? 4 : 1;
+        int tries = reach == Nearness.WORLD && now - workedAt < 3 * Nanos.SECOND ? 4 : 1;
         for (int i = 0; i < tries; i++) {
             Route forward = detours.gamble(peer);
             boolean lopsided = forward.relays() == 2 && random.nextInt(tries > 1 ? 8 : 3) == 0;
@@ -265,7 +265,7 @@ public final class PathSet {
      * this end would take a second longer to find that it is being lost.
      */
     public boolean isPutInDoubtBy(Route probed) {
-        return reach != Reach.WORLD && !probed.isDirect() && !direct.idle() && !direct.awaitsPromptAnswer();
+        return reach != Nearness.WORLD && !probed.isDirect() && !direct.idle() && !direct.awaitsPromptAnswer();
     }
 
     /** A full relay stays in use, and the flow adds another. Returns whether this flow passes it. */
@@ -320,7 +320,7 @@ public final class PathSet {
 
     /** Paths to the same region, by the same relays, are taken to share their narrowest link. */
     private Bottleneck bottleneck(Route route, Node end) {
-        Reach distance = geography.reach(end);
+        Nearness distance = geography.reach(end);
         String place = switch (distance) {
             case SITE -> end.id().name();
             case REGION -> end.site();

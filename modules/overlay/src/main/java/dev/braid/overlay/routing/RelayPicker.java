@@ -4,7 +4,7 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
 import dev.braid.overlay.datagram.Route;
 import dev.braid.overlay.geography.Geography;
-import dev.braid.overlay.geography.Reach;
+import dev.braid.overlay.geography.Nearness;
 import dev.braid.overlay.path.Detours;
 import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
@@ -122,7 +122,7 @@ public final class RelayPicker implements Detours {
 
     private Set<String> promisingRegions(Node peer) {
         var regions = new TreeSet<>(nodesByRegion.keySet());
-        if (geography.reach(peer) == Reach.WORLD && regions.size() > 2) {
+        if (geography.reach(peer) == Nearness.WORLD && regions.size() > 2) {
             regions.remove(geography.region(geography.self()));
             regions.remove(geography.region(peer));
         }

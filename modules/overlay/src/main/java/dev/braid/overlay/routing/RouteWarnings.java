@@ -2,7 +2,7 @@ package dev.braid.overlay.routing;
 
 import dev.braid.overlay.Routes;
 import dev.braid.overlay.geography.Geography;
-import dev.braid.overlay.geography.Reach;
+import dev.braid.overlay.geography.Nearness;
 import dev.braid.overlay.link.Links;
 import dev.braid.overlay.link.Peer;
 import dev.braid.overlay.time.Nanos;
@@ -32,7 +32,7 @@ public final class RouteWarnings {
                         "check that it runs, has the same cluster secret, and can be reached over UDP at "
                                 + peer.node().peer()));
             else if (!flow.paths().isEmpty() && !peer.direct().up()) {
-                String place = peer.reach() == Reach.WORLD
+                String place = peer.reach() == Nearness.WORLD
                         ? geography.region(peer.node())
                         : peer.node().site();
                 detoured.computeIfAbsent(place, _ -> new ArrayList<>()).add(flow);

@@ -4,7 +4,7 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
 import dev.braid.overlay.Routes;
 import dev.braid.overlay.geography.Geography;
-import dev.braid.overlay.geography.Reach;
+import dev.braid.overlay.geography.Nearness;
 import dev.braid.overlay.link.Link;
 import dev.braid.overlay.link.Links;
 import dev.braid.overlay.link.Peer;
@@ -143,7 +143,7 @@ public final class Survey {
         var byRegion = new TreeMap<String, List<Peer.Direct>>();
         for (Peer peer : links.peers()) {
             Peer.Direct direct = peer.direct();
-            if (direct.measured() && peer.reach() != Reach.SITE)
+            if (direct.measured() && peer.reach() != Nearness.SITE)
                 byRegion.computeIfAbsent(geography.region(peer.node()), _ -> new ArrayList<>())
                         .add(direct);
         }
@@ -174,9 +174,9 @@ public final class Survey {
     private void readReport(Link from, WireReader in) {
         boolean wantsAnswer = in.bool();
         Report report = Report.read(in);
-        if (from.reach() != Reach.WORLD)
+        if (from.reach() != Nearness.WORLD)
             links.pacer.heardOfLimits(region -> report.to(region) instanceof Report.Leg leg && leg.congested());
-        if (from.reach() != Reach.SITE) heard(from, report);
+        if (from.reach() != Nearness.SITE) heard(from, report);
         if (wantsAnswer) sendReport(from, false);
     }
 

@@ -38,7 +38,7 @@ final class HedgeTimer {
         boolean divided = false;
         boolean allStarted = true;
         long dueAt = seenAt;
-        for (SenderFeed feed : senderSet.feeds()) {
+        for (Racer feed : senderSet.feeds()) {
             divided |= senderSet.share(feed, cursor) != Share.WHOLE;
             if (feed.hasShown(cursor) || !feed.keepsUp(cursor)) continue;
             allStarted = false;

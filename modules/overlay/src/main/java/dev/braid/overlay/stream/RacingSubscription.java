@@ -7,7 +7,7 @@ import dev.braid.overlay.StreamKey;
 import dev.braid.overlay.coding.Assembly;
 import dev.braid.overlay.coding.Layout;
 import dev.braid.overlay.packet.PacketChunk;
-import dev.braid.overlay.stream.SenderFeed.Haste;
+import dev.braid.overlay.stream.Racer.Haste;
 import dev.braid.overlay.time.Alarm;
 import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
@@ -94,7 +94,7 @@ final class RacingSubscription implements FrameStreams.Subscription {
     public void skipTo(long window) {
         if (window <= cursor) return;
         for (Entry entry : entries.headMap(window).values()) entry.assembly = null;
-        for (SenderFeed feed : senderSet.feeds()) feed.skipped(window);
+        for (Racer feed : senderSet.feeds()) feed.skipped(window);
         advanceTo(window);
         settleSoon();
     }
@@ -128,7 +128,7 @@ final class RacingSubscription implements FrameStreams.Subscription {
     }
 
     /** Notes a sender's digest, and returns whether it agrees with the first. */
-    boolean digest(SenderFeed feed, long window, Digest digest) {
+    boolean digest(Racer feed, long window, Digest digest) {
         if (window < cursor - DIGESTS_KEPT || window >= Math.max(limit, cursor)) return false;
         feed.showed(window, loop.nanos());
         Entry entry = entries.get(window);
@@ -158,7 +158,7 @@ final class RacingSubscription implements FrameStreams.Subscription {
         if (window == cursor && entry.assembly.complete()) settleSoon();
     }
 
-    void gone(SenderFeed feed, long window) {
+    void gone(Racer feed, long window) {
         if (window < cursor || window >= limit) return;
         feed.gone.add(window);
         settleSoon();
@@ -202,7 +202,7 @@ final class RacingSubscription implements FrameStreams.Subscription {
         long end = Math.clamp(limit, cursor, cursor + Demand.MAX_WINDOWS_AHEAD);
         long needed = Math.clamp(needed(), cursor, end);
         calm = true;
-        for (SenderFeed feed : senderSet.feeds()) {
+        for (Racer feed : senderSet.feeds()) {
             Share share = senderSet.share(feed, cursor);
             // A near sender that is alive but behind may be waiting for the very link that the far one's copy would
             // load.

@@ -17,7 +17,7 @@ final class SenderSet {
 
     private final Subscriptions subscriptions;
     private final RacingSubscription race;
-    private final List<SenderFeed> feeds = new ArrayList<>();
+    private final List<Racer> feeds = new ArrayList<>();
     private List<NodeId> senders = List.of();
 
     SenderSet(Subscriptions subscriptions, RacingSubscription race) {
@@ -25,13 +25,13 @@ final class SenderSet {
         this.race = race;
     }
 
-    List<SenderFeed> feeds() {
+    List<Racer> feeds() {
         return feeds;
     }
 
     void senders(List<NodeId> next) {
         senders = List.copyOf(new LinkedHashSet<>(next));
-        for (SenderFeed feed : List.copyOf(feeds)) if (!senders.contains(feed.sender)) dismiss(feed);
+        for (Racer feed : List.copyOf(feeds)) if (!senders.contains(feed.sender)) dismiss(feed);
     }
 
     /**
@@ -44,7 +44,7 @@ final class SenderSet {
         int keepingUp = 0;
         int proven = 0;
         for (NodeId sender : senders) {
-            SenderFeed feed = find(sender);
+            Racer feed = find(sender);
             if (feed == null && keepingUp - RACERS < extra) feed = enlist(sender, cursor);
             if (feed == null) continue;
             if (proven >= RACERS && extra == 0 && now - feed.enlistedAt > LEAST_STAY_NANOS) dismiss(feed);
@@ -56,10 +56,10 @@ final class SenderSet {
     }
 
     /** Inside a region both racers send everything, so the faster wins. Across an ocean, bytes count for more. */
-    Share share(SenderFeed feed, long cursor) {
+    Share share(Racer feed, long cursor) {
         if (!feed.far()) return Share.WHOLE;
         Share share = Share.WHOLE;
-        for (SenderFeed other : feeds) {
+        for (Racer other : feeds) {
             if (other == feed || !other.keepsUp(cursor)) continue;
             if (!other.far()) return Share.NONE;
             if (other.strand % 2 != feed.strand % 2) share = Share.HALF;
@@ -68,49 +68,49 @@ final class SenderSet {
     }
 
     /** Whether this sender is far, and one in the receiver's region answers and has lately had a new frame. */
-    boolean hasLiveNearer(SenderFeed feed, long cursor, long now) {
+    boolean hasLiveNearer(Racer feed, long cursor, long now) {
         if (!feed.far()) return false;
-        for (SenderFeed other : feeds)
+        for (Racer other : feeds)
             if (!other.far() && other.mayHave(cursor) && now - other.advancedAt() < ALIVE_NANOS) return true;
         return false;
     }
 
     /** Whether just the racers are asked, and they keep up and have lately been told so. */
     boolean isSteady(long cursor, long latelyNanos, long now) {
-        for (SenderFeed feed : feeds) if (!feed.keepsUp(cursor) || feed.toldNanos(now) >= latelyNanos) return false;
+        for (Racer feed : feeds) if (!feed.keepsUp(cursor) || feed.toldNanos(now) >= latelyNanos) return false;
         return feeds.size() <= RACERS;
     }
 
     boolean hasSource(long window) {
-        for (SenderFeed feed : feeds) if (feed.hasShown(window) && feed.mayHave(window)) return true;
+        for (Racer feed : feeds) if (feed.hasShown(window) && feed.mayHave(window)) return true;
         return false;
     }
 
     boolean allSayGone(long window) {
-        for (SenderFeed feed : feeds) if (!feed.gone.contains(window)) return false;
+        for (Racer feed : feeds) if (!feed.gone.contains(window)) return false;
         return !feeds.isEmpty() && feeds.size() == senders.size();
     }
 
-    private @Nullable SenderFeed find(NodeId sender) {
-        for (SenderFeed feed : feeds) if (feed.sender.code() == sender.code()) return feed;
+    private @Nullable Racer find(NodeId sender) {
+        for (Racer feed : feeds) if (feed.sender.code() == sender.code()) return feed;
         return null;
     }
 
     /** Takes a free strand, on the side of the block that fewer working senders start from. */
-    private SenderFeed enlist(NodeId sender, long cursor) {
+    private Racer enlist(NodeId sender, long cursor) {
         int[] crowding = new int[Demand.STRANDS];
-        for (SenderFeed feed : feeds) {
+        for (Racer feed : feeds) {
             crowding[feed.strand] += 8;
             if (feed.keepsUp(cursor)) crowding[feed.strand ^ 2]++;
         }
         int strand = 0;
         for (int i = 1; i < crowding.length; i++) if (crowding[i] < crowding[strand]) strand = i;
-        SenderFeed feed = subscriptions.open(race, sender, strand, cursor);
+        Racer feed = subscriptions.open(race, sender, strand, cursor);
         feeds.add(feed);
         return feed;
     }
 
-    private void dismiss(SenderFeed feed) {
+    private void dismiss(Racer feed) {
         feeds.remove(feed);
         subscriptions.close(feed);
     }

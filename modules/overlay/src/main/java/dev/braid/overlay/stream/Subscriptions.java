@@ -26,7 +26,7 @@ public final class Subscriptions {
     private final Loop loop;
     private final Links links;
     private final Set<RacingSubscription> races = new LinkedHashSet<>();
-    private final Long2ObjectLinkedOpenHashMap<SenderFeed> feeds = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectLinkedOpenHashMap<Racer> feeds = new Long2ObjectLinkedOpenHashMap<>();
     private final Metrics.Counter wholeFrames;
     private final Metrics.Counter repairedFrames;
     private long nextFeed;
@@ -70,13 +70,13 @@ public final class Subscriptions {
         return links.awakeNanos() < Nanos.SECOND;
     }
 
-    SenderFeed open(RacingSubscription race, NodeId sender, int strand, long cursor) {
-        var feed = new SenderFeed(links, nextFeed++, race, sender, strand, cursor, loop.nanos());
+    Racer open(RacingSubscription race, NodeId sender, int strand, long cursor) {
+        var feed = new Racer(links, nextFeed++, race, sender, strand, cursor, loop.nanos());
         feeds.put(feed.id, feed);
         return feed;
     }
 
-    void close(SenderFeed feed) {
+    void close(Racer feed) {
         feeds.remove(feed.id);
         feed.close(loop);
     }
@@ -90,7 +90,7 @@ public final class Subscriptions {
     }
 
     private void readSymbol(Link from, WireReader in) {
-        SenderFeed feed = readFeed(from, in);
+        Racer feed = readFeed(from, in);
         long window = in.signedVarint();
         Digest digest = in.digest();
         Layout layout = Layout.of(in.bounded(Layout.MAX_FRAME_BYTES));
@@ -102,25 +102,25 @@ public final class Subscriptions {
     }
 
     private void readDigest(Link from, WireReader in) {
-        SenderFeed feed = readFeed(from, in);
+        Racer feed = readFeed(from, in);
         long window = in.signedVarint();
         Digest digest = in.digest();
         if (feed != null) feed.race.digest(feed, window, digest);
     }
 
     private void readGone(Link from, WireReader in) {
-        SenderFeed feed = readFeed(from, in);
+        Racer feed = readFeed(from, in);
         long window = in.signedVarint();
         if (feed != null) feed.race.gone(feed, window);
     }
 
-    private @Nullable SenderFeed readFeed(Link from, WireReader in) {
-        SenderFeed feed = feeds.get(in.varint());
+    private @Nullable Racer readFeed(Link from, WireReader in) {
+        Racer feed = feeds.get(in.varint());
         return feed != null && feed.sender.code() == from.id().code() ? feed : null;
     }
 
     private void restarted(NodeId node) {
-        for (SenderFeed feed : feeds.values()) {
+        for (Racer feed : feeds.values()) {
             if (!feed.sender.equals(node)) continue;
             feed.senderRestarted();
             feed.race.settleSoon();

@@ -1,10 +1,10 @@
 package dev.braid.replica.flow;
 
 import dev.braid.catalog.Catalog;
-import dev.braid.catalog.Feed;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.catalog.TrioInput;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -30,13 +30,13 @@ public final class Dataflow {
     private final NodeId self;
     private final Map<Long, Query> queries = new HashMap<>();
 
-    private final Map<String, Feed> feeds = new HashMap<>();
+    private final Map<String, TrioInput> feeds = new HashMap<>();
 
     public Dataflow(Catalog catalog, NodeId self) {
         this.catalog = catalog;
         this.self = self;
         for (Query query : catalog.queriesAndJobs()) queries.put(query.id(), query);
-        for (Feed feed : catalog.feeds()) feeds.putIfAbsent(feed.trio(), feed);
+        for (TrioInput feed : catalog.inputs()) feeds.putIfAbsent(feed.trio(), feed);
     }
 
     public Catalog catalog() {
@@ -124,12 +124,12 @@ public final class Dataflow {
 
     /** The first window that a trio seals. */
     public long firstSeal(String trio) {
-        return feeds.get(trio) instanceof Feed feed ? feed.firstWindow() : 0;
+        return feeds.get(trio) instanceof TrioInput feed ? feed.firstWindow() : 0;
     }
 
     /** The first window in which a trio can have rows of a stream. */
     public long firstRows(String trio, String stream) {
-        return feeds.get(trio) instanceof Feed feed ? feed.firstWindowOf(stream) : 0;
+        return feeds.get(trio) instanceof TrioInput feed ? feed.firstWindowOf(stream) : 0;
     }
 
     /** Every replica of a zone, serving or not, however it is sliced. */

@@ -1,6 +1,6 @@
 package dev.braid.simulator.check;
 
-import dev.braid.catalog.Feed;
+import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.LateRows;
@@ -128,9 +128,9 @@ public final class ArrivalWatch {
     }
 
     private long firstWindowOf(Trio trio) {
-        return cluster.catalog().feeds().stream()
+        return cluster.catalog().inputs().stream()
                 .filter(feed -> feed.trio().equals(trio.name()))
-                .mapToLong(Feed::firstWindow)
+                .mapToLong(TrioInput::firstWindow)
                 .min()
                 .orElseThrow();
     }

@@ -109,7 +109,7 @@ public final class Churn {
 
     /** The steady sources must run until then: in a new trio's first window, a lone death would be an outage. */
     public boolean haveDeathsBeenSeen() {
-        return cluster.catalog().feeds().stream()
+        return cluster.catalog().inputs().stream()
                 .noneMatch(feed ->
                         bereaved.contains(feed.trio()) && feed.firstWindow() >= Windows.of(cluster.world.millis()));
     }

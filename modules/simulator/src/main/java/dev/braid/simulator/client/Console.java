@@ -5,7 +5,7 @@ import dev.braid.catalog.Query;
 import dev.braid.cluster.Site;
 import dev.braid.gateway.live.Subscription;
 import dev.braid.gateway.live.WindowSubscriber;
-import dev.braid.results.ResultFeed;
+import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.simulator.cluster.Violation;
@@ -101,7 +101,7 @@ public final class Console {
         Connection(SimulatedCluster.Running node) {
             this.node = node;
             node.loop().schedule(0, () -> {
-                ResultFeed feed = node.member().results().feed(query);
+                ResultSeries feed = node.member().results().feed(query);
                 if (connection != this) return;
                 if (feed == null) {
                     connection = null;

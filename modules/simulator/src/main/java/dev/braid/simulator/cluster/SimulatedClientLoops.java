@@ -3,7 +3,7 @@ package dev.braid.simulator.cluster;
 import dev.braid.frame.Batch;
 import dev.braid.gateway.inlet.Inlets;
 import dev.braid.gateway.inlet.MailedInlet;
-import dev.braid.gateway.inlet.Moves;
+import dev.braid.gateway.inlet.MovingConnections;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.platform.Loop;
@@ -23,7 +23,7 @@ public final class SimulatedClientLoops {
 
     private final Loop loop;
     private final Ingest ingest;
-    private final Moves moves = new Moves();
+    private final MovingConnections moves = new MovingConnections();
     private final List<Reader> readers = new ArrayList<>();
 
     SimulatedClientLoops(Loop loop, Ingest ingest, int count) {

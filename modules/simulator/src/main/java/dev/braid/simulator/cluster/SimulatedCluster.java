@@ -10,8 +10,8 @@ import dev.braid.cluster.Shard;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
-import dev.braid.control.Member;
 import dev.braid.gateway.live.WindowSubscriptions;
+import dev.braid.node.NodeCore;
 import dev.braid.operators.plan.Planner;
 import dev.braid.platform.Hardware;
 import dev.braid.platform.Loop;
@@ -44,7 +44,7 @@ public final class SimulatedCluster {
     public record Running(
             NodeId id,
             Loop loop,
-            Member member,
+            NodeCore member,
             WindowSubscriptions subscriptions,
             WatchedMetrics metrics,
             SimulatedClientLoops clientLoops) {}
@@ -109,7 +109,7 @@ public final class SimulatedCluster {
             machine(node.id()).hardware = new Hardware(bare.host().hardware().machine(), cores, cores);
             var metrics = new WatchedMetrics(census);
             var platform = new Platform(bare.loop(), bare.network(), bare.disk(), metrics, bare.host());
-            Member member = Member.start(platform, itsFile, node.id(), planner, cores * heapBytes);
+            NodeCore member = NodeCore.start(platform, itsFile, node.id(), planner, cores * heapBytes);
             latest.put(
                     node.id(),
                     new Running(
@@ -132,7 +132,7 @@ public final class SimulatedCluster {
                 catalog.queries().stream()
                         .map(query -> List.of(query.id(), query.name(), query.firstWindow(), query.endWindow()))
                         .toList(),
-                catalog.feeds(),
+                catalog.inputs(),
                 List.copyOf(catalog.replicas()),
                 catalog.keepWindows(),
                 catalog.safeBeforeWindow());
@@ -181,13 +181,13 @@ public final class SimulatedCluster {
         return Objects.requireNonNull(latest.get(node)).clientLoops();
     }
 
-    private @Nullable Member member(NodeId node) {
+    private @Nullable NodeCore member(NodeId node) {
         Running running = running(node);
         return running == null ? null : running.member();
     }
 
     public boolean ready(NodeId node) {
-        Member member = member(node);
+        NodeCore member = member(node);
         return member != null && member.ready();
     }
 
@@ -240,8 +240,8 @@ public final class SimulatedCluster {
     }
 
     /** A request as HTTP would carry it: refused at once by a dead node, and timing out at a silent one. */
-    public <T> void call(NodeId node, BiConsumer<Member, Consumer<T>> request, Consumer<T> reply, Runnable failed) {
-        Member member = member(node);
+    public <T> void call(NodeId node, BiConsumer<NodeCore, Consumer<T>> request, Consumer<T> reply, Runnable failed) {
+        NodeCore member = member(node);
         if (member == null) {
             world.after(CLIENT_DELAY, failed);
             return;
@@ -275,7 +275,7 @@ public final class SimulatedCluster {
     public String complaints() {
         var text = new StringBuilder();
         for (Node node : topology.nodes()) {
-            Member member = member(node.id());
+            NodeCore member = member(node.id());
             if (member == null) continue;
             if (!member.ready()) text.append("\n  ").append(node.id()).append(" is not ready");
             for (Warning warning : member.control().warnings())

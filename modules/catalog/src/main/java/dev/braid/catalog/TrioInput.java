@@ -1,0 +1,70 @@
+package dev.braid.catalog;
+
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
+import dev.braid.operators.plan.QueryPlan;
+import java.util.Collections;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * A span of windows in which a trio's rows count. Outside all its spans, and after the first, it is suspended.
+ *
+ * @param sealedBefore the trio is known to have sealed the windows before this one, whatever its disks now say, or 0
+ * @param heldFromWindow a query that waits for suspended sites alone needs its batches from this window on, or {@link Query#OPEN}
+ * @param gainedAt for each stream that its site has gained, a window before which it has no rows of it
+ */
+public record TrioInput(
+        String trio,
+        long firstWindow,
+        long endWindow,
+        long sealedBefore,
+        long heldFromWindow,
+        SortedMap<String, Long> gainedAt) {
+    public TrioInput(String trio, long firstWindow, long endWindow, long sealedBefore) {
+        this(trio, firstWindow, endWindow, sealedBefore, Query.OPEN, Collections.emptySortedMap());
+    }
+
+    public TrioInput(String trio, long firstWindow, long endWindow) {
+        this(trio, firstWindow, endWindow, 0);
+    }
+
+    public TrioInput withSealedBefore(long window) {
+        return new TrioInput(trio, firstWindow, endWindow, window, heldFromWindow, gainedAt);
+    }
+
+    public TrioInput heldFrom(long window) {
+        return new TrioInput(trio, firstWindow, endWindow, sealedBefore, window, gainedAt);
+    }
+
+    public TrioInput gaining(String stream, long window) {
+        var gained = new TreeMap<>(gainedAt);
+        gained.put(stream, window);
+        return new TrioInput(trio, firstWindow, endWindow, sealedBefore, heldFromWindow, gained);
+    }
+
+    /** The first window that can have rows of a stream. */
+    public long firstWindowOf(String stream) {
+        return Math.max(firstWindow, gainedAt.getOrDefault(stream, 0L));
+    }
+
+    /** The first window that can have rows which a plan reads. Nobody needs the trio's earlier ones for it. */
+    public long firstWindowOf(Topology topology, QueryPlan plan) {
+        Site site = topology.site(topology.trio(trio).site());
+        return plan.stages().stream()
+                .filter(stage -> Zones.reads(Query.NEXT_ID, stage, site))
+                .mapToLong(stage -> firstWindowOf(Objects.requireNonNull(stage.stream())))
+                .min()
+                .orElse(firstWindow);
+    }
+
+    /** False for a trio whose rows for a plan begin after all that the catalog has let go. */
+    public boolean mayHaveExpired(Topology topology, QueryPlan plan, long safeBeforeWindow) {
+        return firstWindowOf(topology, plan) < safeBeforeWindow;
+    }
+
+    public boolean isHeld() {
+        return heldFromWindow != Query.OPEN;
+    }
+}

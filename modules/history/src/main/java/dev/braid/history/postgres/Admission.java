@@ -1,9 +1,0 @@
-package dev.braid.history.postgres;
-
-import dev.braid.history.job.Unanswered;
-
-/** Decides who may connect. */
-public interface Admission {
-    /** Throws {@link Unanswered} unless the token may read. It may block. */
-    Visit admit(String token);
-}

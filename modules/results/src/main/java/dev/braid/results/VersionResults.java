@@ -1,0 +1,333 @@
+package dev.braid.results;
+
+import dev.braid.catalog.Query;
+import dev.braid.catalog.StopReasons;
+import dev.braid.cluster.NodeId;
+import dev.braid.overlay.Messenger;
+import dev.braid.platform.Warning;
+import dev.braid.replica.flow.Horizons;
+import dev.braid.replica.flow.Producer;
+import dev.braid.replica.flow.QueryCode;
+import dev.braid.replica.protocol.ReplicaMessage;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One version of a query at a console node. Its newest window never waits for older ones that the node lacks. */
+final class VersionResults implements FrameReceiver.Listener {
+    private static final int LIVE_WINDOWS = 5;
+    private static final int CATCH_UP_WINDOWS = 64;
+    private static final int PEERS_POLLED = 4;
+    private static final int RECENT_MAINTENANCES = 6;
+
+    /** Further behind the final stage than this, a node goes to the front and fetches the rest as history. */
+    private static final int FAR_WINDOWS = 200;
+
+    /** Early enough for the question of who holds a window up to have gone upstream and back by its deadline. */
+    private static final long OVERDUE_MILLIS = 800;
+
+    private static final long QUIET_NANOS = 400_000_000;
+    private static final long SILENT_NANOS = 2_500_000_000L;
+    private static final long LOCATING_NANOS = 2_000_000_000;
+
+    private final ResultsContext context;
+    private final QueryCode code;
+    private final ResultStore results;
+    private final ResultBackfill backfill;
+    private final ExpiryMark expired;
+    private final Runnable changed;
+    private final long startNanos;
+    private final ArrayDeque<Long> recentNexts = new ArrayDeque<>();
+    private Query query;
+    private @Nullable FrameReceiver receiver;
+    private @Nullable String failure;
+    private List<String> waitingFor = List.of();
+    private long next;
+    private long brokeOffAt = Query.OPEN;
+    private long safeBefore;
+    private long syncedAt;
+    private long arrivalNanos;
+    private long troubleMillis;
+    private long skipWindows = 1;
+    private int turn;
+    private boolean located;
+    private boolean overran;
+
+    VersionResults(ResultsContext context, Query query, QueryCode code, Runnable changed) {
+        this.context = context;
+        this.query = query;
+        this.code = code;
+        this.changed = changed;
+        results = new ResultStore(
+                context.platform,
+                context.cached,
+                query,
+                context.dataflow().catalog().topology());
+        expired = new ExpiryMark(context.platform.disk(), ResultStore.directory(query));
+        backfill = new ResultBackfill(context, this, results, expired);
+        next = Math.max(query.firstWindow(), results.store.end());
+        startNanos = context.loop.nanos();
+        arrivalNanos = startNanos - QUIET_NANOS;
+        troubleMillis = context.loop.wallMillis();
+    }
+
+    Query query() {
+        return query;
+    }
+
+    QueryCode code() {
+        return code;
+    }
+
+    long next() {
+        return next;
+    }
+
+    boolean complete() {
+        return next >= end();
+    }
+
+    @Nullable
+    String failure() {
+        return failure;
+    }
+
+    long oldestKept() {
+        return Math.max(Math.max(query.firstWindow(), expiredBefore()), backfill.lostBefore());
+    }
+
+    /** After a long stall, windows come in a rush. Consoles and other nodes get a minute to read them, whatever the retention. */
+    private long expiredBefore() {
+        long byNumber = next - context.dataflow().catalog().keepWindows();
+        return recentNexts.isEmpty() ? byNumber : Math.min(byNumber, recentNexts.getFirst());
+    }
+
+    long safeBefore() {
+        return safeBefore >= end() ? Long.MAX_VALUE : Math.max(safeBefore, query.firstWindow());
+    }
+
+    /** Whether it has had the chance to learn how far the query has come. */
+    boolean located() {
+        return located || complete() || !overdue() || context.loop.nanos() - startNanos > LOCATING_NANOS;
+    }
+
+    List<String> waitingFor() {
+        return waitingFor;
+    }
+
+    /** Takes a new catalog's word, and calls nobody. */
+    void learn(Query newer) {
+        query = newer;
+        code.follow(newer);
+        boolean disputed = takeBackDisputed(query.stoppedBecause());
+        overran |= !disputed && next > query.reach();
+        if (next > end() || (context.finalStage(query) == null && !query.isOpen())) next = end();
+        expired.follow(expiredBefore());
+    }
+
+    /** A stopped version may end some windows after the last that it gave, if a later text could begin no sooner. Those are not lost, and take no earlier ones along. */
+    void brokeOffAt(long window) {
+        next = brokeOffAt = window;
+        changed.run();
+    }
+
+    /** Brings its subscription into line with the catalog, which may release windows that were held. */
+    void follow() {
+        Producer stage = context.finalStage(query);
+        if (stage == null || complete() || failure != null) {
+            closeReceiver();
+            return;
+        }
+        if (receiver == null) receiver = new FrameReceiver(context, code, stage, next, true, this);
+        receiver.follow(stage);
+        receiver.lookAhead(LIVE_WINDOWS);
+        receiver.pump();
+    }
+
+    void read(long from, Consumer<List<ResultWindow>> reply, Runnable gone) {
+        results.read(from, next, windows -> {
+            if (windows.isEmpty()) backfill.fetch(from, reply, gone);
+            else reply.accept(windows);
+        });
+    }
+
+    long bytesToLoad(long from) {
+        return results.bytesToLoad(from, next);
+    }
+
+    /** Writes what has come. Looks for an overdue window elsewhere, and for whoever holds it up. True while there is one. */
+    boolean chase() {
+        results.store.flush();
+        if (complete()) closeReceiver();
+        if (!overdue()) return false;
+        // A stall may end in a forced suspension, whose cut is only as good as what the nodes remember.
+        if (syncedAt != next) results.store.sync(() -> {});
+        syncedAt = next;
+        if (context.loop.nanos() - arrivalNanos >= QUIET_NANOS || present() > next + FAR_WINDOWS) pollPeer();
+        Producer stage = context.finalStage(query);
+        if (stage == null || receiver == null || stage.senders().isEmpty()) return true;
+        receiver.lookAhead(CATCH_UP_WINDOWS);
+        waitingFor = context.poller.holdUps(stage, next);
+        ReplicaMessage.Status status = context.poller.ask(stage.senders().getFirst(), stage.partition(), next);
+        if (status != null && status.next() > next + FAR_WINDOWS) skipTo(status.next());
+        return true;
+    }
+
+    void receive(NodeId from, PeerMessage message) {
+        switch (message) {
+            case PeerMessage.Fetch fetch -> answer(from, fetch);
+            case PeerMessage.Found found -> {
+                backfill.receive(from, found);
+                if (found.next() > next + CATCH_UP_WINDOWS) skipTo(found.next());
+                for (int i = 0; i < found.windows().size(); i++)
+                    if (found.from() + i == next && next < limit())
+                        rendered(next, found.windows().get(i));
+                located |= found.next() >= next;
+                if (receiver != null) receiver.pump();
+            }
+        }
+    }
+
+    /** Syncs, drops what has expired, and has holes filled. */
+    void maintain() {
+        if (located()) recentNexts.add(next);
+        if (recentNexts.size() > RECENT_MAINTENANCES) recentNexts.remove();
+        long expiredBefore = expiredBefore();
+        results.store.dropBefore(expiredBefore);
+        expired.follow(expiredBefore);
+        results.store.checkRoom();
+        if (safeBefore >= end()) {
+            results.rest();
+            return;
+        }
+        results.store.flush();
+        long unbroken = results.stretchEnd(true, Math.max(safeBefore, oldestKept()), next);
+        results.store.sync(() -> safeBefore = Math.max(safeBefore, unbroken));
+        backfill.fillFrom(unbroken);
+    }
+
+    void addWarnings(List<Warning> warnings) {
+        String where = query.name() + " on " + context.self;
+        if (failure != null && query.isOpen())
+            warnings.add(new Warning(
+                    "query-stopped",
+                    "the query " + where + " stopped: " + failure,
+                    troubleMillis,
+                    "that query gives no more windows",
+                    "remove the cause, then replace the query"));
+        if (results.store.full() && safeBefore < end())
+            warnings.add(new Warning(
+                    "results-disk-full",
+                    "there is no room for the results of " + where,
+                    troubleMillis,
+                    "older windows come from other nodes, more slowly",
+                    "free some disk space, or shorten the retention"));
+        if (overran)
+            warnings.add(new Warning(
+                    "results-overran",
+                    where + " had run past the cut of a forced suspension, at window " + query.endWindow(),
+                    troubleMillis,
+                    "its consoles may have seen other rows than the rest for those windows",
+                    "have those consoles read again from that window"));
+    }
+
+    void close() {
+        closeReceiver();
+        backfill.close();
+        results.close();
+    }
+
+    @Override
+    public long limit() {
+        return failure == null ? Math.min(brokeOffAt, Horizons.limit(query)) : next;
+    }
+
+    @Override
+    public void rendered(long window, byte[] stored) {
+        results.addNewest(window, stored);
+        skipWindows = 1;
+        if (!results.store.full() && !overran) troubleMillis = context.loop.wallMillis();
+        skipTo(window + 1);
+    }
+
+    /** Steps over the window in growing strides. Whether it is really lost is settled when it is read as history. */
+    @Override
+    public void gone(long window) {
+        if (window != next) return;
+        skipTo(Math.min(window + skipWindows, Math.max(window + 1, present())));
+        skipWindows = Math.min(2 * skipWindows, FAR_WINDOWS);
+    }
+
+    @Override
+    public void failed(String reason) {
+        failure = reason;
+        takeBackDisputed(reason);
+        closeReceiver();
+        changed.run();
+    }
+
+    /** This node may hold the wrong one of a disputed window's results, so it gives none from that window on. */
+    private boolean takeBackDisputed(@Nullable String reason) {
+        long disputed = StopReasons.disputedWindow(reason);
+        brokeOffAt = Math.min(brokeOffAt, Math.max(disputed, query.firstWindow()));
+        next = Math.min(next, brokeOffAt);
+        return disputed != Query.OPEN;
+    }
+
+    private void skipTo(long window) {
+        long target = Math.min(window, limit());
+        if (target <= next) return;
+        next = target;
+        arrivalNanos = context.loop.nanos();
+        waitingFor = List.of();
+        changed.run();
+        if (receiver == null) return;
+        receiver.skipTo(next);
+        receiver.lookAhead(lateByClock() ? CATCH_UP_WINDOWS : LIVE_WINDOWS);
+    }
+
+    private long end() {
+        return Math.min(brokeOffAt, query.endWindow());
+    }
+
+    private boolean overdue() {
+        if (next >= limit()) return false;
+        return lateByClock() || (next > query.firstWindow() && context.loop.nanos() - arrivalNanos > SILENT_NANOS);
+    }
+
+    private boolean lateByClock() {
+        return context.loop.wallMillis() > query.plan().dueMillis(next) + OVERDUE_MILLIS;
+    }
+
+    private long present() {
+        return query.plan().windowAt(context.loop.wallMillis());
+    }
+
+    private void pollPeer() {
+        List<NodeId> peers = context.peers();
+        if (peers.isEmpty()) return;
+        turn %= Math.min(peers.size(), PEERS_POLLED);
+        var fetch = new PeerMessage.Fetch(query.id(), next, CATCH_UP_WINDOWS, true);
+        NodeId peer = peers.get(turn++);
+        if (!context.jammed(peer)) context.send(peer, Messenger.Priority.CONTROL, fetch);
+    }
+
+    private void answer(NodeId to, PeerMessage.Fetch fetch) {
+        long from = fetch.from();
+        Messenger.Priority priority =
+                fetch.urgent() && !context.jammed(to) ? Messenger.Priority.LIVE : Messenger.Priority.CATCH_UP;
+        long end = Math.min(next, from + fetch.most());
+        Runnable release = context.answers.take(to, priority, results.storedBytes(from, end));
+        if (release == null) return;
+        results.readStored(from, end, windows -> {
+            long lacksBefore = windows.isEmpty() ? results.stretchEnd(false, from, next) : from;
+            context.send(to, priority, new PeerMessage.Found(query.id(), from, windows, lacksBefore, next), release);
+        });
+    }
+
+    private void closeReceiver() {
+        if (receiver != null) receiver.close();
+        receiver = null;
+    }
+}
