@@ -41,6 +41,10 @@ final class ConnectionPool {
         free += 1000;
     }
 
+    void drain() {
+        site.run(Math.max(0, (long) busyUntilMillis - site.world.millis()));
+    }
+
     private void sendWaiting() {
         long now = site.world.millis();
         while (free > 0 && waiting.poll() instanceof Request request) {

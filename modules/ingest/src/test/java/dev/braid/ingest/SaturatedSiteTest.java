@@ -2,12 +2,15 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.frame.Batch;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 /**
@@ -15,14 +18,58 @@ import org.junit.jupiter.api.TestFactory;
  * and slow clocks don't keep the site behind afterwards. Choose seeds as for {@link RandomFaultsTest}.
  */
 class SaturatedSiteTest {
+    /** @param capacity what each node can serve, as a share of all batches. Hedges make a share of 1 barely enough. */
+    private record Overload(double leastCapacity, double capacity, int mostHalfSeconds) {}
+
     @TestFactory
     Stream<DynamicTest> noSoundProbeIsLate() {
-        long first = Long.getLong("ingest.firstSeed", 1);
-        return LongStream.range(first, first + Long.getLong("ingest.seeds", 40))
-                .mapToObj(seed -> DynamicTest.dynamicTest("saturated, seed " + seed, () -> run(seed)));
+        return seeds("saturated", 40, new Overload(0.1, 1.1, 60));
     }
 
-    private static void run(long seed) {
+    @TestFactory
+    Stream<DynamicTest> norIfItsRequestsQueueForLongerThanTheFailoverGrace() {
+        return seeds("swamped", 10, new Overload(0.005, 0.1, 120));
+    }
+
+    @Test
+    void norIfOneBatchKeepsTimingOutWhileItsLaterOnesGetThrough() {
+        TestSite site = new TestSite(1).start();
+        site.addProbes(9, false).forEach(probe -> probe.returnsHome = true);
+        long start = site.run(12_000).runToPhase(0).world.millis(), lost = start + 4000;
+        site.probes.forEach(probe -> probe.queueMillis = 600);
+        LongFunction<Batch> quarter = until -> TestSite.batch("a", until - 250, until, false, 1);
+        for (long until = start + 250; until < lost + 15_000; until += 250)
+            if (until != lost) site.run(until - site.world.millis()).save(0, quarter.apply(until));
+        assertThat(SavingTest.late(site.save(0, quarter.apply(lost)))).isEmpty();
+    }
+
+    @Test
+    void aDeadProbeBesideAPausedNodeCostsItsDeclaredWaitAndTheQueue() {
+        for (long queueMillis : new long[] {300, 400, 600}) {
+            TestSite site = new TestSite(queueMillis).start();
+            for (Probe probe : site.addProbes(30, false)) {
+                probe.failoverMillis = 500;
+                probe.batchMillis = 125;
+                probe.lanes = 7;
+            }
+            long window = site.run(5000).window();
+            site.machine(0).pause();
+            for (long millis = 20; millis <= queueMillis; millis += 20)
+                for (Probe probe : site.run(100).probes) probe.queueMillis = millis;
+            site.run(1000).probes.getFirst().die();
+            assertThat(site.run(12_000).worstDelayMillis(window)).isBetween(1000L, 1050 + 2 * queueMillis);
+            site.machine(0).resume();
+            Promises.check(site.run(3000));
+        }
+    }
+
+    private static Stream<DynamicTest> seeds(String name, int count, Overload overload) {
+        long first = Long.getLong("ingest.firstSeed", 1);
+        return LongStream.range(first, first + Long.getLong("ingest.seeds", count))
+                .mapToObj(seed -> DynamicTest.dynamicTest(name + ", seed " + seed, () -> run(seed, overload)));
+    }
+
+    private static void run(long seed, Overload overload) {
         TestSite site = new TestSite(seed).start().run(3000);
         SplittableRandom random = site.world.forkRandom();
         int lanes = 1 << random.nextInt(3);
@@ -44,8 +91,8 @@ class SaturatedSiteTest {
         site.run(random.nextBoolean() ? 300 : 12_000);
 
         // What each node can serve, as a share of all batches. Hedges make a share of 1 barely enough.
-        double capacity = random.nextDouble(0.1, 1.1);
-        for (int left = random.nextInt(10, 60); left > 0; left--) {
+        double capacity = random.nextDouble(overload.leastCapacity, overload.capacity);
+        for (int left = random.nextInt(10, overload.mostHalfSeconds); left > 0; left--) {
             for (ConnectionPool pool : pools)
                 pool.serviceMillis = batchMillis / (capacity * site.probes.size()) * random.nextDouble(0.5, 1.5);
             site.run(500);
@@ -56,6 +103,8 @@ class SaturatedSiteTest {
             }
         }
         pools.forEach(ConnectionPool::relieve);
+        // A swamped node may take another minute over the requests that it already has.
+        if (capacity < 0.1) pools.forEach(ConnectionPool::drain);
         long window = site.run(15_000).window();
         site.run(3000);
 

@@ -29,7 +29,7 @@ public final class Availability {
     private long refusedAt = ReadThrough.NEVER;
     private long stoppedAt = ReadThrough.NEVER;
     private double receiptMillis;
-    private long saturatedAt = ReadThrough.NEVER;
+    private long queueMillis, queueMeasuredAt = ReadThrough.NEVER;
     private long doubtedAt;
     private long troubledAt;
 
@@ -88,16 +88,21 @@ public final class Availability {
     }
 
     /**
-     * Half of the sources are far behind. Their requests then also queue where no node sees them: in the kernel, at a proxy, or
-     * for a pool's connections.
+     * Half of the sources are at least so far behind the read-through time. A slow site fills the queues that no node sees: at a
+     * proxy, or for a pool's connections. Any source's request may be spending that long in them.
      */
-    void saturated() {
-        saturatedAt = nowAt();
-        doubt(readThrough.at());
+    void measuredQueue(long millis) {
+        queueMillis = millis;
+        queueMeasuredAt = nowAt();
     }
 
-    boolean isSaturated() {
-        return nowAt() - saturatedAt < PeerWatch.FAILURE_MILLIS;
+    long queueMillis() {
+        return readThrough.at() - queueMeasuredAt < PeerWatch.FAILURE_MILLIS ? queueMillis : 0;
+    }
+
+    /** The clock of every wait: whatever a source sent before this moment has reached ingest. */
+    long throughAt() {
+        return readThrough.at() - queueMillis();
     }
 
     long refusedAt() {
@@ -134,9 +139,9 @@ public final class Availability {
         doubtedAt = Math.max(doubtedAt, untilAt);
     }
 
-    /** The end of the last doubt or failure. */
+    /** The end of the last doubt or failure, on the clock of {@link #throughAt}, or a queue would be waited for twice. */
     long doubtedAt() {
-        return doubtedAt;
+        return doubtedAt - queueMillis();
     }
 
     /** Something has happened to the trio that may have held up a source's first batch. */

@@ -77,7 +77,7 @@ final class ClockLag {
 
         // A source that keeps up is taken to need half of a batch's span to send it.
         forgoneMillis = Math.max(0, forgoneMillis + spanMillis / 2 - (cameLateByItself ? 0 : receiptMillis));
-        if (availability.isSaturated()) forgoneMillis = 0;
+        if (availability.queueMillis() > graceMillis / 2) forgoneMillis = 0;
 
         long aboveFloorMillis = lagMillis - floorMillis, stepMillis = graceMillis / 5;
         if (aboveFloorMillis <= -stepMillis) moveFloor(lagMillis);

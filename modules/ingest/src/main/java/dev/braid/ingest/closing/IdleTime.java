@@ -141,7 +141,7 @@ final class IdleTime {
 
     /** What is being handled now may have been waiting here since the read-through time, and elsewhere before that. */
     private void count(long waitedElsewhereMillis) {
-        idleMillis = millis(availability.readThrough.at() - waitedElsewhereMillis);
+        idleMillis = millis(availability.throughAt() - waitedElsewhereMillis);
         countedUntilAt = Math.max(countedUntilAt, availability.nowAt());
     }
 }

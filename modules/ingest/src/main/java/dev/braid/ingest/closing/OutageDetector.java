@@ -2,6 +2,7 @@ package dev.braid.ingest.closing;
 
 import dev.braid.ingest.store.Page;
 import dev.braid.wire.Windows;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -18,6 +19,9 @@ public final class OutageDetector {
 
     /** Fewer sources that are behind may be a dead one, and one that is failing over. */
     private static final int LEAST_QUEUE = 3;
+
+    /** A queue whose requests time out is a lottery, in which a source may lose many times over. */
+    private static final int MOST_TURNS_MISSED = 20;
 
     /** The detectors of the trio's other shards at this node, each on its own loop. */
     public interface Siblings {
@@ -60,7 +64,7 @@ public final class OutageDetector {
     void survey(long window, long nowMillis, Runnable done) {
         long at = availability.readThrough.at();
         long throughMillis = nowMillis - (availability.nowAt() - at);
-        judgeSaturation(window, at, throughMillis, nowMillis);
+        availability.measuredQueue(queueMillis(window, at, throughMillis));
         Tally tally = tally(window, at, throughMillis);
         siblings.ask(sibling -> sibling.tally(window, at, throughMillis), others -> {
             others.forEach(tally::add);
@@ -69,16 +73,21 @@ public final class OutageDetector {
         });
     }
 
-    private void judgeSaturation(long window, long at, long throughMillis, long nowMillis) {
+    /** The delay that half of the sources have at least. */
+    private long queueMillis(long window, long at, long throughMillis) {
         long admittedUntil = admittedUntil(window);
-        int all = 0, farBehind = 0;
+        var delays = new LongArrayList();
+        int all = 0;
         for (Source source : roster.awaited()) {
-            if (!source.isRunning() || isGone(source, at)) continue;
+            if (isGone(source, at)) continue;
             all++;
-            if (source.newestUntil > admittedUntil) continue;
-            if (isFarBehind(source, throughMillis, nowMillis)) farBehind++;
+            long delayMillis = source.newestUntil > admittedUntil ? 0 : delayMillis(source, throughMillis);
+            if (delayMillis > 0) delays.add(delayMillis);
         }
-        if (farBehind >= LEAST_QUEUE && halfOrMore(farBehind, all)) availability.saturated();
+        int enough = Math.max(LEAST_QUEUE, (all + 1) / 2);
+        if (delays.size() < enough) return 0;
+        delays.unstableSort(null);
+        return delays.getLong(delays.size() - enough);
     }
 
     private Tally tally(long window, long at, long throughMillis) {
@@ -149,12 +158,17 @@ public final class OutageDetector {
         return overdue;
     }
 
-    /** Whether its next batch is long overdue, or later than its habit and this node's queue explain. */
-    private static boolean isFarBehind(Source source, long throughMillis, long nowMillis) {
-        long dueMillis = source.newestUntil + source.spans.expectedMillis(), grace = source.stream.graceMillis();
-        if (source.spans.habitualPauseMillis() > 0) return false;
-        return nowMillis > dueMillis + 2 * grace
-                || throughMillis > dueMillis + Math.max(0, source.lag.leastMillis()) + grace / 2;
+    /**
+     * How much later its next batch is than its habit explains. If it is heard often, most of a long delay is a backlog that has yet to
+     * be sent, and says nothing of any queue.
+     */
+    private long delayMillis(Source source, long throughMillis) {
+        if (!source.isRunning() || source.spans.habitualPauseMillis() > 0) return 0;
+        long usualLagMillis = Math.clamp(source.lag.leastMillis(), 0, source.stream.graceMillis());
+        long dueMillis = source.newestUntil + source.spans.expectedMillis() + usualLagMillis;
+        long turnMillis = Math.max(0, availability.nowAt() - source.heardAt);
+        return Math.min(
+                throughMillis - dueMillis, source.stream.failoverGraceMillis() + MOST_TURNS_MISSED * turnMillis);
     }
 
     private static boolean isBehind(Source source, long window, long throughMillis) {

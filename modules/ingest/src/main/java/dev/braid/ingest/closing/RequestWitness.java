@@ -116,7 +116,7 @@ public final class RequestWitness {
     Evidence evidence(@Nullable Source source, long window) {
         if (source != null) return evidence(source, owed(source, window));
         long endedAt = roster.at(Windows.endMillis(window), peers.siteMillis());
-        long throughAt = availability.readThrough.at();
+        long throughAt = availability.throughAt();
         long waited = Math.max(0, throughAt - Math.max(endedAt, availability.doubtedAt()));
         Standing standing =
                 availability.shutOutAt() < endedAt - Windows.LENGTH_MILLIS ? Standing.UNSURE : Standing.FAILED;
@@ -124,7 +124,7 @@ public final class RequestWitness {
     }
 
     Evidence evidence(Source source, Owed batch) {
-        long throughAt = availability.readThrough.at();
+        long throughAt = availability.throughAt();
         long startAt = Math.max(batch.waitFromAt(), availability.doubtedAt());
         long activeAt = source.idle.activeAt();
         return new Evidence(

@@ -429,7 +429,7 @@ public final class Roster {
         if (source.progress(ledger.judgedBefore()) > progress) advance(source, taker, nowMillis);
         else if (isLive && leavesShortGap(source, batch, progress)) source.idle.overtaken(progress);
         // The batch that is owed may be timing out in one queue after another, while later ones get through.
-        if (isLive && availability.isSaturated()) source.idle.noteTried();
+        if (isLive && availability.queueMillis() > source.stream.graceMillis() / 5) source.idle.noteTried();
         // A slow clock's taker may have restarted and taken it for new, or put its lag down to a queue.
         if (joins && !source.lag.isSlow() && !source.awaited && source.stopsUntil > openMillis()) await(source, batch);
         if (!source.awaited) return batch.with(source.id, new Marks(countsFrom, open, Marks.NEVER));
