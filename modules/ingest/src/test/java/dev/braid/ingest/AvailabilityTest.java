@@ -115,6 +115,22 @@ class AvailabilityTest {
     }
 
     @Test
+    void soIsOneThatIsCutOffFromOneMemberAfterAnotherAlongWithItsOtherSenders() {
+        for (int cuts = 4; cuts <= 7; cuts++) {
+            var other = new TestSite(cuts).start();
+            other.addProbes(30, false).forEach(probe -> probe.returnsHome = true);
+            other.addProbe(0, true);
+            other.run(3000).runToPhase(200);
+            for (int turn = 0; turn < cuts; turn++) {
+                other.cutFromClients(turn % 3);
+                other.run(1500).heal();
+                other.run(1500);
+            }
+            Promises.check(other.run(5000));
+        }
+    }
+
+    @Test
     void aMemberThatHasNotHeardOfASourceClosesNoWindowOnItsOwn() {
         for (int restarted = 1; restarted < 3; restarted++) {
             var other = new TestSite(restarted).start();

@@ -104,7 +104,11 @@ class SaturatedSiteTest {
         }
         pools.forEach(ConnectionPool::relieve);
         // A swamped node may take another minute over the requests that it already has.
-        if (capacity < 0.1) pools.forEach(ConnectionPool::drain);
+        // It has had an outage, so a dead probe then gets failover_grace from the end of its backlog.
+        if (capacity < 0.1) {
+            pools.forEach(ConnectionPool::drain);
+            site.run(10_000);
+        }
         long window = site.run(15_000).window();
         site.run(3000);
 

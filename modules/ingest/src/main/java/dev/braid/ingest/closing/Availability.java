@@ -127,6 +127,11 @@ public final class Availability {
         fail(fromAt, untilAt);
     }
 
+    /** A source may meet one cut after another, at each node that it turns to. So each starts the long wait again. */
+    void cutFromSenders() {
+        failures.add(readThrough.at() - Hearing.BRIEF_CUT_MILLIS, readThrough.at());
+    }
+
     long shutOutAt() {
         return shutOutAt;
     }

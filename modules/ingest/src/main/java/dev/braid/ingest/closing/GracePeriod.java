@@ -242,6 +242,8 @@ public final class GracePeriod {
 
     private void survey(Runnable done) {
         peerWatch.wake();
+        if (availability.hearing.isClearlyCutOff(availability.readThrough.at()) && witness.hearsMostSources())
+            availability.cutFromSenders();
         outages.survey(ledger.judgedBefore(), peers.siteMillis(), done);
         askPastQuietPeer();
     }

@@ -1,5 +1,6 @@
 package dev.braid.ingest.closing;
 
+import dev.braid.ingest.Ingest;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
@@ -24,6 +25,9 @@ public final class Hearing {
 
     /** How far a request may come behind its time without being missed. */
     private static final long JITTER_MILLIS = 100;
+
+    /** So many sources don't die, or pick other nodes, at one moment. */
+    private static final int MISSED_IN_A_CLEAR_CUT = 8;
 
     private static final long SLOT_MILLIS = 20;
 
@@ -86,6 +90,17 @@ public final class Hearing {
 
     synchronized boolean isDeaf() {
         return deaf;
+    }
+
+    /**
+     * Whether it is cut off beyond doubt, and has been for so long that requests are lost. Every source has left it after the longest
+     * failover time, and it is then like a node that nobody uses.
+     */
+    synchronized boolean isClearlyCutOff(long throughAt) {
+        if (requestAt == ReadThrough.NEVER) return false;
+        long missedAt = missedAt(MISSED_IN_A_CLEAR_CUT), lengthMillis = throughAt - missedAt;
+        if (missedAt == missedAt(Integer.MAX_VALUE)) return false;
+        return lengthMillis >= BRIEF_CUT_MILLIS && lengthMillis <= Ingest.MOST_FAILOVER_MILLIS;
     }
 
     /** The end of the last silence that could hide a brief cut, whether or not a request was expected. */

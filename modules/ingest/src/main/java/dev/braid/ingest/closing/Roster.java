@@ -425,6 +425,9 @@ public final class Roster {
         long coveredUntil = batch.last() ? source.coverage.nextStart(batch.until()) : batch.until();
         source.coverage.add(batch.from(), coveredUntil, openMillis());
         source.heardAt = availability.nowAt();
+        // If it is still awaited after so long a silence, that was the site's fault.
+        if (isLive && source.heardAt - source.triedAt >= source.longWaitMillis(source.heardAt))
+            source.idle.restart(source.heardAt);
         if (isLive) source.triedAt = source.heardAt;
         if (source.progress(ledger.judgedBefore()) > progress) advance(source, taker, nowMillis);
         else if (isLive && leavesShortGap(source, batch, progress)) source.idle.overtaken(progress);

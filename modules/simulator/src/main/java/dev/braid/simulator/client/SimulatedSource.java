@@ -308,9 +308,12 @@ public final class SimulatedSource {
             this.sent = sent;
         }
 
-        /** To the nodes, a source that cuts have kept from them for the whole of its wait is a dead one. */
-        private void pardonIfChased() {
-            boolean usedItsWait = world.millis() - startMillis >= stream.failoverGraceMillis();
+        /**
+         * To the nodes, a source that cuts have kept from them for the whole of its wait is a dead one. These sites have too few
+         * sources for any cut to be clear.
+         */
+        private void pardonIfChased(long reachedMillis) {
+            boolean usedItsWait = reachedMillis - startMillis >= stream.failoverGraceMillis();
             if (manner != Manner.NAIVE || unreached.size() < 2 || !usedItsWait) return;
             cluster.census.add("excused", "cut from one node after another");
             pardon().run();
@@ -326,7 +329,8 @@ public final class SimulatedSource {
             if (busy[member]) return;
             busy[member] = true;
             long sentMillis = world.millis();
-            if (cluster.isCutFromClientsAlone(node(member))) unreached.add(node(member));
+            boolean meetsCut = cluster.isCutFromClientsAlone(node(member));
+            if (meetsCut) unreached.add(node(member));
             send(sent, member, settled -> {
                 busy[member] = false;
                 long tookMillis = world.millis() - sentMillis;
@@ -338,7 +342,7 @@ public final class SimulatedSource {
                 if (settled && !done) {
                     done = true;
                     if (manner != Manner.RETURNING) preferred = manner == Manner.TURN_TAKING ? member + 1 : member;
-                    pardonIfChased();
+                    pardonIfChased(meetsCut ? world.millis() : sentMillis);
                     saved(sent, Objects.requireNonNull(sent.receipt));
                 } else if (manner == Manner.NAIVE) world.after(Duration.ofMillis(100), () -> attempt(member + 1));
             });
