@@ -11,6 +11,12 @@ public interface Connections {
         /** Copies a record out. Callers bound what they leave unacknowledged. */
         void send(byte[] buffer, int offset, int length);
 
+        /** How many bytes the kernel has taken, and will deliver however busy this end is. */
+        long writtenBytes();
+
+        /** How many of the other end's {@link #writtenBytes} have been read here, in whole records or not. */
+        long readBytes();
+
         /** Drops what is unsent. Its listener hears nothing more. */
         void close();
     }

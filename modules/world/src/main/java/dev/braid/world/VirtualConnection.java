@@ -22,6 +22,8 @@ final class VirtualConnection implements Connections.Connection {
     private Connections.@Nullable Listener listener;
     private @Nullable VirtualConnection other;
     private long retryNanos = FIRST_RETRY_NANOS;
+    private long writtenBytes;
+    private long readBytes;
 
     /** The path is null if no machine has the address. */
     VirtualConnection(
@@ -41,7 +43,18 @@ final class VirtualConnection implements Connections.Connection {
         if (length > Connections.MAX_RECORD_BYTES)
             throw new IllegalArgumentException("a record of " + length + " bytes");
         process.charge(process.costs().recordNanos(length));
+        writtenBytes += length;
         transmit(Arrays.copyOfRange(buffer, offset, offset + length));
+    }
+
+    @Override
+    public long writtenBytes() {
+        return writtenBytes;
+    }
+
+    @Override
+    public long readBytes() {
+        return readBytes;
     }
 
     @Override
@@ -97,6 +110,7 @@ final class VirtualConnection implements Connections.Connection {
                 current.closed();
             } else {
                 process.charge(process.costs().recordNanos(record.length));
+                readBytes += record.length;
                 current.received(record, 0, record.length);
             }
         });

@@ -54,11 +54,6 @@ final class MessageStream {
         acknowledgementOwed = true;
     }
 
-    /** How many messages have left. */
-    long sent() {
-        return acknowledged + unacknowledged.size();
-    }
-
     void flush(WireWriter record) {
         while (!unsent.isEmpty()) sendRecord(record);
     }

@@ -99,6 +99,14 @@ final class SecureConnection implements Connections.Listener {
         Objects.requireNonNull(connection).send(buffers.sealed, 0, length);
     }
 
+    long writtenBytes() {
+        return Objects.requireNonNull(connection).writtenBytes();
+    }
+
+    long readBytes() {
+        return Objects.requireNonNull(connection).readBytes();
+    }
+
     void close() {
         if (closed) return;
         closed = true;

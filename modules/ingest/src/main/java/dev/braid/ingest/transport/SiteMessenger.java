@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Carries ingest's live messages to site mates over TCP, where the kernel splits, paces and repairs them at a fraction of the
  * overlay's cost. Everything else goes by the overlay, and so does all traffic to a mate while its connection is down.
  *
- * <p>A node that misses an answer says by the overlay how much it has sent, and so does its mate. If that arrives and they don't, the path is at fault, so
+ * <p>A node that misses an answer says by the overlay how much its kernel has taken, and so does its mate. If that arrives and they don't, the path is at fault, so
  * the connection ends and what it held goes by the overlay, which can detour. Each message still arrives at most once. A
  * mate that is only busy or frozen reads both together, and gets nothing twice.
  *
@@ -160,7 +160,7 @@ public final class SiteMessenger implements Messenger {
     private void tellSent(Mate mate, MessageStream stream, int kind) {
         stream.awaitAll();
         tickUnlessIdle(stream);
-        tell(mate, notice(kind, stream.connection.id()).varint(stream.sent()));
+        tell(mate, notice(kind, stream.connection.id()).varint(stream.connection.writtenBytes()));
     }
 
     @Override
@@ -216,7 +216,7 @@ public final class SiteMessenger implements Messenger {
             int owedTicks = stream.tick(record);
             if (owedTicks == DEAD_TICKS) disconnect(mate);
             else if (owedTicks >= STALL_TICKS && Integer.bitCount(owedTicks) == 1)
-                tell(mate, notice(STALLED, stream.connection.id()).varint(stream.sent()));
+                tell(mate, notice(STALLED, stream.connection.id()).varint(stream.connection.writtenBytes()));
             tickUnlessIdle(stream);
         }
     }
@@ -255,19 +255,19 @@ public final class SiteMessenger implements Messenger {
         if (mate != null && connection.awaitsAdmission() && connection.id() == mate.dialled) connection.admit();
     }
 
-    private void endIfOvertaken(MessageStream stream, long sent) {
-        long received = stream.received();
+    private void endIfOvertaken(MessageStream stream, long writtenBytes) {
+        long readBytes = stream.connection.readBytes();
         Runnable acknowledge = () -> {
             stream.acknowledgeSoon();
             tickUnlessIdle(stream);
         };
-        if (received >= sent) acknowledge.run();
+        if (readBytes >= writtenBytes) acknowledge.run();
         else
             // A timer can come due within one long pass, before the connection has been looked at again.
             loop.schedule(
                     OVERTAKEN_NANOS,
                     () -> loop.schedule(0, () -> {
-                        if (stream.received() == received) stream.connection.close();
+                        if (stream.connection.readBytes() == readBytes) stream.connection.close();
                         else acknowledge.run();
                     }));
     }

@@ -15,6 +15,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelProgressiveFuture;
+import io.netty.channel.ChannelProgressiveFutureListener;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
@@ -150,6 +152,9 @@ public final class TcpConnections implements Connections {
         private @Nullable Listener listener;
         private byte[] input = {};
         private int inputBytes;
+        private long sentBytes;
+        private long writtenBytes;
+        private long readBytes;
 
         End(Channel channel) {
             this.channel = channel;
@@ -167,7 +172,7 @@ public final class TcpConnections implements Connections {
 
         void accepted(byte[] alreadyRead) {
             input = alreadyRead;
-            inputBytes = alreadyRead.length;
+            readBytes = inputBytes = alreadyRead.length;
             if (acceptor == null) close();
             else begin(acceptor.apply(this));
             deliverRecords();
@@ -181,8 +186,21 @@ public final class TcpConnections implements Connections {
         @Override
         public void send(byte[] buffer, int offset, int length) {
             ByteBuf out = outputFor(LENGTH_BYTES + length);
-            channel.write(out.writeIntLE(length).writeBytes(buffer, offset, length), channel.voidPromise());
+            channel.write(
+                    out.writeIntLE(length).writeBytes(buffer, offset, length),
+                    channel.newProgressivePromise().addListener(new Progress(sentBytes)));
+            sentBytes += LENGTH_BYTES + length;
             if (channel.isActive()) channel.flush();
+        }
+
+        @Override
+        public long writtenBytes() {
+            return writtenBytes;
+        }
+
+        @Override
+        public long readBytes() {
+            return readBytes;
         }
 
         @Override
@@ -203,6 +221,7 @@ public final class TcpConnections implements Connections {
             if (inputBytes + count > input.length) input = Arrays.copyOf(input, 2 * (inputBytes + count));
             bytes.readBytes(input, inputBytes, count).release();
             inputBytes += count;
+            readBytes += count;
             try {
                 deliverRecords();
             } catch (Throwable cause) {
@@ -213,6 +232,25 @@ public final class TcpConnections implements Connections {
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             channel.close();
+        }
+
+        /** Follows one record into the kernel. */
+        private final class Progress implements ChannelProgressiveFutureListener {
+            private final long earlierBytes;
+
+            Progress(long earlierBytes) {
+                this.earlierBytes = earlierBytes;
+            }
+
+            @Override
+            public void operationProgressed(ChannelProgressiveFuture write, long bytes, long total) {
+                writtenBytes = earlierBytes + bytes;
+            }
+
+            @Override
+            public void operationComplete(ChannelProgressiveFuture write) {
+                if (!write.isSuccess()) channel.close();
+            }
         }
 
         private void deliverRecords() {
