@@ -12,14 +12,14 @@ port = iter(range(FIRST_PORT, 65536)).__next__
 at_end = []
 
 
-class Verdict(BaseException):
+class _Verdict(BaseException):
     pass
 
 
 def verdict(status, words):
     """Ends the script: with 1 if the bug shows, 0 if it doesn't, and 2 if the run says nothing."""
     if threading.current_thread() is threading.main_thread():
-        raise Verdict(status, words)
+        raise _Verdict(status, words)
     _end(status, words)
 
 
@@ -59,7 +59,7 @@ def _end(status, words):
 
 
 def _uncaught(_, error, __):
-    if isinstance(error, Verdict):
+    if isinstance(error, _Verdict):
         _end(*error.args)
     traceback.print_exception(error)
     _end(2, f"the script failed: {error!r}")

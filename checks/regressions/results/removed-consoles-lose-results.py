@@ -45,7 +45,7 @@ c.form("lon-3", "lon-4")
 if CONTROL:
     time.sleep(100)
 for name in ("lon-1", "lon-2"):
-    need(eventually(lambda: c.api("ok-to-stop?nodes=" + name)[1].get("ok"), 240), "it may not stop")
+    need(eventually(lambda: c.api("ok-to-stop?nodes=" + name)[1].get("ok"), 240), "it may not stop: " + str(c.api("ok-to-stop?nodes=" + name)))
     need(eventually(lambda: c.command("nodes", "remove", name).returncode == 0, 60), "not removed")
     c.kill(name)
 time.sleep(10)

@@ -22,6 +22,6 @@ def scenario(c):
     first, same, swapped = post(batch(t, [1, 2])), post(batch(t, [1, 2])), post(batch(t, [2, 1]))
     say(first, same, swapped)
     need(first[0] == same[0] == 200, "the batch was not saved")
-    verdict(0, "it got its receipt") if swapped[0] == 200 else Verdict(1, f"the same rows in another order got {swapped[0]}")
+    verdict(0, "it got its receipt") if swapped[0] == 200 else verdict(1, f"the same rows in another order got {swapped[0]}")
 
 if __name__ == "__main__": Cluster({"ams": 3}, LANTERNET).run(scenario)

@@ -27,6 +27,6 @@ def scenario(c):
     status, text = c.call(node, other, timeout=70)
     took = time.time() - began
     say(f"the other stream's export: status {status}, {len(text)} bytes after {took:.1f} s; the first client has read {read[0]} bytes")
-    verdict(1, "one slow export held up another") if status != 200 or took > 20 else Verdict(0, "the second export came at once")
+    verdict(1, "one slow export held up another") if status != 200 or took > 20 else verdict(0, "the second export came at once")
 
 Cluster({"ams": 3}, LANTERNET).run(scenario)

@@ -14,6 +14,6 @@ def scenario(c):
                          text='{"target": "192.0.2.7", "rtt_us": 5}\n').returncode
     need(agent("before") == 0, "the agent fails with every node up")
     c.kill(next(n for n in c.at["ams"] if n not in lent))
-    verdict(1, "with one node of three down, the agent saved nothing") if agent("during") else Verdict(0, "the agent's row was saved")
+    verdict(1, "with one node of three down, the agent saved nothing") if agent("during") else verdict(0, "the agent's row was saved")
 
 Cluster({"ams": 3, "fra": 1}, LANTERNET, places=PLACES).run(scenario)

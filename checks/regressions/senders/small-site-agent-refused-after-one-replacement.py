@@ -14,6 +14,6 @@ def scenario(c):
     if not CONTROL:
         c.command("nodes", "replace", lent[0], "--with", "ams-4")
         need(eventually(lambda: takes(lent[0]) == 421 and takes("ams-4") == 200, 40), "the seat did not move")
-    verdict(1, "the agent is refused, though two of its three nodes are right") if agent() else Verdict(0, "the agent's row was saved")
+    verdict(1, "the agent is refused, though two of its three nodes are right") if agent() else verdict(0, "the agent's row was saved")
 
 Cluster({"ams": 5, "fra": 1}, LANTERNET, places=PLACES).run(scenario)

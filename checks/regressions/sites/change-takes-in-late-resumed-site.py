@@ -11,7 +11,7 @@ def scenario(c):
     if "--suspend" in sys.argv: order(c, "sites/lon/suspend")
     elif not CONTROL: order(c, "queries", text(1))
     time.sleep(25); newest(c)
-    verdict(1, "the query has stopped to wait for fra, which has never sealed on time") if c.behind(10) else Verdict(0, "the query goes on without fra")
+    verdict(1, "the query has stopped to wait for fra, which has never sealed on time") if c.behind(10) else verdict(0, "the query goes on without fra")
 
 
 cluster().run(scenario)

@@ -10,7 +10,7 @@ def scenario(c):
     newest(c); c.command("status")
     receipt = [r for r in c.receipts if r[0] == "lon"][-1]
     need(receipt[3]["open_from"] > now() - 8000 and not receipt[3]["late_windows"], "lon does not seal on time")
-    verdict(0, "lon counts again") if back else Verdict(1, "lon seals on time, and is still left out 40 s after its resume")
+    verdict(0, "lon counts again") if back else verdict(1, "lon seals on time, and is still left out 40 s after its resume")
 
 
 cluster().run(scenario)

@@ -21,7 +21,7 @@ def scenario(c):
     order(c, "sites/fra/resume")
     need(eventually(lambda: "left_out_sites" not in c.seen["ams-1", "q"][-1], 70), "fra did not rejoin"); time.sleep(3)
     say(c.seen["ams-1", "q"][-1], "tables_lack_sites:", c.call("ams-1", "/v1/queries/q")[1].get("tables_lack_sites"))
-    verdict(0, "the table has both keys") if keys() == [1, 2] else Verdict(1, "the table has lost the key that fra sent 80 s before its suspension")
+    verdict(0, "the table has both keys") if keys() == [1, 2] else verdict(1, "the table has lost the key that fra sent 80 s before its suspension")
 
 
 Cluster({"ams": 3, "fra": {"nodes": 1, "consoles": False}}, NUMBERS, places=PLACES, retention="180s").run(scenario)
