@@ -1,6 +1,7 @@
 package dev.braid.operators;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
 
@@ -46,6 +47,16 @@ public interface StageRunner {
     /** Once the other inputs are {@link #complete}: if this is false, the frame is the same whichever optional ones are in. */
     default boolean needsOptionalInputs() {
         return false;
+    }
+
+    /** For each input that it keeps state of, how many windows go into that. Empty unless it can {@link #replay} each by itself. */
+    default Map<Integer, Integer> pastWindows() {
+        return Map.of();
+    }
+
+    /** Before any other input, takes a past window of one input, whose windows must come in order. It then stands at the window after. */
+    default void replay(int input, long window, List<byte[]> frames) {
+        throw new UnsupportedOperationException("this stage replays its inputs together");
     }
 
     /** Gives the window's frame, once every input that it needs is in. */

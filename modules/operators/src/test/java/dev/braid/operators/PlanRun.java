@@ -124,6 +124,7 @@ final class PlanRun {
                 runner = query.stageRunner(
                         stage,
                         Math.max(0, window - (long) plan.stages().get(stage).historyWindows()));
+                if (random.nextBoolean()) replayEachInput(runner, stage, slice, window);
                 while (runner.window() < window) runWindow(runner, stage, slice);
             }
             frames.get(stage).get(window).add(runWindow(runner, stage, slice));
@@ -133,17 +134,9 @@ final class PlanRun {
     private byte[] runWindow(StageRunner runner, int stage, int slice) {
         List<Stage.Edge> edges = plan.stages().get(stage).inputs();
         var arrivals = new ArrayList<Map.Entry<Integer, byte[]>>();
-        for (int input = 0; input < edges.size(); input++) {
-            Stage.Edge edge = edges.get(input);
-            int window = (int) runner.window() - edge.lagWindows();
-            if (window >= 0)
-                for (byte[] frame : frames.get(edge.from()).get(window))
-                    arrivals.add(Map.entry(
-                            input,
-                            edge.sliced()
-                                    ? query.slice(edge.from(), frame, slices).get(slice)
-                                    : frame));
-        }
+        for (int input = 0; input < edges.size(); input++)
+            for (byte[] frame : framesOver(edges.get(input), runner.window(), slice))
+                arrivals.add(Map.entry(input, frame));
         var awaited = new int[edges.size()];
         for (Map.Entry<Integer, byte[]> arrival : arrivals) awaited[arrival.getKey()]++;
         for (Map.Entry<Integer, byte[]> arrival : inSomeOrder(arrivals)) {
@@ -153,6 +146,25 @@ final class PlanRun {
         byte[] frame = runner.finish();
         runner.advance();
         return frame;
+    }
+
+    private void replayEachInput(StageRunner runner, int stage, int slice, long end) {
+        long first = runner.window();
+        runner.pastWindows().forEach((input, windows) -> {
+            for (long past = Math.max(first, end - windows); past < end; past++)
+                runner.replay(
+                        input,
+                        past,
+                        framesOver(plan.stages().get(stage).inputs().get(input), past, slice));
+        });
+    }
+
+    private List<byte[]> framesOver(Stage.Edge edge, long window, int slice) {
+        if (window < edge.lagWindows()) return List.of();
+        return frames.get(edge.from()).get((int) window - edge.lagWindows()).stream()
+                .map(frame ->
+                        edge.sliced() ? query.slice(edge.from(), frame, slices).get(slice) : frame)
+                .toList();
     }
 
     private <T> List<T> inSomeOrder(List<T> items) {

@@ -310,7 +310,7 @@ public final class ReplicaHost implements Replicas {
         for (Partition partition : List.copyOf(standIns)) {
             Query query = usable(partition);
             StageReplica replica = Objects.requireNonNull(replicas.get(partition));
-            if (assigned.containsKey(partition)) replica.standsIn(false);
+            if (assigned.containsKey(partition)) replica.stay();
             if (query != null && replica.isCalled()) assigned.put(partition, query);
             else standIns.remove(partition);
         }
@@ -356,14 +356,14 @@ public final class ReplicaHost implements Replicas {
         scheduleBeat();
     }
 
-    private void standIn(Partition partition) {
+    private void standIn(Partition partition, List<NodeId> silent) {
         Query query = usable(partition);
         if (query == null || dataflow == null || !dataflow.isServed(partition)) return;
         double mostLoad = codeOf(query).isProtected() ? FULL_LOAD : MOST_LOAD_TO_STAND_IN;
         if (standIns.size() >= MOST_STAND_INS || platform.loop().load() > mostLoad) return;
         standIns.add(partition);
         directories.add(StageReplica.directory(query, partition));
-        start(dataflow, query, partition).standsIn(true);
+        start(dataflow, query, partition).standInFor(silent);
     }
 
     private void retire(Partition partition) {
@@ -429,7 +429,7 @@ public final class ReplicaHost implements Replicas {
         else if (message instanceof ReplicaMessage.OfState answer && !(answer instanceof ReplicaMessage.AskPiece))
             context.fetches().receive(from, answer);
         else if (replica != null) replica.receive(from, message);
-        else if (message instanceof ReplicaMessage.StandIn) standIn(message.partition());
+        else if (message instanceof ReplicaMessage.StandIn call) standIn(call.partition(), call.silent());
         else if (message instanceof ReplicaMessage.Ask ask
                 && combiners.status(ask.partition()) instanceof ReplicaMessage.Status status)
             context.send(from, Messenger.Priority.CONTROL, status);

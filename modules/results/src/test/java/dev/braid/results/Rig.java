@@ -235,7 +235,13 @@ final class Rig {
     /** Calls a stand-in and asks it for the present window, whatever the replicas are doing. */
     void callStandIn(String node, String standIn, Partition partition) {
         var called = new NodeId(standIn);
-        byte[] call = new ReplicaMessage.StandIn(partition).encode();
+        byte[] call = new ReplicaMessage.StandIn(
+                        partition,
+                        replicas.stream()
+                                .filter(replica -> replica.partition().equals(partition))
+                                .map(Replica::node)
+                                .toList())
+                .encode();
         on(node).overlay().send(called, Messenger.Channel.REPLICA, Messenger.Priority.CONTROL, call);
         subscribe(node, partition, List.of(called), now(), _ -> {});
     }

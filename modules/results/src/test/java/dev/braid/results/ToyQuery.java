@@ -24,7 +24,9 @@ import dev.braid.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
@@ -227,6 +229,7 @@ final class ToyQuery implements CompiledQuery {
     private final class Runner implements StageRunner {
         final ArrayDeque<long[]> past = new ArrayDeque<>();
         private final int stage;
+        private final Map<Long, List<byte[]>> halfReplayed = new HashMap<>();
         private long window;
         private long[] sums = new long[KEYS];
         private long routes;
@@ -269,6 +272,22 @@ final class ToyQuery implements CompiledQuery {
             long[] values = decode(frame);
             if (input == 1) routes += LongStream.of(values).sum();
             else Arrays.setAll(sums, key -> sums[key] + values[key]);
+        }
+
+        @Override
+        public Map<Integer, Integer> pastWindows() {
+            return stage == REGION_STAGE && history != Stage.UNBOUNDED ? Map.of(0, history, 1, history) : Map.of();
+        }
+
+        /** Its state mixes the inputs, so a window is taken in once both have given it. */
+        @Override
+        public void replay(int input, long replayed, List<byte[]> frames) {
+            List<byte[]> others = halfReplayed.put(replayed, frames);
+            if (others == null) return;
+            if (replayed != window) throw new AssertionError("replayed " + replayed + ", not " + window);
+            frames.forEach(frame -> accept(input, frame));
+            others.forEach(frame -> accept(1 - input, frame));
+            advance();
         }
 
         @Override

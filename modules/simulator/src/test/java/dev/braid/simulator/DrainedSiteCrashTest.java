@@ -8,7 +8,6 @@ import dev.braid.simulator.cluster.DrawnGeography;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three sites ingest. The first has the consoles, and lends two nodes to the trio of each other, which has one of its own. */
 class DrainedSiteCrashTest extends TableScenario {
@@ -21,7 +20,6 @@ class DrainedSiteCrashTest extends TableScenario {
     }
 
     @Test
-    @ExpectedToFail("The first site may not finish a window alone, and the only other one with replicas has crashed")
     void aCrashBesideADrainedSiteHoldsNoWindow() {
         form();
         var drained = new NodeId("s1-1");

@@ -41,7 +41,7 @@ final class Agreement {
     static int check(TestData data, QueryPlan plan, String script, LongFunction<String> duckSql) throws SQLException {
         var whole = new ReferenceRun(plan, TestData.REGIONS, TestData.FIRST);
         var sliced = new ReferenceRun(plan, Engine.compile(plan), TestData.REGIONS, TestData.FIRST, 3);
-        var late = new ReferenceRun(plan, Engine.compile(plan), TestData.REGIONS, TestData.FIRST + 2, 2);
+        var late = new ReferenceRun(plan, Replaying.of(Engine.compile(plan)), TestData.REGIONS, TestData.FIRST + 2, 2);
         for (TableBranch table : TableBranch.of(plan))
             late.startTable(table.stage(), table.operator(), TestData.FIRST, List.of(), data::inputs);
         long lateIsRight = late.window() + history(plan, plan.stages().size() - 1);

@@ -193,7 +193,7 @@ class SharedPlanTest {
         QueryPlan fused = SharedPlan.of(Lists.map(family, Member::candidate));
         long first = family.stream().mapToLong(Member::first).min().orElseThrow();
         checkDivision(fused, data);
-        var together = new ReferenceRun(fused, Engine.compile(fused), TestData.REGIONS, first, slices);
+        var together = new ReferenceRun(fused, Replaying.of(Engine.compile(fused)), TestData.REGIONS, first, slices);
         List<ReferenceRun> alone = Lists.map(
                 family,
                 member -> new ReferenceRun(

@@ -5,6 +5,7 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.operators.plan.Stage;
 import java.util.HashMap;
@@ -50,7 +51,17 @@ final class Loads {
     private static final double FAILURE_MILLIS = 25;
     private static final double MOST_FAILURES = 8;
 
+    /** Final replicas take little work, but each has a stream to every console node nearby. */
+    private static final int ROOMY_STREAMS = 400;
+
+    private static final double MILLIS_PER_EXCESS_STREAM = 0.2;
+
     private final PlacementInput facts;
+    private final Map<NodeId, Integer> streams = new HashMap<>();
+
+    /** By region, about how many streams a final replica there has, in and out. */
+    private final Map<String, Integer> streamsOfAFinal = new HashMap<>();
+
     private final Map<Partition, Double> measured;
     private final Map<Partition, Double> heapShares;
     private final Map<NodeId, Double> heapsUsed = new HashMap<>();
@@ -66,6 +77,12 @@ final class Loads {
         measured = new HashMap<>(facts.weights());
         heapShares = new HashMap<>(facts.heapShares());
         busy = new HashMap<>(facts.loads());
+        Topology topology = facts.state().topology();
+        for (String region : topology.regions())
+            streamsOfAFinal.put(region, 2 * topology.regions().size());
+        for (Site site : topology.sites())
+            if (site.consoles())
+                streamsOfAFinal.merge(site.region(), site.nodes().size(), Integer::sum);
         for (Replica replica : facts.state().catalog().replicas())
             if (replica.serving()) discount(replica.node(), replica.partition());
         for (Site site : facts.state().topology().sites())
@@ -99,12 +116,14 @@ final class Loads {
     }
 
     void add(NodeId node, Query query, Partition partition) {
+        streams.merge(node, streamsOf(node, query, partition), Integer::sum);
         crowding.merge(node, weightOf(query, partition), Double::sum);
         busy.merge(node, busyOf(partition), Double::sum);
         heapsUsed.merge(node, heapShareOf(partition), Double::sum);
     }
 
     void remove(NodeId node, Query query, Partition partition) {
+        streams.merge(node, -streamsOf(node, query, partition), Integer::sum);
         crowding.merge(node, -weightOf(query, partition), Double::sum);
         heapsUsed.merge(node, -heapShareOf(partition), Double::sum);
         discount(node, partition);
@@ -141,7 +160,10 @@ final class Loads {
                 load + weight - 1,
                 (busy.getOrDefault(node, 0.0) + busyOf(partition) - PlacementInput.OVERLOADED) / BUSY_PER_WEIGHT);
         double failures = Math.min(MOST_FAILURES, facts.condition(node).failures());
+        int added = streamsOf(node, query, partition);
+        int excessStreams = added == 0 ? 0 : Math.max(0, streams.getOrDefault(node, 0) + added - ROOMY_STREAMS);
         return SHARING_MILLIS * load * weight
+                + MILLIS_PER_EXCESS_STREAM * excessStreams
                 + OVERFULL_MILLIS * (hasHeap(node, partition) ? Math.clamp(excess, 0, weight) : weight)
                 + FIRST_FAILURE_MILLIS * Math.min(1, failures)
                 + FAILURE_MILLIS * Math.max(0, failures - 1);
@@ -155,6 +177,13 @@ final class Loads {
                 : stage.historyWindows() > 0 ? STATEFUL_STAGE : STATELESS_STAGE;
         Double weight = measured.get(partition);
         return weight == null ? guess : Math.max(guess / 2, weight);
+    }
+
+    private int streamsOf(NodeId node, Query query, Partition partition) {
+        return partition.stage() == query.finalStage()
+                ? streamsOfAFinal.getOrDefault(
+                        facts.state().topology().siteOf(node).region(), 0)
+                : 0;
     }
 
     private double heapShareOf(Partition partition) {

@@ -3,6 +3,7 @@ package dev.braid.operators.node;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Sink;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -28,6 +29,13 @@ public abstract class OperatorNode implements Sink {
     public final void feed(Sink consumer) {
         consumers = Arrays.copyOf(consumers, consumers.length + 1);
         consumers[consumers.length - 1] = consumer;
+    }
+
+    /** Leaves out its other consumers, until the result is run. */
+    public final Runnable feedOnly(List<? extends Sink> some) {
+        Sink[] all = consumers;
+        consumers = Arrays.stream(all).filter(some::contains).toArray(Sink[]::new);
+        return () -> consumers = all;
     }
 
     protected final boolean hasConsumers() {

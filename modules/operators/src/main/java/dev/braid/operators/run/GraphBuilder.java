@@ -73,12 +73,15 @@ final class GraphBuilder {
     /** The columns by which the rows of an operator's node are divided among slices, if they are. */
     final Map<OperatorNode, SliceKey> sliceKeys = new HashMap<>();
 
+    /** By operator. */
+    final @Nullable OperatorNode[] built;
+
     private final List<Operator> operators;
     private final List<Partitioning> partitionings;
     private final List<Shape> shapes;
     private final NeededColumns neededColumns;
     private final WindowContext context;
-    private final @Nullable OperatorNode[] built;
+
     private final Map<Integer, DerivedTable> derived = new HashMap<>();
 
     /** False while it makes the operators inside a derived table. */
@@ -180,6 +183,10 @@ final class GraphBuilder {
     private GraphBuilder ofLateRows() {
         if (ofLateRows == null) ofLateRows = new GraphBuilder(this, late.nodes, this);
         return ofLateRows;
+    }
+
+    Map<Integer, InputPast> pasts() {
+        return InputPast.of(operators, this);
     }
 
     Set<Integer> optionalEdges() {

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One partition of a stage, running. */
@@ -39,6 +40,7 @@ final class Pipeline implements StageRunner {
 
     private final LateGraph lateGraph;
     private final Set<Integer> optionalInputs;
+    private final Map<Integer, InputPast> pasts;
     private final boolean bundled;
     private final boolean replicated;
     private @Nullable FrameOutput lateOutput;
@@ -62,6 +64,7 @@ final class Pipeline implements StageRunner {
         for (OperatorNode node : nodes.reversed())
             for (OperatorNode source : node.sources) source.leadsToProbe |= node.leadsToProbe;
         optionalInputs = builder.optionalEdges();
+        pasts = builder.pasts();
         context.measureWith(this::measure);
     }
 
@@ -119,6 +122,21 @@ final class Pipeline implements StageRunner {
         for (InputNode node : readers) node.accept(bundled ? sections.get(node.section) : inputFrame);
         if (!bundled) FrameReader.moreRows(inputFrame).forEach(outputs.getFirst()::leaveOut);
         if (inputFrame.length >= LARGE_FRAME_BYTES) measure();
+    }
+
+    @Override
+    public Map<Integer, Integer> pastWindows() {
+        return pasts.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, past -> past.getValue().windows()));
+    }
+
+    @Override
+    public void replay(int input, long window, List<byte[]> frames) {
+        context.window = window;
+        Objects.requireNonNull(pasts.get(input)).replay(() -> frames.forEach(past -> accept(input, past)));
+        context.window++;
+        measure();
     }
 
     @Override

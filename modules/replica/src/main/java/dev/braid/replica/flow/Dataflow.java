@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One version of the catalog as a node's streams see it: who produces what. */
@@ -141,8 +142,7 @@ public final class Dataflow {
     public List<Producer> producers(Query query, int stage, String zone, int consumerStage) {
         if (isSiteStage(query, stage)) return List.of(trioProducer(new Partition(query.id(), stage, zone, 0, 1)));
         boolean last = consumerStage == query.finalStage();
-        return placedProducers(
-                catalog.runnerOf(query, stage), stage, zone, last && !finalStageReadsSites(query.plan()));
+        return placedProducers(query, stage, zone, last && !finalStageReadsSites(query.plan()));
     }
 
     /** What a console node reads. Null once the version has no replicas. */
@@ -152,11 +152,19 @@ public final class Dataflow {
         return slices.isEmpty() ? null : slices.getFirst();
     }
 
-    private List<Producer> placedProducers(Query query, int stage, String zone, boolean guarding) {
+    private List<Producer> placedProducers(Query reader, int stage, String zone, boolean guarding) {
+        Query query = catalog.runnerOf(reader, stage);
         String here = siteOf(self).name();
         boolean elsewhereOnly = guarding && guards(catalog.topology(), query, here);
         List<Replica> serving = replicas(query.id(), stage, zone).stream()
                 .filter(Replica::serving)
+                .toList();
+        // A final replica at another site may read what this one may not, and serves in its place unless it has gone
+        // with the senders.
+        List<NodeId> consumersElsewhere = replicas(reader.id(), reader.finalStage(), "").stream()
+                .filter(Replica::serving)
+                .map(Replica::node)
+                .filter(node -> !siteOf(node).name().equals(here))
                 .toList();
         var producers = new ArrayList<Producer>();
         for (KeyRange range : catalog.placement().ranges(query.id(), stage, zone)) {
@@ -170,21 +178,41 @@ public final class Dataflow {
                     .toList();
             List<String> sites =
                     senders.stream().map(node -> siteOf(node).name()).distinct().toList();
-            producers.add(new Producer(partition, senders, nodes, standIns(query, stage, senders), sites, false));
+            List<NodeId> standIns = standIns(query, stage, senders, nodes).stream()
+                    .filter(node -> !elsewhereOnly || !siteOf(node).name().equals(here))
+                    .toList();
+            producers.add(new Producer(
+                    partition,
+                    senders,
+                    senders.containsAll(consumersElsewhere) ? senders : nodes,
+                    standIns,
+                    sites,
+                    false));
         }
         return producers;
     }
 
-    /** The node after each replica's at its site, so that all consumers call the same. Unbounded history takes too long. */
-    private List<NodeId> standIns(Query query, int stage, List<NodeId> replicas) {
-        var standIns = new ArrayList<NodeId>();
-        if (query.plan().stages().get(stage).historyWindows() == Stage.UNBOUNDED) return standIns;
-        for (NodeId replica : replicas) {
-            List<NodeId> mates = siteOf(replica).nodes().stream().map(Node::id).toList();
-            NodeId next = mates.get((mates.indexOf(replica) + 1) % mates.size());
-            if (!replicas.contains(next)) standIns.add(next);
-        }
-        return standIns;
+    /** All consumers call the same. Unbounded history takes too long. */
+    private List<NodeId> standIns(Query query, int stage, List<NodeId> senders, List<NodeId> replicas) {
+        if (query.plan().stages().get(stage).historyWindows() == Stage.UNBOUNDED) return List.of();
+        return senders.stream()
+                .flatMap(sender -> neighbourOf(sender, replicas).stream())
+                .distinct()
+                .toList();
+    }
+
+    /** The next node at its site that has no replica, or else the first of the nearest site that has none. */
+    private Optional<NodeId> neighbourOf(NodeId node, List<NodeId> replicas) {
+        Site site = siteOf(node);
+        var mates = new ArrayList<>(site.nodes().stream().map(Node::id).toList());
+        Collections.rotate(mates, -mates.indexOf(node));
+        return mates.stream()
+                .filter(mate -> !replicas.contains(mate))
+                .findFirst()
+                .or(() -> catalog.topology().nodes().stream()
+                        .map(Node::id)
+                        .filter(other -> replicas.stream().map(this::siteOf).noneMatch(siteOf(other)::equals))
+                        .min(Comparator.comparingLong(other -> Math.round(site.kilometresTo(siteOf(other))))));
     }
 
     /** By distance from this node, which comes first itself. */

@@ -9,7 +9,7 @@ import java.util.List;
  * A partition, as one consumer sees it.
  *
  * @param senders the nodes that give its frames, best first
- * @param replicas the same, with those that this consumer may not read
+ * @param replicas those whose silence calls for a stand-in: the senders, and any that a twin of the consumer may read
  * @param standIns the nodes to ask if every replica is silent
  * @param sites where the senders stand
  * @param ingests whether it is a site stage, which waits for nothing but its own site

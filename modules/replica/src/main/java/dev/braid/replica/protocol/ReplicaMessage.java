@@ -1,6 +1,7 @@
 package dev.braid.replica.protocol;
 
 import dev.braid.catalog.Partition;
+import dev.braid.cluster.NodeId;
 import dev.braid.overlay.Messenger;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
@@ -67,8 +68,8 @@ public sealed interface ReplicaMessage {
     /** The node doesn't have the snapshot. It is {@code coming} if it is being encoded. */
     record NoPiece(StateName name, boolean coming) implements OfState {}
 
-    /** Asks a node to run a replica for a few seconds more, because those in the catalog are silent. */
-    record StandIn(Partition partition) implements ReplicaMessage {}
+    /** Asks a node to run a replica for a few seconds more, because these are silent. */
+    record StandIn(Partition partition, List<NodeId> silent) implements ReplicaMessage {}
 
     /** Replicas of the query have given different frames. A final replica that reads only one of them can't see that. */
     record Dispute(Partition partition, String reason) implements ReplicaMessage {}
@@ -96,7 +97,7 @@ public sealed interface ReplicaMessage {
                         .varint(piece.offset())
                         .bytes(piece.bytes());
             case NoPiece none -> write(out.u8(6), none.name()).bool(none.coming());
-            case StandIn _ -> out.u8(4);
+            case StandIn call -> out.u8(4).list(call.silent(), (item, node) -> item.text(node.name()));
             case Dispute dispute -> out.u8(5).text(dispute.reason());
         }
         return out.toBytes();
@@ -123,7 +124,7 @@ public sealed interface ReplicaMessage {
             }
             case 2 -> new AskPiece(name(partition, in), count(in), in.bool());
             case 3 -> new Piece(name(partition, in), in.i64(), in.varint(), count(in), count(in), in.bytes());
-            case 4 -> new StandIn(partition);
+            case 4 -> new StandIn(partition, in.list(item -> new NodeId(item.text())));
             case 5 -> new Dispute(partition, in.text());
             case 6 -> new NoPiece(name(partition, in), in.bool());
             default -> throw new MalformedException("unknown replica message " + kind);

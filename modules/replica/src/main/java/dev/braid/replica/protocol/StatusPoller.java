@@ -78,10 +78,7 @@ public final class StatusPoller {
 
     /** Whether a replica that was just asked has not had the time to answer yet. */
     public boolean pending(NodeId node, Partition partition) {
-        return isAwaited(node, partition, ANSWER_NANOS + 2 * messenger.roundTripNanos(node));
-    }
-
-    private boolean isAwaited(NodeId node, Partition partition, long patienceNanos) {
+        long patienceNanos = ANSWER_NANOS + 2 * messenger.roundTripNanos(node);
         Exchange exchange = exchanges.get(new Subject(node, partition));
         return exchange != null
                 && freshAnswer(exchange, node) == null
@@ -99,13 +96,22 @@ public final class StatusPoller {
         return first;
     }
 
-    /** Whether every replica of a producer has had the time to answer, and none has. */
-    public boolean allSilent(Producer producer, long window) {
-        boolean silent = true;
-        for (NodeId node : producer.replicas())
-            silent &= ask(node, producer.partition(), window) == null
-                    && !isAwaited(node, producer.partition(), SUSPECT_NANOS + messenger.roundTripNanos(node));
-        return silent;
+    /** How long some replica of a producer still has to answer: 0 once none has, and for ever if one has answered. */
+    public long nanosUntilSilent(Producer producer, long window) {
+        long nanos = 0;
+        for (NodeId node : producer.replicas()) {
+            ask(node, producer.partition(), window);
+            nanos = Math.max(nanos, nanosUntilSilent(node, producer.partition()));
+        }
+        return nanos;
+    }
+
+    /** Only the newest question counts. Where windows are often a little late, an answer from before a death is still fresh. */
+    private long nanosUntilSilent(NodeId node, Partition partition) {
+        if (!(exchanges.get(new Subject(node, partition)) instanceof Exchange exchange) || !exchange.unanswered)
+            return Long.MAX_VALUE;
+        long patienceNanos = stretched(SUSPECT_NANOS + messenger.roundTripNanos(node), node);
+        return Math.max(0, patienceNanos - (loop.nanos() - exchange.unansweredSinceNanos));
     }
 
     /** Whether a sender has finished the window before this one. Its answer may be a second old. */
@@ -113,13 +119,14 @@ public final class StatusPoller {
         boolean reached = false;
         for (NodeId node : producer.senders()) {
             ReplicaMessage.Status status = ask(node, producer.partition(), window);
-            reached |= status != null && status.next() >= window - 1;
+            reached |=
+                    status != null && status.next() >= window - 1 && nanosUntilSilent(node, producer.partition()) > 0;
         }
         return reached;
     }
 
-    public void callStandIn(NodeId node, Partition partition) {
-        byte[] call = new ReplicaMessage.StandIn(partition).encode();
+    public void callStandIn(NodeId node, Producer producer) {
+        byte[] call = new ReplicaMessage.StandIn(producer.partition(), producer.replicas()).encode();
         messenger.send(node, Messenger.Channel.REPLICA, Messenger.Priority.CONTROL, call);
     }
 

@@ -147,6 +147,19 @@ public final class Backfill {
         if (rebuild != null) rebuild.stopBefore(endFor(lacking));
     }
 
+    /** In place of {@link #review}, for a stand-in that has no run, and passes on all of a twin's frames. */
+    public void relay(NodeId twin) {
+        long lacking = outlets.firstWanted(0);
+        while (lacking != Outlets.NONE && spool.has(lacking)) lacking = outlets.firstWanted(lacking + 1);
+        if (lacking == Outlets.NONE) return;
+        long end = Math.min(outlets.lastWanted() + 1, lacking + READ_WINDOWS);
+        if (peerFetch != null && peerFetch.brings(lacking)) peerFetch.extendTo(end);
+        else {
+            endPeerFetch();
+            peerFetch = new PeerFrameFetch(assignment, twin, lacking, end, listener);
+        }
+    }
+
     public void drop() {
         if (rebuild != null) rebuild.close();
         rebuild = null;

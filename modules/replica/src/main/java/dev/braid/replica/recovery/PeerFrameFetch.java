@@ -13,12 +13,12 @@ import java.util.List;
 
 /** Takes frames from a twin, for a consumer that can't read that twin or may not. */
 final class PeerFrameFetch implements FrameStreams.Sink {
-    private final long end;
 
     private final FrameStreams.Subscription subscription;
     private final StageRun.Listener listener;
     private final Assignment assignment;
     private long next;
+    private long end;
 
     PeerFrameFetch(Assignment assignment, NodeId twin, long from, long end, StageRun.Listener listener) {
         this.assignment = assignment;
@@ -32,6 +32,11 @@ final class PeerFrameFetch implements FrameStreams.Sink {
 
     boolean brings(long window) {
         return window >= next && window < end;
+    }
+
+    void extendTo(long later) {
+        end = Math.max(end, later);
+        subscription.allowBefore(end);
     }
 
     void close() {

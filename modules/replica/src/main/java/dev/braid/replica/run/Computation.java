@@ -25,6 +25,9 @@ final class Computation {
     /** One zone's frames for the window, which may be the last over their edge. */
     record Delivery(int edgeIndex, boolean lagged, List<byte[]> frames, boolean last) {}
 
+    /** All the frames of one edge for a window that only builds history. */
+    record Past(int edgeIndex, long window, List<byte[]> frames) {}
+
     /** Some of a table's rows, which are worked out on the worker thread. */
     record Seed(int operator, boolean mayHaveOtherSlices, Supplier<byte[]> rows) {}
 
@@ -84,6 +87,26 @@ final class Computation {
 
     Result perform(Step step) {
         return gauge.run(() -> work(step));
+    }
+
+    /** Returns how much state it then has. */
+    long replay(List<Past> pasts) {
+        return gauge.run(() -> {
+            for (Past past : pasts)
+                runner().replay(
+                                past.edgeIndex,
+                                past.window,
+                                past.frames.stream()
+                                        .map(frame ->
+                                                FrameEnvelope.decode(frame).payload())
+                                        .toList());
+            return runner().stateBytes();
+        });
+    }
+
+    /** See {@link StageRunner#pastWindows}. Only between steps, and after the first. */
+    Map<Integer, Integer> pastWindows() {
+        return runner().pastWindows();
     }
 
     /** How near its limits the work has come since the last call. Only between steps. */

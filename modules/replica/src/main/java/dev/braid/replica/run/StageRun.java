@@ -67,6 +67,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     private final List<Freeze> freezes = new ArrayList<>();
     private Loop.@Nullable Timer timer;
     private @Nullable Prefetch prefetch;
+    private @Nullable Replay replay;
     private Runnable loaded = () -> {};
     private Pace pace = Pace.LIVE;
     private Set<Integer> optionalEdges = Set.of();
@@ -80,6 +81,8 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     /** The size of a window of which the mean doesn't know yet. It fades as the run moves on. */
     private long burstBytes;
 
+    private boolean hasBegun;
+    private boolean heldBack;
     private boolean advanceOwed;
     private boolean settled;
     private boolean busy;
@@ -222,13 +225,16 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         if (!busy && awaitsUpkeep()) perform(next < limit() ? Goal.FEED : Goal.UPKEEP);
     }
 
-    /** Goes round combiners that are late, and has other nodes stand in for producers whose replicas are all silent. */
-    public void reviewProducers() {
+    /** Goes round combiners that are late, and has other nodes stand in for producers whose replicas are all silent. Returns how soon a further one may turn out to be. */
+    public long reviewProducers() {
         groups.forEach(GroupInput::review);
+        long nanos = Long.MAX_VALUE;
         for (ZoneInput input : inputs) {
-            boolean late = input.window() == next && assignment.liveEdge() > next - input.edge.lagWindows();
-            input.reviewStandIns(assignment.context.poller(), late && next < limit());
+            boolean late =
+                    input.window() == nextOf(input) && assignment.liveEdge() > input.window() - input.edge.lagWindows();
+            nanos = Math.min(nanos, input.reviewStandIns(assignment.context.poller(), late && next < limit()));
         }
+        return nanos;
     }
 
     /** Makes it wait before this window. */
@@ -240,8 +246,14 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
 
     /** Makes it wait after the few windows that it asks for at first, or lets it go on. */
     public void holdBack(boolean held) {
-        long window = held ? first + InputBudget.LIVE_WINDOWS : Long.MAX_VALUE;
-        if (window != end) stopBefore(window);
+        if (held == heldBack) return;
+        heldBack = held;
+        stopBefore(end);
+    }
+
+    /** About how long the rest of its history will take it. */
+    public long nanosUntilRight() {
+        return Math.max(0, rightFrom - next) * assignment.worker.nanosPerWindow();
     }
 
     /** Calls back at the next boundary between windows, though not before {@code fromWindow}, or {@code missed} if the run ends first. */
@@ -251,7 +263,8 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
 
     public List<String> holdUps() {
         var sites = new TreeSet<String>();
-        for (ZoneInput input : inputs) if (input.window() == next) input.addHoldUps(assignment.context.poller(), sites);
+        for (ZoneInput input : inputs)
+            if (input.window() == nextOf(input)) input.addHoldUps(assignment.context.poller(), sites);
         seeds.addHoldUps(sites);
         return List.copyOf(sites);
     }
@@ -270,7 +283,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     @Override
     public void arrived(ZoneInput input) {
         if (prefetch == null
-                && input.allowedBefore() > next + InputBudget.LIVE_WINDOWS
+                && input.allowedBefore() > nextOf(input) + InputBudget.LIVE_WINDOWS
                 && input.newestBytes() >= FEED_BYTES) curbInputs();
         allow(input, true);
         pump();
@@ -295,6 +308,15 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         return Math.min(end, assignment.limit());
     }
 
+    private long limitOf(ZoneInput input) {
+        long start = replay == null ? first : replay.startOf(input);
+        return heldBack ? Math.min(limit(), start + InputBudget.LIVE_WINDOWS) : limit();
+    }
+
+    private long nextOf(ZoneInput input) {
+        return replay == null ? next : replay.nextOf(input);
+    }
+
     /** Windows are allowed by the size of earlier ones, and a burst may make them a hundred times as large. */
     private void curbInputs() {
         long held = 0;
@@ -302,8 +324,8 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         if (!assignment.context.budget().isOverrun(held)) return;
         burstBytes = Math.max(
                 burstBytes, inputs.stream().mapToLong(ZoneInput::newestBytes).sum());
-        long curbed = next + Math.min(InputBudget.LIVE_WINDOWS, lookAhead(false));
-        for (ZoneInput input : inputs) input.allowOnlyBefore(curbed);
+        int windows = Math.min(InputBudget.LIVE_WINDOWS, lookAhead(false));
+        for (ZoneInput input : inputs) input.allowOnlyBefore(nextOf(input) + windows);
     }
 
     private int lookAhead(boolean pilingUp) {
@@ -315,10 +337,11 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
 
     /** Raising the limit is free while a frame is being acknowledged. At other times it waits until it matters. */
     private void allow(ZoneInput input, boolean free) {
-        boolean blocking = input.window() == next && input.readyBytes() < 0;
+        long from = nextOf(input);
+        boolean blocking = input.window() == from && input.readyBytes() < 0;
         int windows = lookAhead(!blocking && stalled());
-        if (free || input.allowedBefore() < next + windows * 3 / 5)
-            input.allowBefore(Math.min(next + windows, limit()));
+        if (free || input.allowedBefore() < from + windows * 3 / 5)
+            input.allowBefore(Math.min(from + windows, limitOf(input)));
     }
 
     private void pump() {
@@ -330,6 +353,10 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
                         new Computation.Step(
                                 false, List.of(), arrived, List.of(), Computation.Ending.STAY_OPEN, List.of()),
                         List.of());
+            return;
+        }
+        if (replay != null) {
+            replayReady(replay);
             return;
         }
         boolean lacksRequired = false;
@@ -353,6 +380,38 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         else if (!complete && !lacksRequired && !requiredAreFed) perform(Goal.FEED);
         else if (readyBytes >= FEED_BYTES && !awaitsUpkeep()) perform(Goal.FEED);
         else if (timer == null && complete) wakeAtWindowsEnd();
+    }
+
+    /** A replay that nobody waits for keeps its inputs in step, which suits a narrow link. */
+    private void begin() {
+        hasBegun = true;
+        if (pace != Pace.URGENT_CATCH_UP
+                || next >= rightFrom
+                || computation.pastWindows().isEmpty()) return;
+        replay = new Replay(inputs, assignment.stage.inputs().size(), computation.pastWindows(), first, rightFrom);
+        for (ZoneInput input : inputs) allow(input, true);
+    }
+
+    private void replayReady(Replay underWay) {
+        List<Computation.Past> ready = underWay.takeReady();
+        if (ready.isEmpty()) return;
+        busy = true;
+        assignment.inputBytes.add(Math.max(1, underWay.windowBytes()));
+        for (ZoneInput input : inputs) allow(input, false);
+        assignment.worker.run(isAwaited(), () -> computation.replay(ready), stateBytes -> {
+            if (closed) return;
+            assignment.stateBytes = stateBytes;
+            assignment.worker.endWindow();
+            finishedNanos = loop.nanos();
+            next = underWay.next();
+            if (next == rightFrom) replay = null;
+            busy = false;
+            pump();
+        });
+    }
+
+    private boolean isAwaited() {
+        return pace.urgent() && assignment.worker.mayBeLive(gives());
     }
 
     /** Without history there is next to no upkeep, and it goes with the next window's work. */
@@ -411,7 +470,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         busy = true;
         finishing = step.ending() == Computation.Ending.FINISH;
         assignment.worker.run(
-                pace.urgent() && assignment.worker.mayBeLive(gives()),
+                isAwaited(),
                 right() ? next : Query.OPEN,
                 () -> computation.perform(step),
                 result -> performed(result, due, finish));
@@ -442,6 +501,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         for (int i = 0; i < due.size(); i++)
             due.get(i).taker().take(next, result.frozen().get(i));
         if (finished) finished(result);
+        if (!hasBegun) begin();
         busy = false;
         pump();
     }

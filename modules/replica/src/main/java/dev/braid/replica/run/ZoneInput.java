@@ -215,8 +215,12 @@ final class ZoneInput {
             if (slice.frames.isEmpty()) sites.addAll(poller.holdUps(slice.source(), window - edge.lagWindows()));
     }
 
-    void reviewStandIns(StatusPoller poller, boolean late) {
-        for (Slice slice : slices) slice.reviewStandIns(poller, late && slice.frames.isEmpty());
+    /** Returns how soon some producer may turn out to be silent. */
+    long reviewStandIns(StatusPoller poller, boolean late) {
+        long nanos = Long.MAX_VALUE;
+        for (Slice slice : slices)
+            nanos = Math.min(nanos, slice.reviewStandIns(poller, late && slice.frames.isEmpty()));
+        return nanos;
     }
 
     void close() {
@@ -281,15 +285,18 @@ final class ZoneInput {
         }
 
         /** Stand-ins stay until a replica is back at the window that is needed, whatever the catalog does meanwhile. */
-        void reviewStandIns(StatusPoller poller, boolean late) {
-            if (standIns.isEmpty() && (!late || producer.standIns().isEmpty())) return;
+        long reviewStandIns(StatusPoller poller, boolean late) {
+            if (standIns.isEmpty() && (!late || producer.standIns().isEmpty())) return Long.MAX_VALUE;
             long needed = window + frames.size() - edge.lagWindows();
             List<NodeId> before = standIns;
             if (before.isEmpty()) {
-                if (poller.allSilent(producer, needed)) standIns = producer.standIns();
+                long nanos = poller.nanosUntilSilent(producer, needed);
+                if (nanos > 0) return nanos;
+                standIns = producer.standIns();
             } else if (poller.anyHasReached(producer, needed)) standIns = List.of();
-            for (NodeId node : standIns) poller.callStandIn(node, producer.partition());
+            for (NodeId node : standIns) poller.callStandIn(node, producer);
             if (!standIns.equals(before)) tellSenders();
+            return Long.MAX_VALUE;
         }
 
         /** Only one stand-in goes first. With two racing, a restarted replica would get no want to tell it where to start. */

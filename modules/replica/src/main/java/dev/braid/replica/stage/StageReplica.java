@@ -118,10 +118,16 @@ public final class StageReplica {
         if (backfill.rebuild() instanceof StageRun rebuild) rebuild.connect();
     }
 
-    /** Makes it a replica that consumers have called and the catalog doesn't know of, or an ordinary one again. */
-    public void standsIn(boolean standsIn) {
-        standIn = standsIn ? new StandIn(loop) : null;
-        if (recovery.live() instanceof StageRun live) live.holdBack(standsIn);
+    /** Makes it a replica that consumers have called, and that the catalog doesn't know of. */
+    public void standInFor(List<NodeId> silent) {
+        standIn = new StandIn(loop, silent);
+        if (recovery.live() instanceof StageRun live) live.holdBack(true);
+    }
+
+    /** The catalog has put a replica where this one stood in. */
+    public void stay() {
+        standIn = null;
+        if (recovery.live() instanceof StageRun live) live.holdBack(false);
     }
 
     /** Whether it stands in, and some consumer still calls for that. */
@@ -148,8 +154,8 @@ public final class StageReplica {
                                 status(from, ask.window()).encode());
             case ReplicaMessage.Status _ -> reviewIn(0);
             case ReplicaMessage.Dispute dispute -> failed.accept(dispute.reason());
-            case ReplicaMessage.StandIn _ -> {
-                if (standIn != null) standIn.renew();
+            case ReplicaMessage.StandIn call -> {
+                if (standIn != null) standIn.renew(call.silent());
             }
             case ReplicaMessage.AskPiece ask -> {
                 StageRun live = recovery.live();
@@ -243,17 +249,18 @@ public final class StageReplica {
         else recover(onTime);
         if (closed) return;
         StageRun live = recovery.live();
+        long nextNanos = isOnCall() ? StandIn.REVIEW_NANOS : TROUBLED_REVIEW_NANOS;
         if (live != null) {
             if (onTime) live.pace(Pace.LIVE);
             live.upkeep();
-            if (!woken) live.reviewProducers();
+            if (!woken) nextNanos = Math.min(nextNanos, live.reviewProducers());
             trimSpool(live.next());
             calm &= live.next() >= assignment.limit()
                     || loop.wallMillis() < assignment.query().plan().dueMillis(live.next()) + EXPECTED_MILLIS;
         }
         spool.flush();
 
-        if (!calm) reviewIn(isOnCall() ? StandIn.REVIEW_NANOS : TROUBLED_REVIEW_NANOS);
+        if (!calm) reviewIn(nextNanos);
     }
 
     private void recover(boolean onTime) {
@@ -262,6 +269,10 @@ public final class StageReplica {
             standIn.observe(twins);
             if (!standIn.mayPrepare()) {
                 recovery.drop();
+                return;
+            }
+            if (recovery.live() == null && barredTwin(standIn, twins) instanceof NodeId twin) {
+                backfill.relay(twin);
                 return;
             }
             twins = twins.withoutTheSilent();
@@ -275,13 +286,28 @@ public final class StageReplica {
         if (!onTime) recovery.steer(twins);
         StageRun live = recovery.live();
         // The first few windows cost little, and open the paths to every producer while the twins may yet answer.
-        if (live != null) live.holdBack(isOnCall());
+        if (live != null)
+            live.holdBack(standIn != null && standIn.holdsBack(live.nanosUntilRight(), nanosToDeadline(live.gives())));
         if (isOnCall()) return;
         backfill.review(twins);
         backfill.serveSpooled();
         live = recovery.live();
         boolean proven = isProvenJoiner() && twins.servingNext() > 0;
         level = live != null && (proven || live.stalled()) && twins.settled() && twins.servingNext() <= live.next();
+    }
+
+    /** A twin that serves and answers, but that the callers may not read. */
+    private @Nullable NodeId barredTwin(StandIn terms, TwinStatus twins) {
+        return assignment.dataflow().catalog().placement().ofPartition(assignment.partition).stream()
+                .filter(Replica::serving)
+                .map(Replica::node)
+                .filter(node -> twins.answering().contains(node) && !terms.isFor(node))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private long nanosToDeadline(long window) {
+        return (assignment.query().plan().dueMillis(window) + Windows.DEADLINE_MILLIS - loop.wallMillis()) * 1_000_000;
     }
 
     /** Whether it has been called to stand in, and is still giving its twins the time to answer. */

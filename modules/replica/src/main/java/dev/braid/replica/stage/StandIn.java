@@ -1,34 +1,52 @@
 package dev.braid.replica.stage;
 
+import dev.braid.cluster.NodeId;
 import dev.braid.platform.Loop;
 import dev.braid.replica.recovery.TwinStatus;
+import java.util.Collections;
+import java.util.List;
 
 /** The terms of a replica that consumers have called, because those in the catalog are silent. */
 final class StandIn {
     /** How often one that has not started looks at its twins. A site mate that is well has answered by then. */
-    static final long REVIEW_NANOS = 50_000_000;
+    static final long REVIEW_NANOS = 25_000_000;
 
     private static final long CALL_NANOS = 5_000_000_000L;
 
     /** A replica that is merely starved must not be given a rival, whose replay would starve the machines further. */
-    private static final long SILENCE_NANOS = 600_000_000;
+    private static final long SILENCE_NANOS = 700_000_000;
 
     /** If this node is as slow as this, others' silence proves nothing. */
     private static final long STALL_NANOS = 300_000_000;
 
+    /** A round trip to far input, and the way to far consoles. */
+    private static final long TRAVEL_NANOS = 700_000_000;
+
+    private static final double MOST_LOAD_TO_HURRY = 0.5;
+
     private final Loop loop;
+    private final double loadWhenCalled;
+    private List<NodeId> silent;
     private long calledNanos;
     private long askedNanos;
     private long silentSinceNanos;
     private boolean started;
 
-    StandIn(Loop loop) {
+    StandIn(Loop loop, List<NodeId> silent) {
+        this.silent = silent;
         this.loop = loop;
+        loadWhenCalled = loop.load();
         calledNanos = askedNanos = silentSinceNanos = loop.nanos();
     }
 
-    void renew() {
+    /** A consumer that may read fewer of the replicas is in greater need. */
+    void renew(List<NodeId> named) {
+        if (named.size() <= silent.size()) silent = named;
         calledNanos = loop.nanos();
+    }
+
+    boolean isFor(NodeId replica) {
+        return silent.contains(replica);
     }
 
     boolean isCalled() {
@@ -40,6 +58,12 @@ final class StandIn {
         return started || askedNanos - silentSinceNanos >= REVIEW_NANOS;
     }
 
+    /** A replay that would end too late for the deadline doesn't wait for the twins, if it takes only time that is spare. */
+    boolean holdsBack(long replayNanos, long nanosToDeadline) {
+        boolean hasTime = replayNanos + TRAVEL_NANOS < nanosToDeadline;
+        return !started && (hasTime || loadWhenCalled > MOST_LOAD_TO_HURRY);
+    }
+
     boolean hasStarted() {
         return started;
     }
@@ -47,7 +71,7 @@ final class StandIn {
     /** It takes no consumer's word, since that one may be the one that is cut off. */
     void observe(TwinStatus twins) {
         long now = loop.nanos();
-        if (!twins.answering().isEmpty() || now - askedNanos > STALL_NANOS) silentSinceNanos = now;
+        if (!Collections.disjoint(twins.answering(), silent) || now - askedNanos > STALL_NANOS) silentSinceNanos = now;
         askedNanos = now;
         started |= now - silentSinceNanos >= SILENCE_NANOS;
     }

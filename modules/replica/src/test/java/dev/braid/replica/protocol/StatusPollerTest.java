@@ -54,12 +54,23 @@ class StatusPollerTest {
 
     @Test
     void aReplicaThatIsAskedNowAndThenGetsTimeToAnswerEachTime() {
-        assertThat(poller.allSilent(PRODUCER, 5)).isFalse();
+        assertThat(poller.nanosUntilSilent(PRODUCER, 5)).isPositive();
         poller.receive(REPLICA, new ReplicaMessage.Status(PARTITION, 5, false, 0, false, List.of()));
         world.runFor(Duration.ofSeconds(2));
-        assertThat(poller.allSilent(PRODUCER, 7)).isFalse();
+        assertThat(poller.nanosUntilSilent(PRODUCER, 7)).isPositive();
         world.runFor(Duration.ofMillis(600));
-        assertThat(poller.allSilent(PRODUCER, 7)).isTrue();
+        assertThat(poller.nanosUntilSilent(PRODUCER, 7)).isZero();
+    }
+
+    @Test
+    void anAnswerFromJustBeforeADeathDoesNotHideIt() {
+        poller.nanosUntilSilent(PRODUCER, 5);
+        poller.receive(REPLICA, new ReplicaMessage.Status(PARTITION, 5, false, 0, false, List.of()));
+        world.runFor(Duration.ofMillis(400));
+        assertThat(poller.nanosUntilSilent(PRODUCER, 5)).isPositive();
+        world.runFor(Duration.ofMillis(600));
+        assertThat(poller.nanosUntilSilent(PRODUCER, 5)).isZero();
+        assertThat(poller.anyHasReached(PRODUCER, 5)).isFalse();
     }
 
     @Test
