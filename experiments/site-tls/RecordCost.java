@@ -11,7 +11,8 @@ import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLEngineResult.HandshakeStatus;
+import org.bouncycastle.tls.*;
+import org.bouncycastle.tls.crypto.impl.jcajce.JcaTlsCryptoProvider;
 
 /** The CPU that it takes to open a connection, and to seal and open one record, with no socket. See the README. */
 public class RecordCost {
@@ -23,7 +24,11 @@ public class RecordCost {
 
     public static void main(String[] arguments) throws Exception {
         long start = cpuNanos();
-        Way way = arguments[0].equals("OWN") ? own() : tls(SslProvider.valueOf(arguments[0]));
+        Way way = switch (arguments[0]) {
+            case "OWN" -> own();
+            case "BC" -> sharedKey();
+            default -> tls(SslProvider.valueOf(arguments[0]));
+        };
         way.carry(new byte[1], new byte[ROOM]);
         System.out.printf("%-8s first connection %4d ms;", arguments[0], (cpuNanos() - start) / 1_000_000);
         for (int round = 0; round < 4; round++)
@@ -53,6 +58,46 @@ public class RecordCost {
             wire.put(0, sealed, 0, length).get(0, sealed, 0, length);
             opening.init(Cipher.DECRYPT_MODE, key, new GCMParameterSpec(128, nonce.array()));
             opening.doFinal(sealed, 0, length, opened, 0);
+        };
+    }
+
+    /** Bouncy Castle's TLS with a pre-shared key, on the JDK's AES. It alone needs no certificate. */
+    static Way sharedKey() throws Exception {
+        var crypto = new JcaTlsCryptoProvider().create(new java.security.SecureRandom());
+        int[] suites = {CipherSuite.TLS_PSK_WITH_AES_128_GCM_SHA256};
+        var client = new TlsClientProtocol();
+        var server = new TlsServerProtocol();
+        var keys = new TlsPSKIdentityManager() {
+            public byte[] getHint() {
+                return null;
+            }
+
+            public byte[] getPSK(byte[] identity) {
+                return new byte[32];
+            }
+        };
+        server.accept(new PSKTlsServer(crypto, keys) {
+            protected int[] getSupportedCipherSuites() {
+                return suites;
+            }
+        });
+        client.connect(new PSKTlsClient(crypto, new byte[1], new byte[32]) {
+            protected int[] getSupportedCipherSuites() {
+                return suites;
+            }
+        });
+        var sealed = new byte[ROOM];
+        var wire = ByteBuffer.allocateDirect(ROOM);
+        for (int flight = 0; flight < 4; flight++) {
+            server.offerInput(sealed, 0, client.readOutput(sealed, 0, ROOM));
+            client.offerInput(sealed, 0, server.readOutput(sealed, 0, ROOM));
+        }
+        return (plain, opened) -> {
+            client.writeApplicationData(plain, 0, plain.length);
+            int length = client.readOutput(sealed, 0, ROOM);
+            wire.put(0, sealed, 0, length).get(0, sealed, 0, length);
+            server.offerInput(sealed, 0, length);
+            server.readInput(opened, 0, ROOM);
         };
     }
 

@@ -35,7 +35,7 @@ public final class SimulateCommand implements Tool {
     @Option(names = "--sites", description = "How many sites; 0 draws from 2 to 5. From 100 on, a site has four nodes.")
     int sites;
 
-    @Option(names = "--cores", description = "Cores of each machine, for shards; 0 gives every fourth seed six.")
+    @Option(names = "--cores", description = "Cores of each machine, for shards; 0 gives every fourth seed four.")
     int cores;
 
     @Option(names = "--storms", description = "How many spells of faults; 0 for a healthy run.")

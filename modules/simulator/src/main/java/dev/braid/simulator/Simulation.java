@@ -119,7 +119,7 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
      *
      * @param sites 0 to draw from 2 to 5
      * @param storms 0 for a healthy run as long as one storm
-     * @param cores of each machine, or 0 for six in every fourth seed and one in the others
+     * @param cores of each machine, or 0 for four in every fourth seed and one in the others
      */
     public record Settings(String sql, int sites, int storms, Duration stormLength, boolean traced, int cores) {
         public Settings(String sql, int sites, int storms, Duration stormLength, boolean traced) {
@@ -162,7 +162,7 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
                 planner,
                 random.nextInt(4) == 0 ? 300 : 150);
         if (settings.cores() > 0) cluster.cores = settings.cores();
-        else if (seed % 4 == 0 && settings.storms() > 0 && settings.sites() <= SMALL_SITES) cluster.cores = 6;
+        else if (seed % 4 == 0 && settings.storms() > 0 && settings.sites() <= SMALL_SITES) cluster.cores = 4;
     }
 
     public Outcome run() {

@@ -22,6 +22,9 @@ public final class BucketBalance {
     /** A shard that weighs this share of another takes nothing from it. */
     private static final double CLOSE_ENOUGH = 0.75;
 
+    /** The loop of a trio's first shard also passes every batch and receipt on. */
+    private static final int RELAYED_FOR_ONE_FILED = 8;
+
     private final Buckets buckets;
     private final long[] loads;
     private final List<String> retired;
@@ -86,6 +89,15 @@ public final class BucketBalance {
     }
 
     private long weight(String shard) {
+        if (buckets.addedTo(shard).isEmpty()) return weightOfBuckets(shard);
+        return weightOfBuckets(shard)
+                + buckets.shardsOf(shard).stream()
+                                .mapToLong(this::weightOfBuckets)
+                                .sum()
+                        / RELAYED_FOR_ONE_FILED;
+    }
+
+    private long weightOfBuckets(String shard) {
         return buckets.ownedBy(shard).mapToLong(this::weight).sum();
     }
 

@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 final class Sharding {
     private static final Logger LOG = LoggerFactory.getLogger(Sharding.class);
 
-    /** The other is for reading and parsing requests, and for the site's stages. */
-    private static final int CORES_PER_SHARD = 2;
+    /** Filing is two fifths of a node's work, so each shard's loop is half idle when the machine is full. */
+    private static final double SHARDS_PER_CORE = 0.75;
 
     /** Each has the caches and limits of a whole member, which are made to fit in this. */
     private static final long HEAP_BYTES_PER_SHARD = 384 << 20;
@@ -61,6 +61,9 @@ final class Sharding {
                 .filter(node -> view.machineOf(node.id()) == hardware.machine())
                 .count();
         long cores = Math.min(hardware.cores(), hardware.machineCores() / sharers);
-        return Math.clamp(Math.min(cores / CORES_PER_SHARD, report.heapBytes() / HEAP_BYTES_PER_SHARD), 1, Shard.MOST);
+        return Math.clamp(
+                Math.min((long) ((double) cores * SHARDS_PER_CORE), report.heapBytes() / HEAP_BYTES_PER_SHARD),
+                1,
+                Shard.MOST);
     }
 }

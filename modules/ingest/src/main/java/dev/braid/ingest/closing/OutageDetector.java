@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notices when half of the trio's sources are held up together. They don't die that way, so the fault is on their way to
@@ -22,6 +23,11 @@ public final class OutageDetector {
 
     /** A queue whose requests time out is a lottery, in which a source may lose many times over. */
     private static final int MOST_TURNS_MISSED = 20;
+
+    /** Shards that wait for one window look at about the same moments, and one count serves them all. */
+    private static final long SAME_LOOK_MILLIS = 10;
+
+    private record Count(long window, long at, Tally tally) {}
 
     /** The detectors of the trio's other shards at this node, each on its own loop. */
     public interface Siblings {
@@ -46,6 +52,7 @@ public final class OutageDetector {
     private final Availability availability;
     private final BooleanSupplier indexIsFull;
     private final Siblings siblings;
+    private @Nullable Count last;
     private boolean halfMissing;
 
     public OutageDetector(Roster roster, BooleanSupplier indexIsFull, Siblings siblings) {
@@ -65,8 +72,9 @@ public final class OutageDetector {
         long at = availability.readThrough.at();
         long throughMillis = nowMillis - (availability.nowAt() - at);
         availability.measuredQueue(queueMillis(window, at, throughMillis));
-        Tally tally = tally(window, at, throughMillis);
-        siblings.ask(sibling -> sibling.tally(window, at, throughMillis), others -> {
+        var tally = new Tally();
+        tally.add(tally(window, at, throughMillis));
+        siblings.ask(sibling -> sibling.recentTally(window, at, throughMillis), others -> {
             others.forEach(tally::add);
             judge(tally, at);
             done.run();
@@ -90,6 +98,12 @@ public final class OutageDetector {
         return delays.getLong(delays.size() - enough);
     }
 
+    private Tally recentTally(long window, long at, long throughMillis) {
+        return last != null && last.window == window && at - last.at <= SAME_LOOK_MILLIS
+                ? last.tally
+                : tally(window, at, throughMillis);
+    }
+
     private Tally tally(long window, long at, long throughMillis) {
         long admittedUntil = admittedUntil(window);
         var tally = new Tally();
@@ -110,6 +124,7 @@ public final class OutageDetector {
                 case SILENT -> tally.silent++;
             }
         }
+        last = new Count(window, at, tally);
         return tally;
     }
 

@@ -61,7 +61,7 @@ public final class SimulatedCluster {
     /** What each node is told of its heap when it starts, for each core. */
     public long heapBytes = 384L << 20;
 
-    /** The same of its cores. With four or more, its trios get shards. */
+    /** The same of its cores. With three or more, its trios get shards. */
     public int cores = 1;
 
     private final ClusterFile file;
