@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Chooses the nodes that take a site's ingest. */
 public final class Trios {
@@ -27,12 +28,12 @@ public final class Trios {
         var trios = new ArrayList<Trio>();
         for (List<NodeId> group : groups) {
             var members = new LinkedHashSet<>(group);
-            fill(members, site.nodes());
+            fill(members, site.nodes(), site, topology);
             if (members.size() < SIZE)
                 for (Site neighbour : topology.nearestTo(site)) {
                     var nodes = new ArrayList<>(neighbour.nodes());
                     nodes.sort(Comparator.comparing(Node::id));
-                    fill(members, nodes);
+                    fill(members, nodes, site, topology);
                 }
             if (members.size() < SIZE)
                 throw new IllegalArgumentException("ingest at " + site.name()
@@ -68,7 +69,14 @@ public final class Trios {
         return place == 0 ? site.name() : site.name() + "+" + (place + 1);
     }
 
-    private static void fill(Set<NodeId> members, List<Node> nodes) {
+    /** Nodes that share a host with a member come last. */
+    private static void fill(Set<NodeId> members, List<Node> nodes, Site site, Topology topology) {
+        for (Node node : nodes) {
+            if (members.size() >= SIZE) return;
+            if (Stream.concat(site.nodes().stream(), topology.nodes().stream())
+                    .noneMatch(other ->
+                            members.contains(other.id()) && other.host().equals(node.host()))) members.add(node.id());
+        }
         for (Node node : nodes) if (members.size() < SIZE) members.add(node.id());
     }
 }

@@ -57,6 +57,7 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
     final List<SimulatedSource> sources = new ArrayList<>();
     SimulatedCluster cluster;
     Console console;
+    int cores = 1;
 
     static String query(String column, String table) {
         return "CREATE OR REPLACE QUERY q AS SELECT COUNT(*) AS " + column + " FROM " + table;
@@ -73,6 +74,7 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
     void startScript(String sql, Planner planner, Topology topology) {
         var file = ClusterFile.of(topology, new byte[32], STREAMS + sql);
         cluster = new SimulatedCluster(world, file, planner, 150);
+        cluster.cores = cores;
         world.machines().forEach(Machine::start);
         world.runFor(Duration.ofSeconds(10));
         follow();

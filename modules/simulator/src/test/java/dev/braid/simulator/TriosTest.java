@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cluster.Buckets;
+import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
+import dev.braid.cluster.Trio;
 import dev.braid.cluster.Trios;
 import dev.braid.simulator.check.ExportCheck;
 import dev.braid.simulator.client.SimulatedSource;
@@ -18,17 +20,22 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The trios of a site of six nodes change while it runs. A source throws if it gets a late window. */
 class TriosTest extends TableScenario {
     private static final String FIRST = "[\"s0-1\", \"s0-2\", \"s0-3\"]", SECOND = "[\"s0-4\", \"s0-5\", \"s0-6\"]";
 
-    @Test
-    void aTableOutlivesItsInputAndTheNodesOfTheTrioThatSavedIt() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void aTableOutlivesItsInputAndTheNodesOfTheTrioThatSavedIt(int coresOfANode) {
+        cores = coresOfANode;
         startWith(1);
         long keys = fillAndExpire();
+        if (cores > 1) world.runFor(Duration.ofSeconds(Buckets.REST_WINDOWS));
         assertThat(list(FIRST, SECOND)).isEqualTo(200);
-        await(() -> bucketsOf("s0+2") == 60);
+        await(() -> cores > 1 ? bucketsOf("s0+2/3") > 0 : bucketsOf("s0+2") == 60);
         assertThat(list(SECOND)).isEqualTo(200);
         await(() -> bucketsOf("s0") == 0 && ingestList().size() == 1);
 
@@ -89,12 +96,16 @@ class TriosTest extends TableScenario {
         new ExportCheck(cluster, move - 1, move + 1).run(sources);
     }
 
-    @Test
-    void aSiteWithASpareSurvivesASecondDeath() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void aSiteWithASpareSurvivesASecondDeath(int coresOfANode) {
+        cores = coresOfANode;
         startWith(1);
         IntStream.range(0, 6).forEach(this::probe);
         long from = Windows.of(world.millis());
+        List<Trio> founded = site("s0").trios();
         world.runFor(Duration.ofSeconds(10));
+        assertThat(bucketsOf("s0/3") > 0).isEqualTo(cores > 1);
         world.machine("s0-3").kill();
         world.runFor(Duration.ofSeconds(50));
         world.machine("s0-2").kill();
@@ -102,7 +113,7 @@ class TriosTest extends TableScenario {
         assertThat(sources).allMatch(source -> source.batches.get(source.batches.size() - 5).receipt != null);
 
         world.machines().forEach(Machine::start);
-        await(() -> site("s0").isAsFounded());
+        await(() -> site("s0").trios().equals(founded));
         world.runFor(Duration.ofSeconds(5));
         new ExportCheck(cluster, from, Windows.of(world.millis()) - 3).run(sources);
     }
@@ -125,6 +136,37 @@ class TriosTest extends TableScenario {
         await(() -> site("s0").isAsFounded());
         world.runFor(Duration.ofSeconds(5));
         new ExportCheck(cluster, from, Windows.of(world.millis()) - 3).run(sources);
+    }
+
+    @Test
+    void membersAreKeptOffEachOthersMachines() {
+        startWith(1);
+        Machine beside = world.machine("s0-4");
+        beside.kill();
+        beside.hardware = world.machine("s0-1").hardware;
+        beside.start();
+        world.runFor(Duration.ofSeconds(15));
+
+        assertThat(send("POST nodes/s0-2/replace", "{\"with\": \"s0-4\"}")).isEqualTo(409);
+        assertThat(problems()).doesNotContain("trio-shares-machine");
+        assertThat(send("POST nodes/s0-2/replace force=true", "{\"with\": \"s0-4\"}"))
+                .isEqualTo(200);
+        await(() -> problems().contains("trio-shares-machine"));
+    }
+
+    @Test
+    void aDefaultTrioIsSpreadOverItsSitesHosts() {
+        List<Node> nodes = IntStream.range(0, 6)
+                .mapToObj(i -> new Node(new NodeId("n" + i), "s", "host" + i / 2 + ":700" + i, ""))
+                .toList();
+        var site = new Site("s", "r", null, List.of(), false, nodes, List.of());
+
+        assertThat(Trios.form(site, List.of(List.of()), new Topology(List.of(site)))
+                        .trios()
+                        .getFirst()
+                        .members())
+                .map(NodeId::name)
+                .containsExactly("n0", "n2", "n4");
     }
 
     @Test
@@ -152,6 +194,10 @@ class TriosTest extends TableScenario {
         return send("POST sites", """
                 {"name": "s0", "region": "r0", "streams": ["measurements"], "consoles": true, "location": [40, -90],
                  "nodes": [{"name": "s0-1", "peer": "s0:7001", "http": "s0:8001"}], "ingest": [%s]}""".formatted(String.join(", ", trios)));
+    }
+
+    private List<String> problems() {
+        return Requests.ok(cluster, new NodeId("s0-5"), "GET status", "").findValuesAsText("code");
     }
 
     private JsonNode ingestList() {

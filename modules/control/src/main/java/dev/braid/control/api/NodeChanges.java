@@ -11,6 +11,7 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.consensus.Members;
+import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.HandoverJudge;
 import dev.braid.control.table.CheckpointHolders;
@@ -80,6 +81,7 @@ final class NodeChanges {
         guarded.forEach(trio -> needed.addAll(trio.members()));
         needed.remove(old);
         context.refresh(call, needed, answered -> {
+            if (!call.isForced()) for (Trio trio : state.triosOf(old)) refuseASharedMachine(trio, old, heir);
             for (NodeId node : needed) {
                 NodeReport report = context.view().report(node);
                 if (!answered.test(node) || report == null)
@@ -134,6 +136,17 @@ final class NodeChanges {
                     () -> call.confirm(heir + " has the seats of " + old
                             + ", which is being drained; send the site's batches to " + heir + " too"));
         });
+    }
+
+    private void refuseASharedMachine(Trio trio, NodeId old, NodeId heir) {
+        ClusterView view = context.view();
+        if (view.machinesOf(trio.members()) < 2) return;
+        for (NodeId member : trio.members())
+            if (view.machineOf(member) == view.machineOf(heir) && view.machineOf(member) != view.machineOf(old))
+                throw new Refusal(
+                        409,
+                        heir + " is on the machine of " + member + ", whose loss could then lose batches of "
+                                + trio.name() + "; choose another node, or force it");
     }
 
     void remove(Call call) {

@@ -22,6 +22,7 @@ import dev.braid.replica.Replicas;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -181,6 +182,15 @@ public final class ClusterView {
         return nodes.get(node) instanceof Seen seen && seen.report != null
                 ? seen.report.hardware().machine()
                 : ~(long) node.code();
+    }
+
+    /** How many machines the running ones of some nodes are on. */
+    public long machinesOf(Collection<NodeId> some) {
+        return some.stream()
+                .filter(node -> report(node) != null)
+                .mapToLong(this::machineOf)
+                .distinct()
+                .count();
     }
 
     public boolean isUp(NodeId node) {
