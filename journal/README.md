@@ -27,7 +27,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [one-short-rule](one-short-rule.md), [closing-on-evidence](closing-on-evidence.md), [window-closing](window-closing.md) | When a site gives up on a silent source |
 | [fencing](fencing.md) | Restarting beside a dead member |
 | [ingest-log](ingest-log.md) | The log: full disks, a quick start, and work off the loop |
-| [site-path](site-path.md) | TCP or datagrams inside a site |
+| [site-path](site-path.md) | TCP or datagrams inside a site; false stalls; why not TLS |
 | [batch-cost](batch-cost.md), [idle-cost](idle-cost.md) | What a batch and an idle node cost |
 | [whole-nodes](whole-nodes.md) | Where a whole node's CPU goes under the main job, and what the JVM can be made to save |
 | [wakings](wakings.md) | What wakes a node, and the fewest packets that it needs |
@@ -104,7 +104,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [node-runtime](node-runtime.md) | Threads, the JVM, and what an idle node costs |
 | [requests](requests.md) | What a request costs, Netty's transports, timers, and one connection for many sources |
 | [cold-start](cold-start.md), [warm-start](warm-start.md) | Starting under full load, and what the JVM's cache should learn |
-| [shards](shards.md) | Client loops and divided site stages; what is still serial, and how to divide that |
+| [shards](shards.md) | Shards inside a trio, client loops and divided site stages; members that share a machine |
 | [large-machines](large-machines.md) | The question for twelve machines of 8 cores |
 | [scale](scale.md) | What held on separate machines, and what did not |
 

@@ -55,6 +55,27 @@ The first version ended a connection after 200 ms with no acknowledgement. Cold 
 peer looked like a bad path, and was sent everything twice by the costlier way. Now the sender says by the overlay what it is owed. If that
 arrives and the data doesn't, the path is at fault. A busy or frozen peer reads both together.
 
+That left a busy *sender*. Near capacity, two runs ended a sound connection. The notice counted the messages that had been given to Netty, which keeps what a full socket won't take. A sender that then spent 20 ms
+on something else didn't refill the socket, so the receiver saw the notice and no data. `BusySiteMateTest` makes that happen on real sockets, and 40 MB went again by the overlay. The simulator couldn't, as its sockets take everything.
+A notice now counts the bytes that the kernel has taken, and any byte that arrives is progress, where a whole record of 256 KiB had to.
+
+## Why not TLS
+
+`SecureConnection` and `RecordCipher` are 220 lines that do what TLS does, so we set out to replace them. `experiments/site-tls` gives the CPU for both ends, with no socket. These are the ranges of three runs on a busy machine.
+The libraries got AES-128, and ours is AES-256.
+
+| | A process's first connection, ms | 200 bytes, µs | 4 KiB | 256 KiB | Proves the cluster's secret |
+| --- | --- | --- | --- | --- | --- |
+| **Ours (kept)** | 41 to 48 | 0.9 to 1.1 | 1.3 to 1.8 | 38 to 70 | Yes |
+| The JDK's, set up by Netty | 850 to 964 | 1.8 to 2.2 | 3.0 to 3.8 | 117 to 126 | No: it needs certificates |
+| BoringSSL, through Netty | 632 to 982 | 1.5 to 2.0 | 2.3 to 3.0 | 62 to 105 | No, likewise |
+| Bouncy Castle, TLS 1.2 with a pre-shared key | 178 to 281 | 1.4 to 1.5 | 2.9 to 3.0 | 153 to 166 | Yes |
+
+TLS cuts a block into records of 16 KiB. We expected that to decide, and it doesn't: it comes to an estimated 7 to 11 ns more for a binary row of about 440, and to nothing for small batches.
+The start does. The first two take most of a second on the loop of a node that has just restarted, with clients waiting. The ahead-of-time cache would save some of that, which we didn't measure.
+They would also need certificates made from the secret, which the JDK can't write, or a proof of the secret inside the session, which is the handshake that we have. Bouncy Castle fits, but is three times as dear for a block, and adds 9 MB of jars to save 100 lines.
+The overlay seals its datagrams the same way, so the cipher code would stay in any case. What we do without is forward secrecy: whoever learns a secret can read traffic that was recorded under it.
+
 ## The log's zeros stay
 
 We guessed that `fallocate` or direct I/O would save the 12%. CPU for one write and sync, in µs, from a small C program, one run:
