@@ -142,7 +142,7 @@ class LongWindowsTest {
             var sliced = new ReferenceRun(plan, Engine.compile(plan), TestData.REGIONS, TestData.FIRST, 2);
             int compared = 0;
             for (long now = TestData.FIRST; now < TestData.FIRST + (long) data.windows * STRIDE; now++) {
-                if (now % 1013 == 0) sliced.reslice(1 + (int) (now % 3));
+                if (now % 1013 == 0 || now % 3000 == 2998) sliced.reslice(1 + (int) (now % 3));
                 if (now % 4999 == 0) {
                     sliced = new ReferenceRun(
                             plan, Engine.compile(plan), TestData.REGIONS, now - LookBack.besidesPanes(plan), 2);

@@ -112,7 +112,10 @@ public final class PanesNode extends OperatorNode implements Lookup, Seeded {
     @Override
     public void load(StateReader in) {
         FrameReader reader = shape.newReader();
-        for (long pane : keptPanes()) waiting.add(pane, packed(sink -> in.rows(reader, sink)));
+        for (long pane : keptPanes())
+            if (pane < rollup.wholeBefore(scope.window())) waiting.add(pane, packed(sink -> in.rows(reader, sink)));
+            // Such a pane may have a key several times.
+            else in.rows(reader, rows -> waiting.add(pane, rows));
     }
 
     @Override

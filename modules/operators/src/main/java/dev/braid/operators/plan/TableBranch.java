@@ -102,15 +102,16 @@ public record TableBranch(int stage, int operator, int branch, int edge, int sit
 
     /** False if more is done to the sites' rows than to put them together. */
     private static boolean addRoutes(
-            QueryPlan plan, int stage, List<Operator> operators, int index, boolean throughStages, List<Route> routes) {
+            QueryPlan plan, int stage, List<Operator> operators, int index, boolean areSums, List<Route> routes) {
         return switch (operators.get(index)) {
+            case Operator.Merge _ when !areSums -> false;
             case Operator.Union _, Operator.Merge _ ->
                 operators.get(index).reads().stream()
-                        .allMatch(input -> addRoutes(plan, stage, operators, input, throughStages, routes));
+                        .allMatch(input -> addRoutes(plan, stage, operators, input, areSums, routes));
             case Operator.Input(int edge) -> {
                 int from = plan.stages().get(stage).inputs().get(edge).from();
                 if (plan.stages().get(from).scope() == Stage.Scope.SITE) yield routes.add(new Route(edge, from));
-                if (!throughStages) yield false;
+                if (!areSums) yield false;
                 List<Operator> producer =
                         Program.decode(plan.stages().get(from).program()).operators();
                 var before = new ArrayList<Route>();
