@@ -10,9 +10,12 @@ import dev.braid.operators.Compactor;
 import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.Engine;
 import dev.braid.operators.StageRunner;
+import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.Planner;
+import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
+import dev.braid.operators.plan.StageTable;
 import dev.braid.operators.plan.TableBranch;
 import dev.braid.operators.plan.TableDefinition;
 import dev.braid.operators.plan.UserFunction;
@@ -101,6 +104,27 @@ public class TableQueriesTest {
         assertThat(CALLS.getAndSet(0)).isZero();
         routes.run(runner, routes.changes(runner.window(), 10, 1));
         assertThat(CALLS.getAndSet(0)).isEqualTo(40);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"T t JOIN S s", "S s JOIN T t", "T t JOIN names s", "names s JOIN T t"})
+    void ofTwoTablesTheOneThatIsLikelyLargerIsLookedUp(String join) {
+        QueryPlan plan = Agreement.plan(
+                "CREATE TABLE names (site VARCHAR, PRIMARY KEY (site)); CREATE QUERY q AS SELECT COUNT(*) FROM "
+                        + join.replace("S s", "LATEST(TABLE m, DESCRIPTOR(ts), DESCRIPTOR(site)) s")
+                                .replace("T t", TABLE + " t")
+                        + " ON t.tag = s.site");
+        StageTable large = StageTable.all(plan).stream()
+                .filter(table ->
+                        "r".equals(StageTable.sources(plan, table.stage(), table.operator()).getFirst().stream()))
+                .findFirst()
+                .orElseThrow();
+        List<Operator> operators =
+                Program.decode(plan.stages().get(large.stage()).program()).operators();
+
+        assertThat(operators)
+                .anyMatch(operator -> operator instanceof Operator.Join pairs
+                        && operators.get(pairs.right()).reads().equals(List.of(large.operator())));
     }
 
     @Test

@@ -42,7 +42,13 @@ final class JoinMatcher {
         return (containment != null && keys.isEmpty() ? 8 : 0)
                 + (RelLineage.streams(right.rows()).isEmpty() ? 4 : 0)
                 + (right.isState() ? 2 : 0)
-                + (Costs.hasFewRows(right.rows()) ? 1 : 0);
+                + (suitsBySize() ? 1 : 0);
+    }
+
+    /** An index that must be built had better be small. Of two tables each has one, and the left is read whole in every window. */
+    private boolean suitsBySize() {
+        if (!left.isTable() || !right.isTable()) return Costs.hasFewRows(right.rows());
+        return right.likelySize().compareTo(left.likelySize()) > 0;
     }
 
     private boolean takeAsKey(Expr condition) {

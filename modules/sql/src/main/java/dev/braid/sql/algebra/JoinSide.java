@@ -1,6 +1,7 @@
 package dev.braid.sql.algebra;
 
 import dev.braid.operators.plan.Expr;
+import dev.braid.operators.plan.TableDefinition;
 import java.util.List;
 
 /**
@@ -23,9 +24,26 @@ record JoinSide(Rel.Calc rows, List<Integer> kept, int offset) {
         return Exprs.mapRefs(expr, ref -> definition(ref.column()));
     }
 
+    /** Least first. */
+    enum Size {
+        FEW_ROWS,
+        KEPT_BY_HAND,
+        FILLED_BY_A_STREAM
+    }
+
+    Size likelySize() {
+        if (Costs.hasFewRows(rows)) return Size.FEW_ROWS;
+        return RelLineage.streams(rows).stream().allMatch(stream -> TableDefinition.tableOf(stream) != null)
+                ? Size.KEPT_BY_HAND
+                : Size.FILLED_BY_A_STREAM;
+    }
+
+    boolean isTable() {
+        return rows.input() instanceof Rel.Latest;
+    }
+
     /** Whether the rows lie in state that a join can look into, with no index to build. */
     boolean isState() {
-        return rows.input() instanceof Rel.Latest
-                || (rows.input() instanceof Rel.Aggregate aggregate && aggregate.oldest() > 0);
+        return isTable() || (rows.input() instanceof Rel.Aggregate aggregate && aggregate.oldest() > 0);
     }
 }
