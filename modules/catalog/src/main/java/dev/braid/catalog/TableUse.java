@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param baseline where a replica with no state starts, and any new version that reads the table
  * @param proposed a later one, which takes its place once two nodes keep it
  * @param reserve the baseline from before some sites were left out, from which they can be counted again
+ * @param slices how many its stage had when the version stopped, or 0
  */
 public record TableUse(
         int stage,
@@ -25,11 +26,12 @@ public record TableUse(
         Table table,
         @Nullable Baseline baseline,
         @Nullable Baseline proposed,
-        @Nullable Baseline reserve) {
+        @Nullable Baseline reserve,
+        int slices) {
     /** From the table's beginning. */
     public static TableUse of(StageTable latest, Table table) {
         Baseline baseline = table.hasShares() ? null : Baseline.beginning(table, latest.regional());
-        return new TableUse(latest.stage(), latest.operator(), table, baseline, null, null);
+        return new TableUse(latest.stage(), latest.operator(), table, baseline, null, null, 0);
     }
 
     public boolean isAt(int otherStage, int otherOperator) {
@@ -37,7 +39,11 @@ public record TableUse(
     }
 
     public TableUse with(@Nullable Baseline current, @Nullable Baseline next, @Nullable Baseline earlier) {
-        return new TableUse(stage, operator, table, current, next, earlier);
+        return new TableUse(stage, operator, table, current, next, earlier, slices);
+    }
+
+    public TableUse inSlices(int count) {
+        return new TableUse(stage, operator, table, baseline, proposed, reserve, count);
     }
 
     public List<Baseline.Checkpoint> checkpoints() {

@@ -199,6 +199,24 @@ class TableTest extends TableScenario {
     }
 
     @Test
+    void aMendStartsInAsManySlicesAsItsTableHad() {
+        String table =
+                "measurements m JOIN LATEST(TABLE route_changes, DESCRIPTOR(ts), DESCRIPTOR(prefix)) t ON t.prefix CONTAINS m.target";
+        start(table);
+        assertThat(send("PUT slices/q", "{\"stage\": 2, \"slices\": 3}")).isEqualTo(200);
+        keysAfter(20);
+        assertThat(send("PUT slices/q", "{\"stage\": 2, \"slices\": 1}")).isEqualTo(200);
+        stopQuery();
+
+        assertThat(send("POST queries", query("m", table))).isEqualTo(200);
+
+        assertThat(cluster.catalog()
+                        .placement()
+                        .ranges(newest().id(), 2, site("s0").region()))
+                .hasSize(3);
+    }
+
+    @Test
     void aTableIsStoredUnderTheSameNameInEveryRelease() {
         var query = (Planner.DeclaredQuery)
                 PLANNER.plan(List.of(), STREAMS + query("n", TABLE)).getLast();

@@ -201,12 +201,18 @@ public final class WorkingPlacement {
 
             for (Query earlier : catalog.queries())
                 for (TableUse same : earlier.tables())
-                    if (earlier.id() < query.id() && same.table().equals(use.table()))
+                    if (earlier.id() < query.id() && same.table().equals(use.table())) {
+                        sliceAtLeastLike(
+                                new StageZone(earlier.id(), same.stage(), ""),
+                                KeyRange.ALL.split(Math.max(1, same.slices())),
+                                query,
+                                use.stage());
                         catalog.placement().ofQuery(earlier.id()).stream()
                                 .map(replica -> StageZone.of(replica.partition()))
                                 .filter(zone -> zone.stage() == same.stage())
                                 .distinct()
                                 .forEach(zone -> sliceAtLeastLike(zone, servingRanges(zone), query, use.stage()));
+                    }
         }
     }
 

@@ -2,6 +2,8 @@ package dev.braid.control.placer;
 
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
+import dev.braid.catalog.TableUse;
+import dev.braid.catalog.Zones;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
 import dev.braid.control.catalog.ClusterState;
@@ -18,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Takes the replicas of versions that have ended away, and later the versions themselves. */
@@ -52,7 +55,7 @@ final class Retirement {
                         && isDropped(state, query)
                         && (readsSuspendedSite(state, query) || hasFailed(state, query)))
                     draft.queries.set(draft.queries.indexOf(query), query.holdingAt(given));
-                else draft.removeReplicas(query.id());
+                else removeReplicas(state, draft, query);
             }
         }
     }
@@ -60,6 +63,23 @@ final class Retirement {
     /** A stopped query stays, with its text and its tables, until it is replaced or dropped. */
     private static boolean awaitsMend(ClusterState state, Query query) {
         return query.stoppedBecause() != null && query.equals(state.newest(query.name()));
+    }
+
+    /** A mend's tables will need as many slices. */
+    private static void removeReplicas(ClusterState state, Draft draft, Query ended) {
+        draft.removeReplicas(ended.id());
+        if (ended.stoppedBecause() == null) return;
+        UnaryOperator<TableUse> sized = use -> use.inSlices(Zones.of(state.topology(), ended, use.stage()).stream()
+                .mapToInt(zone -> state.catalog()
+                        .placement()
+                        .ranges(ended.id(), use.stage(), zone)
+                        .size())
+                .max()
+                .orElse(0));
+        draft.changeVersion(
+                ended.id(),
+                version ->
+                        version.withTables(version.tables().stream().map(sized).toList()));
     }
 
     private boolean hasLeftItsTables(ClusterState state, Query query) {
