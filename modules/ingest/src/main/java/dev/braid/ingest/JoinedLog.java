@@ -6,6 +6,7 @@ import dev.braid.ingest.serve.SealedWindows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 
@@ -14,10 +15,13 @@ import java.util.function.LongUnaryOperator;
  * may have rows of it has sealed it.
  *
  * <p>A node can't overlook such a shard. Buckets move only once all members know of the plan, and one that has lost that knowledge with its
- * disk learns no seal until it has it again.
+ * disk learns no seal until it has it again. Its catalog may also be older than its log. So until it has merged with its peers, any shard
+ * that is on its disk may have rows.
  */
 final class JoinedLog {
     private final SealedWindows first;
+    private final BooleanSupplier hasMerged;
+    private final int shardsOnDisk;
     private final List<LocalShard> further;
     private final List<Runnable> listeners = new ArrayList<>();
     private long sealedBefore;
@@ -25,8 +29,10 @@ final class JoinedLog {
     private boolean retired;
 
     /** @param further the trio's other shards, which may become more */
-    JoinedLog(SealedWindows first, List<LocalShard> further) {
-        this.first = first;
+    JoinedLog(TrioMember first, List<LocalShard> further) {
+        this.first = first.sealed;
+        hasMerged = first.recovery::isReady;
+        shardsOnDisk = first.store.shardsOnDisk();
         this.further = further;
     }
 
@@ -48,10 +54,15 @@ final class JoinedLog {
 
     /** A plan that is heard of only after its window must not take this back. It can't have been agreed. */
     private long sealedBefore() {
-        long least = first.sealedBefore();
-        for (LocalShard shard : further) least = Math.min(least, Math.max(sealedBefore(shard), shard.rowsFromWindow()));
+        boolean lacksAShard = !hasMerged.getAsBoolean() && shardsOnDisk > 1 + further.size();
+        long least = lacksAShard ? 0 : first.sealedBefore();
+        for (LocalShard shard : further) least = Math.min(least, Math.max(sealedBefore(shard), rowsFrom(shard)));
         sealedBefore = Math.max(sealedBefore, Math.max(least, oldestKept(0)));
         return sealedBefore;
+    }
+
+    private long rowsFrom(LocalShard shard) {
+        return hasMerged.getAsBoolean() ? shard.rowsFromWindow() : shard.firstWindow;
     }
 
     private static long sealedBefore(LocalShard shard) {
@@ -71,7 +82,7 @@ final class JoinedLog {
             throw new IllegalArgumentException("window " + wish.window() + " is not sealed");
         if (retired) return;
         List<LocalShard> holders = further.stream()
-                .filter(shard -> wish.window() >= shard.rowsFromWindow() && wish.decidedIn() < sealedBefore(shard))
+                .filter(shard -> wish.window() >= rowsFrom(shard) && wish.decidedIn() < sealedBefore(shard))
                 .toList();
         if (wish.window() < oldestKept(wish.lateness())) gone.run();
         else if (holders.isEmpty()) first.read(wish, reply, gone);

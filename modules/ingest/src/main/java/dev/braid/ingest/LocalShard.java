@@ -25,6 +25,7 @@ final class LocalShard {
 
     final String name;
     final int number;
+    final long firstWindow;
 
     private final ShardLoop loop;
 
@@ -39,7 +40,8 @@ final class LocalShard {
     private int missedChecks;
     private long answeredMillis;
 
-    LocalShard(String trio, int number, ShardLoop loop) {
+    LocalShard(String trio, int number, long firstWindow, ShardLoop loop) {
+        this.firstWindow = firstWindow;
         name = Shard.nameOf(trio, number);
         this.number = number;
         this.loop = loop;
@@ -67,7 +69,7 @@ final class LocalShard {
     }
 
     /** @param changed runs on the node's loop, at least whenever the shard has sealed more */
-    void start(OtherShards others, Trio trio, Catalog catalog, long firstWindow, Runnable changed) {
+    void start(OtherShards others, Trio trio, Catalog catalog, Runnable changed) {
         loop.toShard(() -> {
             loop.formerLogs.joined(name);
             var started = new TrioMember(loop, others, name, trio, catalog, firstWindow);

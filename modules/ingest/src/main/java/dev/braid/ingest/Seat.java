@@ -39,7 +39,7 @@ final class Seat {
         self = loops.numbered(Shard.FIRST).self;
         buckets = catalog.topology().site(trio.site()).buckets();
         first = start(Shard.FIRST, catalog, firstWindow).member();
-        log = new JoinedLog(first.sealed, further);
+        log = new JoinedLog(first, further);
         followShards(catalog);
     }
 
@@ -200,7 +200,7 @@ final class Seat {
 
     private LocalShard start(int number, Catalog catalog, long firstWindow) {
         ShardLoop loop = loops.numbered(number), nodes = loops.numbered(Shard.FIRST);
-        var shard = new LocalShard(trio.name(), number, loop);
+        var shard = new LocalShard(trio.name(), number, firstWindow, loop);
         shards.add(shard);
         // The node's loop has the logs that an earlier run left.
         nodes.formerLogs.joined(shard.name);
@@ -209,7 +209,7 @@ final class Seat {
                 carrier,
                 nodes.calls,
                 () -> shards.stream().filter(other -> other.number != number).toList());
-        shard.start(others, trio, catalog, firstWindow, this::shardChanged);
+        shard.start(others, trio, catalog, this::shardChanged);
         return shard;
     }
 

@@ -110,6 +110,31 @@ class ShardsTest {
         Promises.check(site.run(5000));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCatalogThatIsOlderThanTheLogHidesNoShard(boolean hasTheShard) {
+        site.start().addProbes(6, false);
+        var mover = new Mover(site, 2);
+        Buckets older = hasTheShard ? site.buckets : null;
+        site.publish();
+        site.run(3000);
+        long move = Windows.of(mover.planAll(FIRST));
+        site.publish();
+        site.run(25_000);
+        mover.record();
+
+        Buckets moved = site.buckets;
+        site.buckets = older;
+        site.world.machines().forEach(Machine::kill);
+        site.machine(0).start();
+        site.run(3000);
+        site.buckets = moved;
+        site.publish();
+
+        // The site compares every window that a member serves with the first that was.
+        assertThat(site.run(1000).ingest(0).sealedLog(FIRST).sealedBefore()).isGreaterThan(move + 3);
+    }
+
     @Test
     void nothingIsConfirmedOrSealedWhileOneShardsLogsAreLost() {
         startWithTwoShards();

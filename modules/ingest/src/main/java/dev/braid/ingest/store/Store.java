@@ -94,6 +94,14 @@ public final class Store {
         return ROOT + "/trio-" + URLEncoder.encode(trio, StandardCharsets.UTF_8) + shard.substring(trio.length());
     }
 
+    /** The highest number among the shards whose logs are inside this one. */
+    public int shardsOnDisk() {
+        int number = Shard.MOST;
+        while (number > Shard.FIRST
+                && disk.list(directory(Shard.nameOf(trio, number))).isEmpty()) number--;
+        return number;
+    }
+
     List<Segment> segments() {
         followRoll();
         return List.copyOf(segments);
