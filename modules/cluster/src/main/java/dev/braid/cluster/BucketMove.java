@@ -11,7 +11,7 @@ import java.util.List;
  * @param buckets in order
  * @param agreed false while the move is only planned, and the two trios may yet cancel it
  */
-public record BucketMove(long window, String oldTrio, String newTrio, List<Integer> buckets, boolean agreed) {
+public record BucketMove(long window, String oldShard, String newShard, List<Integer> buckets, boolean agreed) {
     /** How far ahead a move is planned. Batches may end 10 s ahead, so the trios have the rest to agree. */
     public static final int LEAD_WINDOWS = 18;
 
@@ -29,10 +29,10 @@ public record BucketMove(long window, String oldTrio, String newTrio, List<Integ
     }
 
     public boolean involves(String shard) {
-        return oldTrio.equals(shard) || newTrio.equals(shard);
+        return oldShard.equals(shard) || newShard.equals(shard);
     }
 
     public boolean involvesAShardOf(String trio) {
-        return Shard.trioOf(oldTrio).equals(trio) || Shard.trioOf(newTrio).equals(trio);
+        return Shard.trioOf(oldShard).equals(trio) || Shard.trioOf(newShard).equals(trio);
     }
 }

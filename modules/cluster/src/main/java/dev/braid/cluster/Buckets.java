@@ -56,7 +56,7 @@ public record Buckets(
 
     /** The first window in which a shard may have rows, or {@link Shard#UNUSED}. The site may have agreed to a move that is only planned here. */
     public long mayHaveRowsFrom(Shard shard) {
-        return planned() instanceof BucketMove plan && plan.newTrio().equals(shard.name())
+        return planned() instanceof BucketMove plan && plan.newShard().equals(shard.name())
                 ? Math.min(shard.usedFromWindow(), plan.window())
                 : shard.usedFromWindow();
     }
@@ -77,7 +77,7 @@ public record Buckets(
 
     /** The shard for a batch that begins at this time. */
     public String ownerAt(int bucket, long millis) {
-        return lastMoveBy(bucket, millis) instanceof BucketMove move ? move.newTrio() : owners.get(bucket);
+        return lastMoveBy(bucket, millis) instanceof BucketMove move ? move.newShard() : owners.get(bucket);
     }
 
     /** The shard that has a bucket once all agreed moves have happened. */
@@ -115,14 +115,14 @@ public record Buckets(
         return moves.isEmpty() || moves.getLast().agreed() ? null : moves.getLast();
     }
 
-    public Buckets planning(long window, String oldTrio, String newTrio, List<Integer> buckets) {
+    public Buckets planning(long window, String oldShard, String newShard, List<Integer> buckets) {
         boolean fits = buckets.stream()
                 .allMatch(
-                        bucket -> mayMove(bucket, window) && finalOwner(bucket).equals(oldTrio));
+                        bucket -> mayMove(bucket, window) && finalOwner(bucket).equals(oldShard));
         if (planned() != null || window <= newestPlan || !fits)
-            throw new IllegalStateException("a move from " + oldTrio + " at " + window + " can't follow " + moves);
+            throw new IllegalStateException("a move from " + oldShard + " at " + window + " can't follow " + moves);
         var move = new BucketMove(
-                window, oldTrio, newTrio, buckets.stream().sorted().toList(), false);
+                window, oldShard, newShard, buckets.stream().sorted().toList(), false);
         return new Buckets(
                 founders, owners, Stream.concat(moves.stream(), Stream.of(move)).toList(), window, added);
     }
@@ -131,9 +131,9 @@ public record Buckets(
     public Buckets deciding(boolean agreed) {
         var decided = new ArrayList<>(moves);
         BucketMove plan = decided.removeLast();
-        if (agreed) decided.add(new BucketMove(plan.window(), plan.oldTrio(), plan.newTrio(), plan.buckets(), true));
+        if (agreed) decided.add(new BucketMove(plan.window(), plan.oldShard(), plan.newShard(), plan.buckets(), true));
         List<Shard> shards = added.stream()
-                .map(shard -> agreed && shard.name().equals(plan.newTrio()) ? shard.usedFrom(plan.window()) : shard)
+                .map(shard -> agreed && shard.name().equals(plan.newShard()) ? shard.usedFrom(plan.window()) : shard)
                 .toList();
         return new Buckets(founders, owners, List.copyOf(decided), newestPlan, shards);
     }
@@ -142,7 +142,7 @@ public record Buckets(
     public Buckets forgettingOldestMove() {
         var later = new ArrayList<>(owners);
         for (int bucket : moves.getFirst().buckets())
-            later.set(bucket, moves.getFirst().newTrio());
+            later.set(bucket, moves.getFirst().newShard());
         return new Buckets(
                 founders, List.copyOf(later), List.copyOf(moves.subList(1, moves.size())), newestPlan, added);
     }

@@ -31,7 +31,7 @@ final class Crossings {
     private static final SaveOutcome UNDECIDED =
             new SaveOutcome.Unavailable("the site is deciding whether this source moves to another trio");
 
-    private final String trio;
+    private final String shard;
     private final Moves moves;
     private final BucketLoads loads;
     private final Offer.Carrier carrier;
@@ -52,7 +52,7 @@ final class Crossings {
             Disputes disputes,
             Roster roster,
             RequestWitness witness) {
-        trio = store.trio();
+        shard = store.shard();
         this.moves = moves;
         this.loads = loads;
         this.carrier = carrier;
@@ -87,7 +87,7 @@ final class Crossings {
         if (batch.oneOff() != null) saver.save(offer, UnaryOperator.identity(), reply);
         else if (reachesUndecidedMove(bucket, batch.until()))
             followed(offer, reply).accept(UNDECIDED);
-        else if (!owner.equals(trio)) carrier.carry(owner, offer, reply);
+        else if (!owner.equals(shard)) carrier.carry(owner, offer, reply);
         else saveOwn(offer, bucket, followed(offer, reply));
     }
 
@@ -97,7 +97,7 @@ final class Crossings {
         Consumer<SaveOutcome> answer = outcome -> {
             if (outcome instanceof SaveOutcome.Saved saved) keepPromise(offer, bucket, saved, reply);
             else if (outcome instanceof SaveOutcome.Overlaps && heldFor(offer, bucket) instanceof BucketMove move)
-                carrier.carry(move.oldTrio(), offer.referredBack(), reply);
+                carrier.carry(move.oldShard(), offer.referredBack(), reply);
             else reply.accept(outcome);
         };
         BucketMove next = moves.buckets().firstMoveAfter(bucket, batch.from());
@@ -110,7 +110,7 @@ final class Crossings {
         Buckets buckets = moves.buckets();
         BucketMove move = buckets.lastMoveBy(
                 buckets.bucketOf(offer.batch().source()), offer.batch().from());
-        if (move != null && move.oldTrio().equals(trio)) cross(offer, move, reply);
+        if (move != null && move.oldShard().equals(shard)) cross(offer, move, reply);
         else reply.accept(UNDECIDED);
     }
 
@@ -119,7 +119,7 @@ final class Crossings {
         Batch batch = offer.batch();
         boolean goesOn = !batch.last() && !roster.staysBehind(offer.source(), batch.until(), peers.siteMillis());
         long from = Math.max(batch.from(), move.startMillis());
-        carrier.carry(move.newTrio(), placeholder(offer, from, batch.until(), goesOn), there -> {
+        carrier.carry(move.newShard(), placeholder(offer, from, batch.until(), goesOn), there -> {
             if (there instanceof SaveOutcome.Saved)
                 saver.save(offer, Label::asLast, here -> reply.accept(joined(here, there)));
             else reply.accept(there);
@@ -138,7 +138,7 @@ final class Crossings {
         else if (!next.agreed()) reply.accept(UNDECIDED);
         else
             carrier.carry(
-                    next.newTrio(),
+                    next.newShard(),
                     placeholder(offer, next.startMillis(), next.startMillis(), !ends),
                     there -> reply.accept(joined(receipt, there)));
     }
@@ -178,7 +178,7 @@ final class Crossings {
     private boolean reachesUndecidedMove(int bucket, long until) {
         return moves.buckets().planned() instanceof BucketMove plan
                 && until >= plan.startMillis()
-                && plan.involves(trio)
+                && plan.involves(shard)
                 && plan.moves(bucket);
     }
 

@@ -30,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A member's part in the moves of buckets from and to its trio. The catalog only plans a move. The site decides it, so that no
+ * A member's part in the moves of buckets from and to its shard, which acts here as a trio by itself. The catalog only plans a move. The site decides it, so that no
  * batch waits for the catalog: the votes for and against are two overlapping batches in the old trio's log, of which one is saved. A
  * member votes for it once all six know the plan, and against it when time has run out, which is also how it learns the outcome.
  */
@@ -48,7 +48,7 @@ final class Moves {
     private final Caller calls;
     private final Offer.Carrier carrier;
 
-    private final String trio;
+    private final String shard;
     private final TrioPeers peers;
     private final Ledger ledger;
     private final RequestWitness witness;
@@ -68,7 +68,7 @@ final class Moves {
             Pulse pulse,
             Caller calls,
             Offer.Carrier carrier,
-            String trio,
+            String shard,
             Catalog catalog,
             TrioPeers peers,
             Ledger ledger,
@@ -80,7 +80,7 @@ final class Moves {
         this.pulse = pulse;
         this.calls = calls;
         this.carrier = carrier;
-        this.trio = trio;
+        this.shard = shard;
         this.catalog = catalog;
         this.peers = peers;
         this.ledger = ledger;
@@ -145,23 +145,23 @@ final class Moves {
             if (awaitsStragglers(move)) askAfterSources(move);
             if (!isUndecided(move) || voting) continue;
             if (millisUntilInReach(move.window()) <= 0) vote(move, false);
-            else if (move.oldTrio().equals(trio)) survey(move);
+            else if (move.oldShard().equals(shard)) survey(move);
         }
     }
 
     private boolean isUndecided(BucketMove move) {
-        return !move.agreed() && move.involves(trio);
+        return !move.agreed() && move.involves(shard);
     }
 
     private boolean awaitsSources(BucketMove move) {
-        if (ledger.sealedBefore() > move.window() || !move.newTrio().equals(trio)) return false;
-        return !move.agreed() || sealedBefore.getOrDefault(move.oldTrio(), 0L) < move.window();
+        if (ledger.sealedBefore() > move.window() || !move.newShard().equals(shard)) return false;
+        return !move.agreed() || sealedBefore.getOrDefault(move.oldShard(), 0L) < move.window();
     }
 
     private boolean awaitsStragglers(BucketMove move) {
         return ledger.judgedBefore() < move.window()
                 && move.agreed()
-                && move.oldTrio().equals(trio)
+                && move.oldShard().equals(shard)
                 && peers.siteMillis() >= Windows.endMillis(move.window());
     }
 
@@ -174,22 +174,22 @@ final class Moves {
     private void askForSeal(BucketMove move) {
 
         if (peers.siteMillis() >= Windows.endMillis(move.window())) witness.excuseThoseComingOver();
-        ask(move.oldTrio(), move, answer -> {
-            sealedBefore.merge(move.oldTrio(), answer.sealedBefore, Math::max);
+        ask(move.oldShard(), move, answer -> {
+            sealedBefore.merge(move.oldShard(), answer.sealedBefore, Math::max);
             pulse.wake();
         });
     }
 
     /** Otherwise one dead source would be all that the old trio still expects, and pass for an outage. */
     private void askAfterSources(BucketMove move) {
-        ask(move.newTrio(), move, answer -> {
+        ask(move.newShard(), move, answer -> {
             if (answer.hearsItsSources) witness.heardOfThoseThatMoved(move.startMillis());
         });
     }
 
     private void survey(BucketMove plan) {
         int[] prepared = {0};
-        for (String asked : List.of(plan.oldTrio(), plan.newTrio()))
+        for (String asked : List.of(plan.oldShard(), plan.newShard()))
             ask(asked, plan, answer -> {
                 if (answer.prepared && ++prepared[0] == 2 * Trios.SIZE) vote(plan, true);
             });
@@ -210,7 +210,7 @@ final class Moves {
         voting = true;
         long from = Windows.startMillis(plan.voteWindow());
         Offer vote = Offer.withNoRows(Offer.Kind.VOTE, SourceId.VOTES, from, from + (inFavour ? 1 : 2), true, 0);
-        carrier.carry(plan.oldTrio(), vote, outcome -> {
+        carrier.carry(plan.oldShard(), vote, outcome -> {
             voting = false;
             if (outcome instanceof SaveOutcome.Saved) decide(plan, inFavour);
             if (outcome instanceof SaveOutcome.Overlaps) decide(plan, !inFavour);
@@ -222,8 +222,8 @@ final class Moves {
         LOG.info(
                 "The move of {} buckets from {} to {} at window {} is {}",
                 plan.buckets().size(),
-                plan.oldTrio(),
-                plan.newTrio(),
+                plan.oldShard(),
+                plan.newShard(),
                 plan.window(),
                 agreed ? "agreed" : "cancelled, since a member was not prepared in time");
         decision = new TrioState.Decision(plan.window(), agreed);
@@ -233,7 +233,7 @@ final class Moves {
 
     private Buckets bucketsIn(Catalog version) {
         return version.topology()
-                .site(version.topology().trio(Shard.trioOf(trio)).site())
+                .site(version.topology().trio(Shard.trioOf(shard)).site())
                 .buckets();
     }
 }

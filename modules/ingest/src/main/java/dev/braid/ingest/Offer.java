@@ -36,7 +36,7 @@ record Offer(
 
     /** Takes an offer to a trio of the site, on this node or another. */
     interface Carrier {
-        void carry(String trio, Offer offer, Consumer<SaveOutcome> reply);
+        void carry(String shard, Offer offer, Consumer<SaveOutcome> reply);
     }
 
     private static final Schema TIMES = Schema.of(new Field("ts", Type.BIGINT, false));

@@ -46,8 +46,8 @@ final class Retention {
     Retention(Admission admission, Store store, Ledger ledger, SealedWindows sealed, LogBudget budget) {
         this.budget = budget;
         limitBytes = budget.limitBytes;
-        trio = Shard.trioOf(store.trio());
-        firstShardKeepsFrom = trio.equals(store.trio()) ? Long.MAX_VALUE : 0;
+        trio = Shard.trioOf(store.shard());
+        firstShardKeepsFrom = trio.equals(store.shard()) ? Long.MAX_VALUE : 0;
         this.sealed = sealed;
         this.admission = admission;
         this.store = store;
@@ -60,7 +60,7 @@ final class Retention {
     }
 
     void retire() {
-        budget.forget(store.trio());
+        budget.forget(store.shard());
     }
 
     /** Call it once a second. It goes by the site's clock rather than by the seals, which a full disk holds up. */
@@ -69,7 +69,7 @@ final class Retention {
         keepWindows = catalog.keepWindows();
         long needed = Math.min(
                 catalog.safeBeforeWindow(List.of(trio)), ledger.progress().settledBefore() - 1);
-        budget.note(store.trio(), new LogBudget.Use(store.freedBefore(), ownBytesPerWindow()));
+        budget.note(store.shard(), new LogBudget.Use(store.freedBefore(), ownBytesPerWindow()));
         fitsFromWindow = fitsFrom((long) (NOTICE_SHARE * limitBytes), present);
         long wanted = Math.max(present - keepWindows, fitsFrom(limitBytes, present));
         ledger.keepFrom(Math.min(firstShardKeepsFrom, sealed.neededFrom(Math.min(wanted, needed))));

@@ -43,7 +43,7 @@ final class BucketMover {
     }
 
     private Buckets withOutcome(ClusterState state, Site site, BucketMove plan) {
-        String trio = Shard.trioOf(plan.oldTrio());
+        String trio = Shard.trioOf(plan.oldShard());
         // Only a trio that has lost its disks and given its past up can have let the vote go.
         boolean voteIsLost = Lag.keptFrom(view, state.topology().trio(trio))
                 > Math.max(plan.voteWindow(), firstWindowOf(state, trio));
@@ -59,7 +59,7 @@ final class BucketMover {
     private boolean hasExpiredMove(ClusterState state, Buckets buckets) {
         if (buckets.moves().isEmpty()) return false;
         BucketMove oldest = buckets.moves().getFirst();
-        return Stream.of(oldest.oldTrio(), oldest.newTrio())
+        return Stream.of(oldest.oldShard(), oldest.newShard())
                 .map(Shard::trioOf)
                 .allMatch(trio ->
                         Lag.keptFrom(view, state.topology().trio(trio)) > oldest.window() + Buckets.REST_WINDOWS);

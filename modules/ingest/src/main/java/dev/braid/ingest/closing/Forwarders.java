@@ -27,13 +27,13 @@ public final class Forwarders {
     }
 
     private final Caller calls;
-    private final String trio;
+    private final String shard;
     private final ReadThrough readThrough;
     private List<Forwarder> all = List.of();
 
-    public Forwarders(Caller calls, String trio, ReadThrough readThrough) {
+    public Forwarders(Caller calls, String shard, ReadThrough readThrough) {
         this.calls = calls;
-        this.trio = trio;
+        this.shard = shard;
         this.readThrough = readThrough;
     }
 
@@ -53,7 +53,7 @@ public final class Forwarders {
             if (forwarder.asking) continue;
             forwarder.asking = true;
             calls.call(
-                    new Calls.Target(forwarder.id, trio, Messenger.Priority.LIVE, TIMEOUT_NANOS),
+                    new Calls.Target(forwarder.id, shard, Messenger.Priority.LIVE, TIMEOUT_NANOS),
                     Calls.Request.READ_THROUGH,
                     new WireWriter(),
                     in -> {

@@ -56,7 +56,7 @@ public final class CopyReconciler {
 
     private final Loop loop;
     private final Calls calls;
-    private final String trio;
+    private final String shard;
     private final Store store;
     private final Admission admission;
     private final Transfers transfers;
@@ -71,7 +71,7 @@ public final class CopyReconciler {
     public CopyReconciler(
             Platform platform,
             Calls calls,
-            String trio,
+            String shard,
             Store store,
             Admission admission,
             Transfers transfers,
@@ -79,12 +79,12 @@ public final class CopyReconciler {
         this.transfers = transfers;
         loop = platform.loop();
         this.calls = calls;
-        this.trio = trio;
+        this.shard = shard;
         this.store = store;
         this.admission = admission;
         this.pulse = pulse;
         fetched = platform.metrics()
-                .counter("braid_ingest_fetched_records_total", "Batches and seals fetched from peers", "trio", trio);
+                .counter("braid_ingest_fetched_records_total", "Batches and seals fetched from peers", "trio", shard);
     }
 
     public void compare(TrioPeer peer, Purpose purpose, long firstWindow, long lastWindow, Consumer<Result> done) {
@@ -243,7 +243,7 @@ public final class CopyReconciler {
             long timeout = (TIMEOUT_NANOS + 4 * peer.roundTripNanos()) << failures[slot];
             long sentNanos = loop.nanos();
             calls.call(
-                    new Calls.Target(peer.id(), trio, priority, timeout),
+                    new Calls.Target(peer.id(), shard, priority, timeout),
                     request,
                     content,
                     in -> {

@@ -45,18 +45,18 @@ public final class Transfers {
     private final Loop loop;
     private final Pulse pulse;
     private final Calls calls;
-    private final String trio;
+    private final String shard;
     private final Store store;
     private final Admission admission;
     private final Lane[] lanes = {new Lane(), new Lane(), new Lane(), new Lane()};
     private final ArrayDeque<Transfer> running = new ArrayDeque<>();
     private final Map<Digest, Lane> askedOf = new HashMap<>();
 
-    public Transfers(Loop loop, Pulse pulse, Calls calls, String trio, Store store, Admission admission) {
+    public Transfers(Loop loop, Pulse pulse, Calls calls, String shard, Store store, Admission admission) {
         this.loop = loop;
         this.pulse = pulse;
         this.calls = calls;
-        this.trio = trio;
+        this.shard = shard;
         this.store = store;
         this.admission = admission;
     }
@@ -165,7 +165,7 @@ public final class Transfers {
             piece.write(request);
             request.varint(label.lastWindow()).digest(label.key());
             calls.call(
-                    new Calls.Target(peer.id(), trio, priority, TIMEOUT_NANOS + 4 * peer.roundTripNanos()),
+                    new Calls.Target(peer.id(), shard, priority, TIMEOUT_NANOS + 4 * peer.roundTripNanos()),
                     Calls.Request.PIECE,
                     request,
                     in -> answered(index, in.bool() ? in.raw(piece.length()) : null, sentNanos),

@@ -41,7 +41,7 @@ public final class Calls implements Caller {
 
     /** Answers requests, at once or later or never. */
     public interface Server {
-        void serve(NodeId from, String trio, Request request, WireReader in, Consumer<WireWriter> reply);
+        void serve(NodeId from, String shard, Request request, WireReader in, Consumer<WireWriter> reply);
     }
 
     private static final Request[] REQUESTS = Request.values();
@@ -62,7 +62,7 @@ public final class Calls implements Caller {
     }
 
     /** Where a request goes, and how long to wait for it. */
-    public record Target(NodeId node, String trio, Messenger.Priority priority, long timeoutNanos) {}
+    public record Target(NodeId node, String shard, Messenger.Priority priority, long timeoutNanos) {}
 
     @Override
     public void call(Target to, Request request, WireWriter content, Consumer<WireReader> replied, Runnable failed) {
@@ -70,14 +70,14 @@ public final class Calls implements Caller {
         if (to.node.equals(self)) {
             server.serve(
                     self,
-                    to.trio,
+                    to.shard,
                     request,
                     new WireReader(content.toBytes()),
                     answer -> replied.accept(new WireReader(answer.toBytes())));
             return;
         }
         LongConsumer send = id -> {
-            WireWriter out = Envelope.REQUEST.begin(64).i64(id).text(to.trio);
+            WireWriter out = Envelope.REQUEST.begin(64).i64(id).text(to.shard);
             out.u8(request.ordinal()).u8(to.priority.ordinal());
             messenger.send(
                     to.node, Messenger.Channel.INGEST, to.priority, out.toBytes(content.array(), content.size()));
@@ -87,10 +87,10 @@ public final class Calls implements Caller {
 
     public void receiveRequest(NodeId from, WireReader in) {
         long id = in.i64();
-        String trio = in.text();
+        String shard = in.text();
         Request request = in.oneOf(REQUESTS);
         Messenger.Priority priority = in.oneOf(PRIORITIES);
-        server.serve(from, trio, request, in, content -> {
+        server.serve(from, shard, request, in, content -> {
             WireWriter out = Envelope.REPLY.begin(16).i64(id);
             messenger.send(from, Messenger.Channel.INGEST, priority, out.toBytes(content.array(), content.size()));
         });

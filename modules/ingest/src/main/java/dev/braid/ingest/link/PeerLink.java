@@ -45,7 +45,7 @@ final class PeerLink {
     private final Loop loop;
     private final Messenger messenger;
     private final NodeId peer;
-    private final String trio;
+    private final String shard;
     private final Listener listener;
     private final long life;
     private final ArrayDeque<Sent> unacknowledged = new ArrayDeque<>();
@@ -67,11 +67,11 @@ final class PeerLink {
     private boolean ackIsDemanded;
     private long ackDueNanos;
 
-    PeerLink(Loop loop, Messenger messenger, NodeId peer, String trio, Listener listener) {
+    PeerLink(Loop loop, Messenger messenger, NodeId peer, String shard, Listener listener) {
         this.loop = loop;
         this.messenger = messenger;
         this.peer = peer;
-        this.trio = trio;
+        this.shard = shard;
         this.listener = listener;
         life = loop.random().nextLong() | 1;
         helloAtNanos = acknowledgedNanos = nanos();
@@ -234,7 +234,7 @@ final class PeerLink {
     }
 
     private WireWriter header(long sequence) {
-        WireWriter out = Envelope.SESSION.begin(128).text(trio);
+        WireWriter out = Envelope.SESSION.begin(128).text(shard);
         return out.i64(life)
                 .varint(epoch)
                 .i64(peerLife)

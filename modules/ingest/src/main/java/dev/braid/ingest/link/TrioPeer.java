@@ -41,14 +41,14 @@ public final class TrioPeer {
     private Status status = Status.UNKNOWN;
     private boolean caughtUp;
 
-    public TrioPeer(NodeId id, int slot, String trio, Loop loop, Messenger messenger, Pulse pulse, Handler handler) {
+    public TrioPeer(NodeId id, int slot, String shard, Loop loop, Messenger messenger, Pulse pulse, Handler handler) {
         this.id = id;
         this.slot = slot;
         clock = new PeerClock(loop);
         this.messenger = messenger;
         this.pulse = pulse;
         this.handler = handler;
-        link = new PeerLink(loop, messenger, id, trio, new Events());
+        link = new PeerLink(loop, messenger, id, shard, new Events());
     }
 
     public NodeId id() {

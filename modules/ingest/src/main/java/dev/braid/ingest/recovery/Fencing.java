@@ -53,7 +53,7 @@ public final class Fencing {
 
     private final Loop loop;
     private final NodeId self;
-    private final String trio;
+    private final String shard;
     private final Calls calls;
     private final TrioPeers peers;
     private final Store store;
@@ -88,7 +88,7 @@ public final class Fencing {
     public Fencing(
             Loop loop,
             NodeId self,
-            String trio,
+            String shard,
             Calls calls,
             TrioPeers peers,
             Store store,
@@ -96,7 +96,7 @@ public final class Fencing {
             CopyReconciler reconciler) {
         this.loop = loop;
         this.self = self;
-        this.trio = trio;
+        this.shard = shard;
         this.calls = calls;
         this.peers = peers;
         this.store = store;
@@ -180,7 +180,7 @@ public final class Fencing {
             if (!keepsWaiting(peer) || peers.other(peer).isOpen() || loop.nanos() - askAgainAtNanos < 0) continue;
             askAgainAtNanos = loop.nanos() + RETRY_NANOS;
             calls.call(
-                    new Calls.Target(peer.id(), trio, Messenger.Priority.LIVE, ASK_NANOS),
+                    new Calls.Target(peer.id(), shard, Messenger.Priority.LIVE, ASK_NANOS),
                     Calls.Request.FENCE,
                     new WireWriter(),
                     in -> followLaterEpoch(Fence.read(in)),

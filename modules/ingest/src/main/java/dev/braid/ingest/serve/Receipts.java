@@ -139,7 +139,7 @@ public final class Receipts {
 
     public Receipts(
             Platform platform,
-            String trio,
+            String shard,
             Pulse pulse,
             TrioPeers peers,
             Log log,
@@ -161,14 +161,14 @@ public final class Receipts {
         this.announcer = announcer;
         Metrics metrics = platform.metrics();
         receiptTime = metrics.timing(
-                "braid_ingest_receipt_seconds", "Time from storing a batch to its receipt", "trio", trio);
+                "braid_ingest_receipt_seconds", "Time from storing a batch to its receipt", "trio", shard);
         lateBatches =
-                metrics.counter("braid_ingest_late_batches_total", "Receipts that named a late window", "trio", trio);
+                metrics.counter("braid_ingest_late_batches_total", "Receipts that named a late window", "trio", shard);
         endorsedBatches = metrics.counter(
                 "braid_ingest_endorsed_batches_total",
                 "Batches whose receipts took a second round of syncs",
                 "trio",
-                trio);
+                shard);
     }
 
     /** Since when the oldest batch has waited, or the present if there is none. */

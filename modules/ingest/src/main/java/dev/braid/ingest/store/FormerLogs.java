@@ -34,13 +34,13 @@ public final class FormerLogs {
         }
     }
 
-    public void left(String trio, Store store) {
+    public void left(String shard, Store store) {
         store.log().spare.discard();
-        byDirectory.put(Store.directory(trio), store.segments());
+        byDirectory.put(Store.directory(shard), store.segments());
     }
 
-    public void joined(String trio) {
-        List<Segment> segments = byDirectory.remove(Store.directory(trio));
+    public void joined(String shard) {
+        List<Segment> segments = byDirectory.remove(Store.directory(shard));
         if (segments != null) segments.forEach(Segment::close);
     }
 

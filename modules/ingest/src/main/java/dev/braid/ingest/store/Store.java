@@ -31,7 +31,7 @@ public final class Store {
     private final Loop loop;
     private final Disk disk;
     private final String directory;
-    private final String trio;
+    private final String shard;
     private final Log log;
     private final Pieces pieces;
     /** What {@link #preload} has read, while it is being used. */
@@ -55,13 +55,13 @@ public final class Store {
     private int unsyncedAtStart;
     private boolean lostEntries;
 
-    public Store(Platform platform, String trio, Runnable onSynced) {
-        this.trio = trio;
+    public Store(Platform platform, String shard, Runnable onSynced) {
+        this.shard = shard;
         loop = platform.loop();
         disk = platform.disk();
         damage = platform.metrics()
-                .counter("braid_ingest_damaged_records_total", "Damaged records found in the log", "trio", trio);
-        directory = directory(trio);
+                .counter("braid_ingest_damaged_records_total", "Damaged records found in the log", "trio", shard);
+        directory = directory(shard);
         SpareSegment.delete(disk, directory);
         for (String name : disk.list(directory))
             if (name.lastIndexOf('/') == directory.length()) segments.add(Segment.load(disk, name, nextNumber()));
@@ -84,8 +84,8 @@ public final class Store {
         if (!fence.equals(Fence.NONE)) note(fence);
     }
 
-    public String trio() {
-        return trio;
+    public String shard() {
+        return shard;
     }
 
     /** A further shard's is inside its trio's, which may be a link to another volume. */
@@ -98,7 +98,7 @@ public final class Store {
     public int shardsOnDisk() {
         int number = Shard.MOST;
         while (number > Shard.FIRST
-                && disk.list(directory(Shard.nameOf(trio, number))).isEmpty()) number--;
+                && disk.list(directory(Shard.nameOf(shard, number))).isEmpty()) number--;
         return number;
     }
 

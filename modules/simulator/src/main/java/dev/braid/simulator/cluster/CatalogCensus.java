@@ -71,7 +71,7 @@ public record CatalogCensus(Census census) {
                     && old.buckets().planned() instanceof BucketMove plan
                     && !plan.equals(site.buckets().planned()))
                 note(
-                        site.buckets().finalOwner(plan.buckets().getFirst()).equals(plan.newTrio())
+                        site.buckets().finalOwner(plan.buckets().getFirst()).equals(plan.newShard())
                                 ? "buckets moved"
                                 : "move of buckets cancelled");
         }
