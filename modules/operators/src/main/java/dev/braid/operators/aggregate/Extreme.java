@@ -56,6 +56,7 @@ final class Extreme extends Accumulator {
 
     @Override
     void addToFirst(int[] zeros, Chunk rows, int at) {
+        if (best[0] != Long.MIN_VALUE && !hasBetter(rows.column(at), mask(rows, at), rows.size())) return;
         long[] given = candidates(zeros, rows.column(at), mask(rows, at), rows.size());
         best[0] = Math.max(best[0], greatest(given, rows.size()));
     }
@@ -88,6 +89,16 @@ final class Extreme extends Accumulator {
         if (contains(values, least, count))
             for (int i = 0; i < count; i++) if (values[i] == least && mask[i] > nulls[i]) hadLeast.set(groups[i]);
         return given;
+    }
+
+    /** Few chunks have, and this takes one pass of vector instructions. */
+    private boolean hasBetter(Vector column, long[] mask, int count) {
+        long[] values = column.values();
+        long[] nulls = column.nulls();
+        long known = best[0];
+        long better = 0;
+        for (int i = 0; i < count; i++) better |= Order.less(known, ordered(values[i]) ^ flip) & mask[i] & ~nulls[i];
+        return better != 0;
     }
 
     private static long greatest(long[] values, int count) {

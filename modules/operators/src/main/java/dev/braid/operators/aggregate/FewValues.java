@@ -52,10 +52,15 @@ final class FewValues {
 
     /** False, with nothing added, if the values have become too many. */
     boolean add(long[] groups, Vector given, long[] amounts, int count, int sign) {
-        values.insert(new Chunk(new Vector[] {given}, count), ids);
+        values.insert(new Chunk(new Vector[] {given}, given.isConstant() ? 1 : count), ids);
+        if (given.isConstant()) Arrays.fill(ids, 1, count, ids[0]);
         if (values.size() > MOST) return false;
         for (int id = 0; id < values.size(); id++)
             if (weights[id].length < touched.length) weights[id] = Arrays.copyOf(weights[id], touched.length);
+        if (given.isConstant() && given.isText() && sign > 0) {
+            addOccurrences(groups, ids[0], amounts, count);
+            return true;
+        }
         int added = 0;
         int revived = 0;
         for (int i = 0; i < count; i++) {
@@ -71,6 +76,24 @@ final class FewValues {
         entries += added;
         live += revived;
         return true;
+    }
+
+    /** The same for one text, such as a site's region. Its weights are counts, so none comes to zero. */
+    private void addOccurrences(long[] groups, int id, long[] amounts, int count) {
+        long[] column = weights[id];
+        char[] flags = touched;
+        int bits = (1 << MOST | 1) << id;
+        int had = 0;
+        int has = 0;
+        for (int i = 0; i < count; i++) {
+            int group = (int) groups[i];
+            column[group] += amounts[i];
+            had += flags[group] & (1 << id);
+            has += flags[group] & (1 << (MOST + id));
+            flags[group] |= (char) bits;
+        }
+        entries += count - (had >> id);
+        live += count - (has >> (MOST + id));
     }
 
     /** How many values each group has. */

@@ -49,6 +49,11 @@ public final class Finisher {
         }
         Vector state = states.column(recipe.value());
         if (!state.isTally() && state.type().equals(out.type())) return state;
+        if (state.isTally() && recipe.call().kind() == AggregateCall.Kind.COUNT) {
+            long[] starts = state.lane(Vector.START), ends = state.lane(Vector.END), values = out.values();
+            for (int i = 0; i < count; i++) values[i] = ends[i] - starts[i];
+            return out;
+        }
         for (int i = 0; i < count; i++)
             Boxes.set(out, i, state.isTally() ? fromValues(recipe.call(), state, i) : converted(state, i, out.type()));
         return out;
@@ -105,7 +110,7 @@ public final class Finisher {
     private static @Nullable Object fromValues(AggregateCall call, Vector tally, int row) {
         int start = (int) tally.lane(Vector.START)[row];
         int end = (int) tally.lane(Vector.END)[row];
-        if (call.kind() == AggregateCall.Kind.COUNT) return (long) end - start;
+
         if (start == end) return null;
         if (call.fraction() != null)
             return percentile(call, new BigDecimal(call.fraction()), tally.entries(), start, end);

@@ -144,7 +144,14 @@ final class Sum extends Accumulator {
         if (values == Vector.ONES) for (int i = 0; i < count; i++) sums[groups[i]] += sign;
         else if (nonZero(values, count) * SPARSE > count)
             for (int i = 0; i < count; i++) sums[groups[i]] += sign * values[i];
-        else for (int i = 0; i < count; i++) if (values[i] != 0) sums[groups[i]] += sign * values[i];
+        else
+            for (int i = nextNonZero(values, 0, count); i < count; i = nextNonZero(values, i + 1, count))
+                sums[groups[i]] += sign * values[i];
+    }
+
+    private static int nextNonZero(long[] values, int from, int count) {
+        int gap = Arrays.mismatch(values, from, count, Vector.ZEROS, from, count);
+        return gap < 0 ? count : from + gap;
     }
 
     private static long nonZero(long[] values, int count) {

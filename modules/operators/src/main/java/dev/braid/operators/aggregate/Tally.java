@@ -214,6 +214,11 @@ sealed class Tally extends Accumulator permits ExactSum {
         Chunk listed = lists.entries();
         long[] starts = lists.lane(Vector.START);
         long[] ends = lists.lane(Vector.END);
+        if (listed.size() == size && hasOneEach(starts, ends, size)) {
+            for (int i = 0; i < size; i++) owner[i] = groups[i];
+            weigh(listed, sign);
+            return;
+        }
         int count = 0;
         for (int i = 0; i < size; i++)
             for (int entry = (int) starts[i]; entry < ends[i]; entry++) {
@@ -224,6 +229,12 @@ sealed class Tally extends Accumulator permits ExactSum {
                 count = 0;
             }
         if (count > 0) weigh(merged.select(listed, rows, count), sign);
+    }
+
+    private static boolean hasOneEach(long[] starts, long[] ends, int size) {
+        long odd = 0;
+        for (int i = 0; i < size; i++) odd |= (starts[i] - i) | (ends[i] - i - 1);
+        return odd == 0;
     }
 
     private void weigh(Chunk listed, int sign) {

@@ -87,15 +87,18 @@ final class DenseLanes implements LaneCoder {
         return (int) above;
     }
 
-    private static boolean seldomDescends(long[] values, int count) {
+    /** Leaves each value's predecessor in {@link #steps}. Loops over two arrays in step take vector instructions. */
+    private boolean seldomDescends(long[] values, int count) {
+        long[] before = steps;
+        before[0] = values[0];
+        System.arraycopy(values, 0, before, 1, count - 1);
         long descents = 0;
-        for (int i = 1; i < count; i++) descents += Order.less(values[i], values[i - 1]);
+        for (int i = 0; i < count; i++) descents += Order.less(values[i], before[i]);
         return descents * 4 < count;
     }
 
     private boolean stepsAreSmaller(long[] values, int count) {
-        steps[0] = 0;
-        for (int i = 1; i < count; i++) steps[i] = values[i] - values[i - 1];
+        for (int i = 0; i < count; i++) steps[i] = values[i] - steps[i];
         long saved = 0;
         for (int i = 0; i < count; i++)
             saved += Long.numberOfLeadingZeros(steps[i]) - Long.numberOfLeadingZeros(offsets[i]);

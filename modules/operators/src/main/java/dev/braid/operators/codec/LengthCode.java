@@ -15,7 +15,8 @@ import java.util.Arrays;
  */
 final class LengthCode {
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final int LENGTHS = Long.SIZE + 1;
+    /** A power of two above the longest. */
+    private static final int LENGTHS = 2 * Long.SIZE;
 
     /** No symbol is treated as rarer than one in 64, which keeps every code within this. */
     private static final int MOST_CODE_BITS = 10;
@@ -26,6 +27,7 @@ final class LengthCode {
     private final int[] counts = new int[LENGTHS];
     private final int[] interleavedCounts = new int[4 * LENGTHS];
     private final int[] codeBits = new int[LENGTHS];
+    private final int[] sizes = new int[LENGTHS];
     private final int[] codes = new int[LENGTHS];
     private final int[] joinedTo = new int[LENGTHS];
 
@@ -42,12 +44,12 @@ final class LengthCode {
         long all = 0;
         for (int i = 0; i < count; i++) all |= values[i];
         int shift = Long.numberOfTrailingZeros(all) & 63;
-        countLengths(values, count, shift);
-        chooseCodeBits(count);
-        assignCodes();
+        int longest = length(all >>> shift);
+        countLengths(values, count, shift, longest);
         int shortest = 0;
         while (counts[shortest] == 0) shortest++;
-        int longest = length(all >>> shift);
+        chooseCodeBits(count, shortest, longest);
+        assignCodes(shortest, longest);
         out.u8(shift).u8(shortest).u8(longest);
         for (int length = shortest; length <= longest; length += 2)
             out.u8(codeBits[length] | (length < longest ? codeBits[length + 1] << 4 : 0));
@@ -59,13 +61,12 @@ final class LengthCode {
         int shift = in.bounded(63);
         int shortest = in.bounded(Long.SIZE);
         int longest = in.bounded(Long.SIZE);
-        Arrays.fill(codeBits, 0);
         for (int length = shortest; length <= longest; length += 2) {
             int pair = in.u8();
             codeBits[length] = pair & 15;
             if (length < longest) codeBits[length + 1] = pair >> 4;
         }
-        int tableBits = assignCodes();
+        int tableBits = assignCodes(shortest, longest);
         Arrays.fill(table, 0, 1 << tableBits, 0);
         for (int length = shortest; length <= longest; length++)
             for (int at = codes[length]; codeBits[length] > 0 && at < 1 << tableBits; at += 1 << codeBits[length])
@@ -77,24 +78,52 @@ final class LengthCode {
     }
 
     /** Most values have one length, and with one counter for it each would wait for the one before. */
-    private void countLengths(long[] values, int count, int shift) {
+    private void countLengths(long[] values, int count, int shift, int longest) {
         int[] tallies = interleavedCounts;
-        Arrays.fill(tallies, 0);
-        for (int i = 0; i < count; i++) tallies[4 * length(values[i] >>> shift) + (i & 3)]++;
-        for (int length = 0, at = 0; length < LENGTHS; length++, at += 4)
+        Arrays.fill(tallies, 0, 4 * (longest + 1), 0);
+        for (int i = 0; i < count; i++) tallies[(4 * length(values[i] >>> shift) + (i & 3)) & (tallies.length - 1)]++;
+        for (int length = 0, at = 0; length <= longest; length++, at += 4)
             counts[length] = tallies[at] + tallies[at + 1] + tallies[at + 2] + tallies[at + 3];
     }
 
     private int encode(long[] values, int count, int shift, int shortest, int longest) {
         // Adding this to a value that has made room for its code takes off its top bit and puts the code in.
-        for (int length = shortest; length <= longest; length++)
+        for (int length = shortest; length <= longest; length++) {
             addends[length] = codes[length] - (topBit(length) << codeBits[length]);
+            sizes[length] = codeBits[length] + Math.max(0, length - 1);
+        }
+        return longest <= NEAR_BITS + 1 ? encodeShort(values, count, shift) : encodeAny(values, count, shift);
+    }
+
+    /** The masks change nothing, but spare range checks. */
+    private int encodeShort(long[] values, int count, int shift) {
+        int[] codeSizes = codeBits, wholeSizes = sizes;
+        long[] added = addends;
+        byte[] bytes = buffer;
         long pending = 0;
         int position = 0;
         for (int i = 0; i < count; i++) {
             long value = values[i] >>> shift;
             int length = length(value);
-            int bits = codeBits[length] + length - (-length >>> 31);
+            int held = position & 7;
+            int size = wholeSizes[length & (wholeSizes.length - 1)];
+            long word = pending
+                    | ((value << codeSizes[length & (codeSizes.length - 1)]) + added[length & (added.length - 1)])
+                            << held;
+            WORD.set(bytes, position >>> 3, word);
+            pending = word >>> ((held + size) & ~7);
+            position += size;
+        }
+        return (position + 7) / 8;
+    }
+
+    private int encodeAny(long[] values, int count, int shift) {
+        long pending = 0;
+        int position = 0;
+        for (int i = 0; i < count; i++) {
+            long value = values[i] >>> shift;
+            int length = length(value);
+            int bits = sizes[length];
             long word = (value << codeBits[length]) + addends[length];
             if (length > NEAR_BITS + 1) {
                 int near = codeBits[length] + NEAR_BITS;
@@ -143,9 +172,9 @@ final class LengthCode {
     }
 
     /** Huffman's method: join the two lightest trees until one is left. Ties go to the lowest symbol. */
-    private void chooseCodeBits(int count) {
+    private void chooseCodeBits(int count, int shortest, int longest) {
         int used = 0;
-        for (int length = 0; length < LENGTHS; length++)
+        for (int length = shortest; length <= longest; length++)
             if (counts[length] > 0)
                 trees[used++] = Math.max(counts[length], Math.ceilDiv(count, 64)) << Byte.SIZE | length;
         Arrays.fill(codeBits, 0);
@@ -163,16 +192,17 @@ final class LengthCode {
     }
 
     /** Gives out canonical codes, lowest bit first, and returns the longest's size. */
-    private int assignCodes() {
+    private int assignCodes(int shortest, int longest) {
         var next = new int[MOST_CODE_BITS + 2];
         int most = 0;
-        for (int bits : codeBits) {
+        for (int length = shortest; length <= longest; length++) {
+            int bits = codeBits[length];
             if (bits > MOST_CODE_BITS) throw new MalformedException("a code has " + bits + " bits");
             if (bits > 0) next[bits + 1]++;
             most = Math.max(most, bits);
         }
         for (int bits = 2; bits <= most; bits++) next[bits] = (next[bits - 1] + next[bits]) << 1;
-        for (int length = 0; length < LENGTHS; length++) {
+        for (int length = shortest; length <= longest; length++) {
             int bits = codeBits[length];
             if (bits > 0) codes[length] = Integer.reverse(next[bits]++) >>> (Integer.SIZE - bits);
         }

@@ -49,13 +49,12 @@ final class RelativeLanes implements LaneCoder {
     private void writeExceptions(long[] values, long[] base, int count, WireWriter out) {
         int found = 0;
         for (int i = 0; i < count; i++) {
-            long difference = values[i] ^ base[i];
             gaps[found] = i;
-            exceptions[found] = values[i];
-            found += (int) ((difference | -difference) >>> 63);
+            found += nonZero(values[i] ^ base[i]);
         }
         out.varint(found);
         if (found == 0) return;
+        for (int i = 0; i < found; i++) exceptions[i] = values[(int) gaps[i]];
         for (int i = found - 1; i > 0; i--) gaps[i] -= gaps[i - 1] + 1;
         dense.write(gaps, found, out);
         dense.write(exceptions, found, out);
@@ -83,9 +82,9 @@ final class RelativeLanes implements LaneCoder {
             int worthwhile = 0;
             for (int sample = 0; sample < SAMPLES && counts[lane] == count; sample++) {
                 int row = sample * count / SAMPLES;
-                if (values[row] != earlier[lane][row]) continue;
-                agreeing++;
-                if (values[row] >>> 8 != 0) worthwhile++;
+                int agrees = 1 - nonZero(values[row] ^ earlier[lane][row]);
+                agreeing += agrees;
+                worthwhile += agrees & nonZero(values[row] >>> 8);
             }
             int score = agreeing == SAMPLES && !isConstant(values, count) ? SAMPLES : worthwhile;
             if (score <= most) continue;
@@ -101,6 +100,10 @@ final class RelativeLanes implements LaneCoder {
         if (earlier[lane].length == 0) earlier[lane] = new long[Chunk.ROWS];
         System.arraycopy(values, 0, earlier[lane], 0, count);
         counts[lane] = count;
+    }
+
+    private static int nonZero(long value) {
+        return (int) ((value | -value) >>> 63);
     }
 
     private static boolean isConstant(long[] values, int count) {

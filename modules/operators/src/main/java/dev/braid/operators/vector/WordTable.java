@@ -71,19 +71,18 @@ final class WordTable {
         for (int m = 0; m < misses; m++) {
             int row = missed[m];
             long word = words[row];
-            // An empty slot stands for the next number, which has this key, so only a collision takes a branch.
-            known[used] = word;
             int tag = hashes[row] << bits;
-            int slot = (hashes[row] >>> -bits) - 1;
-            int entry;
-            int empty;
-            do {
+            int slot = hashes[row] >>> -bits;
+            int entry = table[slot];
+            while (entry != 0 && ((entry & ~last) != tag || known[(entry & last) - 1] != word)) {
                 slot = (slot + 1) & last;
-                empty = ((table[slot] & last) - 1) >> 31;
-                entry = table[slot] | (empty & (tag | (used + 1)));
-            } while ((entry & ~last) != tag || known[(entry & last) - 1] != word);
-            table[slot] = entry;
-            used -= empty;
+                entry = table[slot];
+            }
+            // Most are new. Without this branch, each key's number would have to wait for the slot of the one before.
+            if (entry == 0) {
+                known[used] = word;
+                table[slot] = entry = tag | ++used;
+            }
             ids[row] = (entry & last) - 1;
         }
         size = used;
