@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""one-disk.py young|fence|third|full|replace. One disk at a time is lost or goes back, under load. No node may show ingest-history-lost
+"""one-disk.py young|fence|third|full|replace|heir. One disk at a time is lost or goes back, under load. No node may show ingest-history-lost
 or -in-doubt, and each member's export and the windows must have every acknowledged row once.
 `full` needs root (run it under `unshare --mount`). The control restarts on the same disks."""
 from rig import *
@@ -84,6 +84,13 @@ def test(c):
         time.sleep(3); replace(c, "a-3", "a-4"); settle(c); time.sleep(15)
         replace(c, "a-4", "a-3"); back(c, "a-1"); settle(c)
         back(c, "a-2", "empty"); settle(c); replace(c, "a-1", "a-4"); back(c, "a-3"); settle(c)
+    if MODE == "heir":
+        for _ in range(1500): need(c.send(A, {"source": "b", "rows": [{"t": os.urandom(30000).hex()} for _ in range(3)]}, stream="ballast")[0] == 200, "no ballast")
+        time.sleep(40); c.must("nodes/a-3/replace", {"with": "a-4"}); A[2] = "a-4"
+        need(eventually(lambda: "Merged with" in c.log("a-4"), 20), "the heir did not merge")
+        c.kill("a-2"); copied = sum(os.stat(f.path).st_blocks for f in os.scandir(c.data("a-4") + "/ingest/trio-a")) >> 11
+        need(copied < 200, "the heir had its history already"); say(copied, "MiB at the heir")
+        back(c, "a-2", "empty"); settle(c)
     if MODE == "third":
         c.kill("a-3"); time.sleep(15); back(c, "a-2", "empty"); settle(c, "a-1", "a-2")
         back(c, "a-3", "empty"); back(c, "a-1"); settle(c)
@@ -103,4 +110,4 @@ def test(c):
     if wrong or alarms: bug(f"{wrong[:8]} {alarms}")
     (fine if last in ws else unclear)(f"{len(acked)} receipts, {len(ws)} windows")
 
-test(Cluster({"a": 4 if MODE == "replace" else 3}, TOTALS, jit=True, patience=6))
+test(Cluster({"a": 4 if MODE in ("replace", "heir") else 3}, TOTALS + "CREATE STREAM ballast (ts TIMESTAMP NOT NULL, t VARCHAR);" * (MODE == "heir"), jit=True, patience=6))

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.wire.Windows;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -50,6 +51,38 @@ class EverydayMovesTest {
         });
     }
 
+    @TestFactory
+    Stream<DynamicTest> aProbeThatReturnsAtAMoveIsOnTimeOnceItHasCaughtUp() {
+        return seeds("return", day -> {
+            day.site.world.machines().forEach(machine -> machine.disk().syncNanos = 10_000_000);
+            Probe back = day.site.addProbe(0, true).declare(100);
+            long silenceMillis = day.random.nextLong(2000, 9000);
+            day.nearTheMove(-silenceMillis - 1000, () -> back.fallSilent(silenceMillis));
+            day.endWithin(Long.MAX_VALUE);
+            List<Probe.Sent> backlog = back.sent.stream()
+                    .filter(sent -> !sent.receipt.lateWindows().isEmpty() && sent.batch.rowCount() > 0)
+                    .toList();
+            long caughtUpMillis = back.sent.stream()
+                    .filter(sent ->
+                            sent.batch.until() > backlog.getFirst().batch.until())
+                    .filter(sent -> sent.receiptMillis - sent.batch.until() < 2 * back.batchMillis)
+                    .findFirst()
+                    .orElseThrow()
+                    .receiptMillis;
+            assertThat(Windows.endMillis(back.lateWindows().getLast()) - day.moveMillis)
+                    .as("%s: caught up at %d", day.story, caughtUpMillis - day.moveMillis)
+                    .isLessThanOrEqualTo(caughtUpMillis - day.moveMillis);
+            for (int i = 1; i < backlog.size(); i++) {
+                long tookMillis = backlog.get(i).receiptMillis - backlog.get(i - 1).receiptMillis;
+                assertThat(tookMillis)
+                        .as(
+                                "%s: a receipt at %d took %d",
+                                day.story, backlog.get(i).receiptMillis - day.moveMillis, tookMillis)
+                        .isLessThan(back.batchMillis);
+            }
+        });
+    }
+
     private static Stream<DynamicTest> seeds(String kind, Consumer<Day> test) {
         long first = Long.getLong("ingest.firstSeed", 1);
         return LongStream.range(first, first + Long.getLong("ingest.seeds", 40))
@@ -89,7 +122,11 @@ class EverydayMovesTest {
         }
 
         void nearTheMove(Runnable event) {
-            long offsetMillis = random.nextLong(-2500, 2000);
+            nearTheMove(0, event);
+        }
+
+        void nearTheMove(long shiftMillis, Runnable event) {
+            long offsetMillis = shiftMillis + random.nextLong(-2500, 2000);
             story.append(", at ").append(offsetMillis);
             site.world.after(Duration.ofMillis(moveMillis + offsetMillis - site.world.millis()), event);
         }
@@ -115,9 +152,10 @@ class EverydayMovesTest {
             assertThat(site.buckets.moves()).hasSize(1);
             long move = Windows.of(moveMillis);
             for (Probe probe : site.probes)
-                assertThat(probe.lateWindows().stream().map(window -> window - move))
-                        .as("%s: %s", story, probe.name)
-                        .isEmpty();
+                if (!probe.atFault || probe.dead)
+                    assertThat(probe.lateWindows().stream().map(window -> window - move))
+                            .as("%s: %s", story, probe.name)
+                            .isEmpty();
             site.sealed.forEach((trio, windows) -> {
                 for (long window = move - 4; window < move + 15; window++) {
                     long sealedMillis =
