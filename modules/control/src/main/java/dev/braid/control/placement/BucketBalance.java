@@ -29,12 +29,14 @@ public final class BucketBalance {
     private final long[] loads;
     private final List<String> retired;
     private final long mean;
+    private final boolean hasEmptyShard;
 
     /** @param loads what each bucket costs its trio, in µs a second */
     public BucketBalance(Site site, long[] loads) {
         buckets = site.buckets();
         this.loads = loads;
         retired = site.trios().stream().filter(Trio::retired).map(Trio::name).toList();
+        hasEmptyShard = site.shards().stream().anyMatch(shard -> !isRetired(shard) && weightOfBuckets(shard) == 0);
         mean = site.shards().stream().mapToLong(this::weight).sum()
                 / site.shards().stream().filter(shard -> !isRetired(shard)).count();
     }
@@ -50,7 +52,9 @@ public final class BucketBalance {
                 .min(Comparator.comparingLong(this::weight))
                 .orElse(null);
         if (lightest == null) return null;
+        boolean isPremature = hasEmptyShard && weightOfBuckets(lightest) > 0 && hasGivenLately(lightest, window);
         return among.stream()
+                .filter(shard -> isRetired(shard) || !isPremature)
                 .sorted(Comparator.comparing(this::isRetired)
                         .thenComparing(shard -> Shard.trioOf(shard).equals(Shard.trioOf(lightest)))
                         .thenComparingLong(this::weight)
@@ -59,6 +63,12 @@ public final class BucketBalance {
                 .filter(choice -> !choice.buckets.isEmpty())
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Buckets that went to such a shard while an empty one is still starting would have to rest there before they could move on. */
+    private boolean hasGivenLately(String shard, long window) {
+        return buckets.moves().stream()
+                .anyMatch(move -> move.oldShard().equals(shard) && window - move.window() < Buckets.REST_WINDOWS);
     }
 
     private List<Integer> surplus(String shard, long lightest, long window) {
