@@ -1,6 +1,7 @@
 package dev.braid.simulator.check;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Shard;
 import dev.braid.cluster.Trio;
 import dev.braid.ingest.SealedLog;
 import dev.braid.simulator.client.SimulatedSource;
@@ -59,7 +60,7 @@ public final class AftermathCheck {
             window = Math.max(window, log.sealedBefore());
         }
         long now = cluster.world.millis();
-        if (now > Windows.endMillis(window) && isHalfSilent(trio, window)) return;
+        if (now > Windows.endMillis(window) && (isHalfSilent(trio, window) || awaitsAnOutage(trio, window))) return;
         if (calm == null || !calm.members().equals(members)) calm = new Calm(members, now);
         calms.put(trio.name(), calm);
         long waitedMillis = now - Math.max(calm.sinceMillis(), Windows.endMillis(window));
@@ -76,6 +77,24 @@ public final class AftermathCheck {
         return trio.members().stream()
                 .anyMatch(
                         peer -> cluster.world.network().path(cluster.machine(member), cluster.machine(peer)).cuts > 0);
+    }
+
+    /** The window of a move waits for the trio that the buckets come from, which may be held up by an outage of its own. */
+    private boolean awaitsAnOutage(Trio trio, long window) {
+        return cluster.topology.site(trio.site()).buckets().moves().stream()
+                .filter(move ->
+                        move.window() == window && Shard.trioOf(move.newShard()).equals(trio.name()))
+                .map(move -> cluster.topology.trio(Shard.trioOf(move.oldShard())))
+                .anyMatch(old -> sealedBefore(old) < window && isHalfSilent(old, sealedBefore(old)));
+    }
+
+    private long sealedBefore(Trio trio) {
+        long window = 0;
+        for (NodeId id : trio.members())
+            if (cluster.running(id) instanceof SimulatedCluster.Running member
+                    && member.member().ingest().sealedLog(trio.name()) instanceof SealedLog log)
+                window = Math.max(window, log.sealedBefore());
+        return window;
     }
 
     /** That is an outage, for which a site waits far longer. Sources that have moved to the trio since the window count too. */
