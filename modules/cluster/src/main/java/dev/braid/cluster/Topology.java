@@ -1,7 +1,5 @@
 package dev.braid.cluster;
 
-import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The sites, nodes and trios of a cluster, in the order of their names. Immutable. */
@@ -27,7 +26,6 @@ public final class Topology {
     private final List<Node> nodeList;
     private final List<String> regions;
 
-    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public Topology(Collection<Site> sites) {
         for (Site site : sites) {
             if (this.sites.put(site.name(), site) != null)
@@ -54,9 +52,9 @@ public final class Topology {
     }
 
     /** What the constructor needs to make it again. */
-    @JsonValue
-    Collection<Site> allSites() {
-        return new TreeMap<>(sites).values();
+    public List<Site> allSites() {
+        return Stream.concat(siteList.stream(), Stream.ofNullable(sites.get(TABLES)))
+                .toList();
     }
 
     public List<Trio> trios() {

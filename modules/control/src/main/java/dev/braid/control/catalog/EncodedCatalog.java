@@ -38,7 +38,8 @@ public final class EncodedCatalog {
     private final ClusterState state;
     private final boolean isFormer;
 
-    private EncodedCatalog(long clusterId, long version, SortedMap<String, Section> sections) {
+    private EncodedCatalog(
+            long clusterId, long version, SortedMap<String, Section> sections, @Nullable EncodedCatalog base) {
         this.clusterId = clusterId;
         this.sections = sections;
         var stored = new Sections() {
@@ -53,17 +54,19 @@ public final class EncodedCatalog {
             }
         };
         isFormer = FormerCatalog.isOne(stored);
-        state = isFormer ? FormerCatalog.read(version, stored) : StateSections.join(version, stored);
+        state = isFormer
+                ? FormerCatalog.read(version, stored)
+                : StateSections.join(version, stored, base == null ? null : base.state.topology());
     }
 
     /** Encodes the first state of a cluster, whose random id tells it from any other. */
     public static EncodedCatalog first(long clusterId, ClusterState state) {
-        return encode(clusterId, state, Map.of());
+        return encode(clusterId, state, null);
     }
 
     /** Encodes a later state. */
     public EncodedCatalog next(ClusterState later) {
-        return encode(clusterId, later, isFormer ? Map.of() : sections);
+        return encode(clusterId, later, isFormer ? null : this);
     }
 
     /** Null if the changes build on sections that the base doesn't have. */
@@ -88,7 +91,7 @@ public final class EncodedCatalog {
             else if (bytes != null) sections.put(name, new Section(changedAt, bytes));
             else return null;
         }
-        return new EncodedCatalog(clusterId, version, sections);
+        return new EncodedCatalog(clusterId, version, sections, base);
     }
 
     private EncodedCatalog step(long version, WireReader in) {
@@ -96,7 +99,7 @@ public final class EncodedCatalog {
         Fields.readTexts(in).forEach(next::remove);
         for (int left = in.bounded(in.remaining()); left > 0; left--)
             next.put(in.text(), new Section(in.varint(), in.bytes()));
-        return new EncodedCatalog(clusterId, version, next);
+        return new EncodedCatalog(clusterId, version, next, this);
     }
 
     /** What leads here from exactly this version, or from nothing. Its size doesn't depend on the rest of the catalog. */
@@ -149,12 +152,13 @@ public final class EncodedCatalog {
         return state;
     }
 
-    private static EncodedCatalog encode(long clusterId, ClusterState state, Map<String, Section> earlier) {
+    private static EncodedCatalog encode(long clusterId, ClusterState state, @Nullable EncodedCatalog base) {
+        Map<String, Section> earlier = base == null ? Map.of() : base.sections;
         long version = state.catalog().version();
         var sections = new TreeMap<String, Section>();
         StateSections.cut(state)
                 .forEach((name, value) -> sections.put(name, sectionOf(value, version, earlier.get(name))));
-        return new EncodedCatalog(clusterId, version, sections);
+        return new EncodedCatalog(clusterId, version, sections, base);
     }
 
     private static Section sectionOf(Object value, long version, @Nullable Section old) {

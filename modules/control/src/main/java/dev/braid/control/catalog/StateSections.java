@@ -10,6 +10,7 @@ import dev.braid.catalog.Replica;
 import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts a state into sections, so that a change costs only those that it touches: a move rewrites a few hundred bytes, not every site and plan. */
 final class StateSections {
@@ -35,16 +37,20 @@ final class StateSections {
     private record Binding(Digest query, int place) {}
 
     private final Sections sections;
+    private final @Nullable Topology earlier;
     private final List<Placement.Group> replicas = new ArrayList<>();
 
-    private StateSections(Sections sections) {
+    private StateSections(Sections sections, @Nullable Topology earlier) {
+        this.earlier = earlier;
         this.sections = sections;
     }
 
     static Map<String, Object> cut(ClusterState state) {
         Catalog catalog = state.catalog();
         var parts = new TreeMap<String, Object>();
-        parts.put("sites", catalog.topology());
+        List<Site> sites = catalog.topology().allSites();
+        parts.put("sites", sites.stream().map(Site::name).toList());
+        for (Site site : sites) parts.put("site/" + site.name(), site);
         parts.put(MEMBERS, catalog.members());
         parts.put("streams", catalog.streams());
         parts.put("queries", catalog.queries().stream().map(Query::id).toList());
@@ -86,8 +92,16 @@ final class StateSections {
         return parts;
     }
 
-    static ClusterState join(long version, Sections sections) {
-        return new StateSections(sections).state(version);
+    /** @param earlier is kept if no site has changed, since those who follow the catalog redo much for a new topology */
+    static ClusterState join(long version, Sections sections, @Nullable Topology earlier) {
+        return new StateSections(sections, earlier).state(version);
+    }
+
+    private Topology topology() {
+        List<Site> sites = list("sites", String.class).stream()
+                .map(name -> one("site/" + name, Site.class))
+                .toList();
+        return earlier != null && earlier.allSites().equals(sites) ? earlier : new Topology(sites);
     }
 
     private ClusterState state(long version) {
@@ -121,7 +135,7 @@ final class StateSections {
                 .toList();
         return new Catalog(
                 version,
-                one("sites", Topology.class),
+                topology(),
                 list(MEMBERS, NodeId.class),
                 list("streams", StreamDefinition.class),
                 queries,

@@ -2,7 +2,6 @@ package dev.braid.control.health;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
-import dev.braid.cluster.Topology;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.placement.Delays;
 import dev.braid.overlay.Routes;
@@ -78,6 +77,10 @@ public final class LinkHistory {
     }
 
     private final SortedMap<String, SortedMap<String, Link>> links = new TreeMap<>();
+    /** What placement needs of each link, as a matrix that is quick to copy. */
+    private final Map<String, float[]> lastingMillis = new HashMap<>();
+
+    private final Map<String, Integer> columns = new HashMap<>();
     private final Map<String, Long> changedNanos = new HashMap<>();
     private double noiseMillis;
 
@@ -119,6 +122,19 @@ public final class LinkHistory {
             link.samples = 0;
         } else link.lately = Math.min(link.lately, millis);
         link.samples++;
+        enter(from, to, link);
+    }
+
+    private void enter(Site from, Site to, Link link) {
+        int column = columns.computeIfAbsent(to.name(), _ -> columns.size());
+        float[] row = lastingMillis.getOrDefault(from.name(), new float[0]);
+        if (column >= row.length) {
+            int known = row.length;
+            row = Arrays.copyOf(row, columns.size());
+            Arrays.fill(row, known, row.length, Float.NaN);
+            lastingMillis.put(from.name(), row);
+        }
+        row[column] = (float) link.lastingMillis();
     }
 
     public SortedMap<String, Link> from(String site) {
@@ -136,23 +152,14 @@ public final class LinkHistory {
     }
 
     /** A copy that other threads may read. */
-    public Delays.Measured snapshot(Topology topology) {
-        var indexes = new HashMap<String, Integer>();
-        for (Site site : topology.sites()) indexes.put(site.name(), indexes.size());
+    public Delays.Measured snapshot() {
+        Map<String, Integer> indexes = new HashMap<>(columns);
         var rows = new HashMap<String, float[]>();
-        links.forEach((from, row) -> {
-            float[] millis = new float[indexes.size()];
-            Arrays.fill(millis, Float.NaN);
-            row.forEach((to, link) -> {
-                Integer index = indexes.get(to);
-                if (index != null) millis[index] = (float) link.lastingMillis();
-            });
-            rows.put(from, millis);
-        });
+        lastingMillis.forEach((from, row) -> rows.put(from, row.clone()));
         return (from, to) -> {
             float[] row = rows.get(from);
             Integer index = indexes.get(to);
-            return row == null || index == null ? Double.NaN : row[index];
+            return row == null || index == null || index >= row.length ? Double.NaN : row[index];
         };
     }
 }

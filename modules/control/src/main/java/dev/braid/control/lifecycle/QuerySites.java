@@ -185,16 +185,17 @@ public final class QuerySites {
 
     /** One that has gained a stream takes it only once the windows name it as left out. */
     private static boolean omitsASuspendedSite(ClusterState state, Query query) {
-        return missesAStream(
-                state,
-                query,
-                Zones.trios(state.topology(), query.plan()).stream()
-                        .filter(trio -> {
-                            String site = state.topology().trio(trio).site();
-                            return state.suspendedSites().contains(site)
-                                    && !query.leftOutSites().contains(site);
-                        })
-                        .toList());
+        return !state.suspendedSites().isEmpty()
+                && missesAStream(
+                        state,
+                        query,
+                        Zones.trios(state.topology(), query.plan()).stream()
+                                .filter(trio -> {
+                                    String site = state.topology().trio(trio).site();
+                                    return state.suspendedSites().contains(site)
+                                            && !query.leftOutSites().contains(site);
+                                })
+                                .toList());
     }
 
     static boolean missesAStream(ClusterState state, Query query, List<String> trios) {

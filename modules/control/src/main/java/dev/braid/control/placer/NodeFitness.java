@@ -167,8 +167,7 @@ public final class NodeFitness {
             loads.put(node.id(), view.load(node.id()));
             machines.put(node.id(), view.machineOf(node.id()));
         }
-        return new PlacementInput(
-                state, view.links().snapshot(state.topology()), conditions(), weights, heapShares, loads, machines);
+        return new PlacementInput(state, view.links().snapshot(), conditions(), weights, heapShares, loads, machines);
     }
 
     /** The failures worth remembering, worst first. */
