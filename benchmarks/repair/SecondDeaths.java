@@ -15,6 +15,7 @@ public final class SecondDeaths {
         EPOCH(Integer.MAX_VALUE, true),
         SPARE_AFTER_600(600, false),
         SPARE_AFTER_600_AND_EPOCH(600, true),
+        SPARE_AFTER_60(60, false),
         SPARE_AFTER_30(30, false),
         SPARE_AFTER_30_AND_EPOCH(30, true);
 
@@ -53,8 +54,8 @@ public final class SecondDeaths {
                 site.publish();
             }
             if (policy.epoch && at > firstBack && at < secondBack) {
-                site.ingest(0).stopWaitingForDeadMembers();
-                site.ingest(2).stopWaitingForDeadMembers();
+                site.stopWaiting(0);
+                site.stopWaiting(2);
             }
             if (site.ingest(0).trios().getFirst().sealedBefore() < site.window() - 2) stopped++;
         }

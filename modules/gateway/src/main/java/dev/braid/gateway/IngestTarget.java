@@ -83,8 +83,9 @@ record IngestTarget(String site, Buckets buckets, StreamDefinition stream) {
         Topology topology = backend.catalog().topology();
         return topology.sites().stream()
                 .filter(site -> serves(topology, backend.self(), site))
-                .flatMap(site -> site.trios().stream())
-                .flatMap(trio -> trio.members().stream())
+                .flatMap(site -> site.trios().stream()
+                        .flatMap(trio -> trio.members().stream())
+                        .filter(node -> serves(topology, node, site)))
                 .distinct()
                 .limit(MOST_NAMED_NODES)
                 .map(node -> topology.node(node).http())
@@ -92,7 +93,9 @@ record IngestTarget(String site, Buckets buckets, StreamDefinition stream) {
     }
 
     private static boolean serves(Topology topology, NodeId node, Site site) {
-        return site.trios().stream().anyMatch(trio -> trio.members().contains(node))
+        return site.trios().stream()
+                        .anyMatch(trio ->
+                                trio.members().contains(node) && !trio.guests().contains(node))
                 || topology.node(node).site().equals(site.name());
     }
 
@@ -105,6 +108,7 @@ record IngestTarget(String site, Buckets buckets, StreamDefinition stream) {
                 topology.trio(Shard.trioOf(Ingest.shardOf(buckets, batch))).members();
         if (members.contains(self)) return List.of();
         return members.stream()
+                .filter(node -> serves(topology, node, topology.site(site)))
                 .map(topology::node)
                 .filter(node -> namedSite || node.site().equals(site))
                 .map(node -> (secure ? "https://" : "http://") + node.http())

@@ -19,7 +19,7 @@ class IngestTargetTest {
     @Test
     void onlyASenderThatNamedItsSiteHearsOfAnotherSitesNode() {
         var trio = new Trio(
-                "b/2", "b", Stream.of("b-2", "b-3", "a-1").map(NodeId::new).toList());
+                "b+2", "b", Stream.of("b-2", "b-3", "a-1").map(NodeId::new).toList());
         var topology =
                 new Topology(List.of(site("a", List.of(), "a-1"), site("b", List.of(trio), "b-1", "b-2", "b-3")));
         var target = new IngestTarget(
@@ -31,6 +31,10 @@ class IngestTargetTest {
         assertThat(target.otherTrioOf(topology, self, batch, false, false))
                 .containsExactly("http://b-2:80", "http://b-3:80");
         assertThat(target.otherTrioOf(topology, self, batch, true, false)).contains("http://a-1:80");
+
+        Topology onLoan = topology.with(trio.withSeat(new NodeId("a-1"), self).lending(self, new NodeId("a-1")));
+        assertThat(target.otherTrioOf(onLoan, self, batch, true, false))
+                .containsExactly("http://b-2:80", "http://b-3:80");
     }
 
     private static Site site(String name, List<Trio> trios, String... nodes) {

@@ -136,6 +136,14 @@ public interface Ingest extends IngestCondition {
         reply.accept(List.of());
     }
 
+    /** @param spareBytes what the disk and {@code retention_size} leave */
+    record LogSpace(long usedBytes, long spareBytes) {}
+
+    /** Of all this node's logs together. */
+    default LogSpace logSpace() {
+        return new LogSpace(0, 0);
+    }
+
     default List<TrioState> trios() {
         return List.of();
     }

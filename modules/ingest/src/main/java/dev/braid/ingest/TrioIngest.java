@@ -15,6 +15,7 @@ import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Beat;
+import dev.braid.platform.Disk;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
@@ -50,6 +51,8 @@ public final class TrioIngest implements Ingest {
     private static final long EXPIRY_NANOS = 60_000_000_000L;
 
     private final Loop loop;
+    private final Disk disk;
+    private final LogBudget budget;
     private final NodeId self;
     private final ReadThrough readThrough;
     private final Hearing hearing;
@@ -66,7 +69,9 @@ public final class TrioIngest implements Ingest {
         loop = platform.loop();
         readThrough = new ReadThrough(loop);
         hearing = new Hearing(loop, readThrough);
-        var common = new ShardLoop.Common(self, hearing, new LogBudget(retentionBytes.orElse(Long.MAX_VALUE)));
+        disk = platform.disk();
+        budget = new LogBudget(retentionBytes.orElse(Long.MAX_VALUE));
+        var common = new ShardLoop.Common(self, hearing, budget);
         ownLoop = new ShardLoop(
                 platform,
                 common,
@@ -312,6 +317,12 @@ public final class TrioIngest implements Ingest {
                 member ->
                         member.recovery.acceptLoss() ? Optional.of(member.trio().name()) : Optional.empty(),
                 reply);
+    }
+
+    @Override
+    public LogSpace logSpace() {
+        long usedBytes = budget.bytes();
+        return new LogSpace(usedBytes, Math.max(0, Math.min(budget.limitBytes - usedBytes, disk.freeBytes())));
     }
 
     @Override

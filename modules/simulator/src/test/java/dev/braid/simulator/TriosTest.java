@@ -119,6 +119,40 @@ class TriosTest extends TableScenario {
     }
 
     @Test
+    void aSiteWithNoSpareBorrowsANodeOfItsRegionThatHasRoom() {
+        startScript(query("n", TABLE), PLANNER, DrawnGeography.ofSize(21, world.forkRandom()));
+        assertThat(site("s5").nodes()).hasSize(3);
+        var stream = cluster.catalog().findStream(DrawnGeography.MEASUREMENTS);
+        for (int number = 0; number < 6; number++) {
+            sources.add(new SimulatedSource(cluster, site("s5"), stream, number, SimulatedSource.Manner.HEDGING));
+            sources.getLast().start();
+        }
+        long from = Windows.of(world.millis());
+        site("s0").nodes().forEach(node -> cluster.machine(node.id()).load = 0.68);
+        world.runFor(Duration.ofSeconds(10));
+        world.machine("s5-3").kill();
+        world.runFor(Duration.ofSeconds(70));
+        assertThat(site("s5").isAsFounded()).isTrue();
+
+        world.machine("s0-2").load = 0.05;
+        await(() -> cluster.topology.trio("s5").guests().equals(List.of(new NodeId("s0-2"))));
+        world.runFor(Duration.ofSeconds(5));
+        world.machine("s5-2").kill();
+        world.runFor(Duration.ofSeconds(20));
+        world.machine("s5-3").start();
+        world.runFor(Duration.ofSeconds(40));
+        assertThat(sources).allMatch(source -> source.batches.get(source.batches.size() - 5).receipt != null);
+
+        world.machine("s5-2").start();
+        await(() -> site("s5").isAsFounded());
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.topology.trio("s5").members())
+                .allMatch(node -> node.name().startsWith("s5-"));
+        assertThat(deliveries.lateFrom(from + 5)).isEmpty();
+        new ExportCheck(cluster, from, Windows.of(world.millis()) - 3).run(sources);
+    }
+
+    @Test
     void aSeatGoesBackIfADiskIsLostJustAsItMoves() {
         startWith(1);
         IntStream.range(0, 6).forEach(this::probe);
@@ -210,6 +244,9 @@ class TriosTest extends TableScenario {
 
     private void await(BooleanSupplier condition) {
         for (int second = 0; second < 120 && !condition.getAsBoolean(); second++) world.runFor(Duration.ofSeconds(1));
-        assertThat(condition.getAsBoolean()).isTrue();
+        assertThat(condition.getAsBoolean())
+                .as(() -> Windows.of(world.millis()) + ": " + site("s0").trios()
+                        + site("s0").buckets().moves() + cluster.complaints())
+                .isTrue();
     }
 }

@@ -3,6 +3,7 @@ package dev.braid.control.health;
 import dev.braid.catalog.Partition;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.witness.Testimony;
+import dev.braid.ingest.Ingest;
 import dev.braid.ingest.TrioState;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Hardware;
@@ -57,7 +58,8 @@ public record NodeReport(
         List<String> settledTrios,
         String release,
         SortedMap<String, BucketNews> buckets,
-        Hardware hardware) {
+        Hardware hardware,
+        Ingest.LogSpace logSpace) {
 
     /** No version has this id. Its standing is for all that have no replicas, and is there only if the node lacks some of their windows. */
     public static final long ENDED_VERSIONS = 0;

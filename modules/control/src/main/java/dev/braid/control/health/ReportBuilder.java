@@ -184,7 +184,8 @@ public final class ReportBuilder {
                 settled ? List.of() : settledTrios,
                 Release.VERSION,
                 buckets,
-                platform.host().hardware());
+                platform.host().hardware(),
+                ingest.logSpace());
     }
 
     /** A member's loads are of the batches that it takes itself, and its peers probably take as many. */

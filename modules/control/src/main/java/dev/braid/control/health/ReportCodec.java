@@ -3,6 +3,7 @@ package dev.braid.control.health;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.Fields;
 import dev.braid.control.witness.Testimony;
+import dev.braid.ingest.Ingest;
 import dev.braid.ingest.TrioState;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Hardware;
@@ -65,6 +66,7 @@ final class ReportCodec {
         out.i64(report.hardware().machine())
                 .varint(report.hardware().cores())
                 .varint(report.hardware().machineCores());
+        out.varint(report.logSpace().usedBytes()).varint(report.logSpace().spareBytes());
         return out.toBytes();
     }
 
@@ -120,7 +122,8 @@ final class ReportCodec {
                 settledTrios,
                 release,
                 buckets,
-                new Hardware(in.i64(), Fields.readInt(in), Fields.readInt(in)));
+                new Hardware(in.i64(), Fields.readInt(in), Fields.readInt(in)),
+                new Ingest.LogSpace(in.varint(), in.varint()));
     }
 
     private static void writeBuckets(WireWriter out, NodeReport.BucketNews news) {

@@ -72,7 +72,7 @@ final class Reseating {
                 && (!state.topology().contains(node) || state.draining().contains(node));
     }
 
-    /** Whether the other two hold every acknowledged batch between them, and know that they are the two. */
+    /** Whether the other two hold every acknowledged batch between them, and know that they are the two. A guest may leave before it has its copy. */
     private static boolean canDoWithout(ClusterState state, Trio trio, NodeId leaver, ClusterView view) {
         boolean isFenced = TrioRepairs.isFencedOff(trio, leaver, view);
         // A new member begins every wait for a source again.
@@ -83,7 +83,7 @@ final class Reseating {
                         && !view.isOverdue(member)
                         && report.version() >= state.catalog().version()
                         && report.sealedBefore().containsKey(trio.name())
-                        && report.isSettled(trio.name())
+                        && (member.equals(leaver) || report.isSettled(trio.name()))
                         && !report.notStoring().contains(member));
     }
 

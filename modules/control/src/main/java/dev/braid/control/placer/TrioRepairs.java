@@ -2,6 +2,7 @@ package dev.braid.control.placer;
 
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
@@ -16,14 +17,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lends the seat of a trio's dead member to a spare node of the trio's site, before a second death can stop that. {@link Reseating} gives
- * it back when the member returns. The table trio takes a spare from any site, for good. See journal/lent-seats.md.
+ * Lends the seat of a trio's dead member to a spare node of its site, or else to a node of a site nearby, before a second death can stop
+ * the trio. {@link Reseating} gives it back when the member returns. The table trio takes a spare from any site, for good. See
+ * journal/lent-seats.md.
  */
 final class TrioRepairs {
     private static final Logger LOG = LoggerFactory.getLogger(TrioRepairs.class);
 
     /** Longer than a restart, because the heir has to copy the whole log. */
     private static final long DEAD_NANOS = Seconds.nanos(30);
+
+    /** Longer than a quick reboot takes, because a node of another site copies the log over the wide area. */
+    private static final long LONG_DEAD_NANOS = Seconds.nanos(60);
+
+    /** Sites are sized for half of what they can take, and a node that lends itself must keep some of that headroom. */
+    private static final double MOST_JOINT_LOAD = 0.7;
 
     /** Its members are at three sites, and one that is merely cut off shouldn't lose its seat for good. */
     private static final long TABLE_DEAD_NANOS = Seconds.nanos(600);
@@ -39,6 +47,8 @@ final class TrioRepairs {
                 NodeId heir = trio.keepsTables()
                         ? tableSpare(draft, trio, member, view, fitness)
                         : spare(state, trio, view, fitness);
+                if (heir == null && !trio.keepsTables() && view.silentNanos(member) >= LONG_DEAD_NANOS)
+                    heir = neighbour(state, trio, view, fitness);
                 if (heir == null) continue;
                 LOG.warn("{} is dead, so {} takes its seat in {}", member, heir, trio.name());
                 draft.topology = draft.topology.with(
@@ -61,16 +71,42 @@ final class TrioRepairs {
 
     /** One on a machine of its own, if there is any. */
     private static @Nullable NodeId spare(ClusterState state, Trio trio, ClusterView view, NodeFitness fitness) {
-        List<String> hosts = trio.members().stream()
-                .filter(view::isUp)
-                .map(member -> state.topology().node(member).host())
-                .toList();
+        List<Long> machines =
+                trio.members().stream().filter(view::isUp).map(view::machineOf).toList();
         return state.topology().site(trio.site()).nodes().stream()
                 .filter(node -> state.triosOf(node.id()).stream().allMatch(Trio::keepsTables))
                 .filter(node -> view.report(node.id()) != null && fitness.isUsable(node.id()))
-                .min(Comparator.comparing(node -> hosts.contains(node.host())))
+                .min(Comparator.comparing(node -> machines.contains(view.machineOf(node.id()))))
                 .map(Node::id)
                 .orElse(null);
+    }
+
+    /** The idlest node with room for the trio at the nearest site that has one. A site's batches never leave its region. */
+    private static @Nullable NodeId neighbour(ClusterState state, Trio trio, ClusterView view, NodeFitness fitness) {
+        Site home = state.topology().site(trio.site());
+        return state.topology().nearestTo(home).stream()
+                .filter(site -> site.region().equals(home.region()))
+                .filter(site -> !state.suspendedSites().contains(site.name()))
+                .flatMap(site -> site.nodes().stream().map(Node::id).sorted(Comparator.comparingDouble(view::load)))
+                .filter(node -> state.triosOf(node).stream()
+                        .noneMatch(own -> own.guests().contains(node)))
+                .filter(node -> !trio.members().contains(node) && fitness.isUsable(node) && hasRoom(node, trio, view))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The log may take half of what is left, so that the node's own batches neither fill its disk nor go early. */
+    private static boolean hasRoom(NodeId node, Trio trio, ClusterView view) {
+        if (!(view.report(node) instanceof NodeReport own)) return false;
+        // Loads are those of whole machines, and the dead member's has carried this one before.
+        boolean inheritsCpu = trio.members().stream()
+                .anyMatch(member -> !view.isUp(member) && view.machineOf(member) == view.machineOf(node));
+        for (NodeId member : trio.members()) {
+            if (!(view.report(member) instanceof NodeReport theirs)) continue;
+            if (theirs.logSpace().usedBytes() > own.logSpace().spareBytes() / 2) return false;
+            if (!inheritsCpu && view.load(member) + view.load(node) > MOST_JOINT_LOAD) return false;
+        }
+        return true;
     }
 
     private static @Nullable NodeId tableSpare(

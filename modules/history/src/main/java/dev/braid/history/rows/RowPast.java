@@ -12,6 +12,7 @@ import dev.braid.history.store.Shelf;
 import dev.braid.history.store.Span;
 import dev.braid.ingest.SealedLog;
 import dev.braid.wire.Windows;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -48,9 +49,12 @@ public record RowPast(StreamDefinition stream, Trio trio, Site site, Span kept, 
                 catalog.keepWindows());
     }
 
-    /** The members that write every file. The third writes only what one of them lacks. */
+    /** The members that write every file. The third writes only what one of them lacks, so a guest's short stay costs no copy of the past. */
     public static List<NodeId> keepersOf(Trio trio) {
-        return trio.members().subList(0, KEEPERS);
+        return trio.members().stream()
+                .sorted(Comparator.comparing(trio.guests()::contains))
+                .limit(KEEPERS)
+                .toList();
     }
 
     public boolean hasRetention() {
