@@ -41,7 +41,7 @@ final class Moves {
     /** A member's last chance to be prepared comes so long before a batch can reach the move, since members' clocks differ a little. */
     private static final long MARGIN_MILLIS = 1000;
 
-    private record Answer(boolean prepared, long sealedBefore, boolean hearsItsSources) {}
+    private record Answer(boolean prepared, long sealedBefore, boolean hearsItsSources, boolean holdsNobodyUp) {}
 
     private final Loop loop;
     private final Pulse pulse;
@@ -60,6 +60,9 @@ final class Moves {
     private Catalog catalog;
     private Buckets buckets;
     private TrioState.@Nullable Decision decision;
+    /** How many of the old shard's have said since the last question that they hold nobody up. */
+    private int blamelessMembers;
+
     private boolean voting;
     private long retryAtNanos;
 
@@ -134,7 +137,11 @@ final class Moves {
                 && millisUntilInReach(window) > MARGIN_MILLIS;
         // If this disk is lost, the peers keep the next start waiting until it knows the plan again.
         for (TrioPeer peer : peers) prepared &= peer.status().newestPlan() >= window;
-        return new WireWriter().bool(prepared).varint(ledger.sealedBefore()).bool(witness.hearsMostSources());
+        return new WireWriter()
+                .bool(prepared)
+                .varint(ledger.sealedBefore())
+                .bool(witness.hearsMostSources())
+                .bool(isStoring.getAsBoolean() && witness.isHoldingNobodyUp());
     }
 
     private void retry() {
@@ -171,10 +178,14 @@ final class Moves {
         return Windows.startMillis(window) - present - Intake.MAX_AHEAD_MILLIS;
     }
 
+    /** The old shard may only be waiting for a dead source. That is no excuse for another's silence here, or the two waits would add up. */
     private void askForSeal(BucketMove move) {
-
-        if (peers.siteMillis() >= Windows.endMillis(move.window())) witness.excuseThoseComingOver();
+        boolean isDue = peers.siteMillis() >= Windows.endMillis(move.window());
+        if (isDue && blamelessMembers < 2) witness.excuseThoseComingOver();
+        blamelessMembers = 0;
         ask(move.oldShard(), move, answer -> {
+            if (answer.holdsNobodyUp) blamelessMembers++;
+            else if (isDue) witness.excuseThoseComingOver();
             sealedBefore.merge(move.oldShard(), answer.sealedBefore, Math::max);
             pulse.wake();
         });
@@ -201,7 +212,7 @@ final class Moves {
                     new Calls.Target(member, asked, Messenger.Priority.LIVE, ASK_NANOS),
                     Calls.Request.MOVE,
                     new WireWriter().varint(catalog.version()).varint(move.window()),
-                    in -> answered.accept(new Answer(in.bool(), in.varint(), in.bool())),
+                    in -> answered.accept(new Answer(in.bool(), in.varint(), in.bool(), in.bool())),
                     () -> {});
     }
 

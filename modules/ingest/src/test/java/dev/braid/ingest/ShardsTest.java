@@ -68,6 +68,25 @@ class ShardsTest {
     }
 
     @Test
+    void theWaitsForTwoDeadSourcesDoNotAddUpAcrossAMove() {
+        List<Probe> probes = site.start().addProbes(9, false);
+        var mover = new Mover(site, 2);
+        site.publish();
+        site.run(3000);
+        long moveMillis = mover.planAll(FIRST);
+        site.publish();
+        site.run(moveMillis - 6000 - site.world.millis()).machine(2).kill();
+        site.run(3000);
+        probes.get(0).die();
+        site.run(3100);
+        probes.get(1).die();
+        site.run(25_000);
+
+        assertThat(site.worstDelayMillis(Windows.of(moveMillis))).isLessThan(12_000);
+        Promises.check(site);
+    }
+
+    @Test
     void aNewShardThatLacksAMemberHoldsNothingUp() {
         site.start().addProbes(6, false);
         site.run(15_000).machine(2).kill();

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Records how this member treats each source's requests, and gives its {@link Evidence} about a source. */
 public final class RequestWitness {
+    /** Time for a source that was refused to try again. */
+    private static final long SETTLING_MILLIS = 1500;
+
     private final TrioPeers peers;
     private final Ledger ledger;
     private final Roster roster;
@@ -75,6 +78,13 @@ public final class RequestWitness {
     /** The trio that sources are coming over from is held up, so they can't be blamed for their silence. */
     public void excuseThoseComingOver() {
         for (Source source : roster.awaited()) if (source.isComingOver) refused(source);
+    }
+
+    /** Whether no source has lately left for another shard, or been kept from it by this member. */
+    public boolean isHoldingNobodyUp() {
+        return availability.nowAt() - roster.lastStopAt > SETTLING_MILLIS
+                && !availability.wasTroubledWithin(SETTLING_MILLIS)
+                && roster.awaited().stream().noneMatch(source -> source.idle.isHeld());
     }
 
     /** Whether more than half of the awaited sources are at the present. */

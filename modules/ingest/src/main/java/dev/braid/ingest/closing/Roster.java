@@ -49,6 +49,9 @@ public final class Roster {
 
     final Availability availability;
 
+    /** When a source's last batch was last stored here. */
+    long lastStopAt = ReadThrough.NEVER;
+
     private final Ledger ledger;
     private final SealedWithout sealedWithout;
     private final LinkedHashMap<SourceId, Source> sources = new LinkedHashMap<>();
@@ -421,6 +424,7 @@ public final class Roster {
         boolean isLive = taker != UNKNOWN;
         if (batch.until() > source.newestUntil) noteNewest(source, batch, taker, nowMillis);
         if (batch.last() && batch.until() == source.newestUntil) source.stopsUntil = batch.until();
+        if (batch.last()) lastStopAt = availability.nowAt();
         // A source owes nothing between its last batch and its next run, whichever of the two arrives first.
         long coveredUntil = batch.last() ? source.coverage.nextStart(batch.until()) : batch.until();
         source.coverage.add(batch.from(), coveredUntil, openMillis());
