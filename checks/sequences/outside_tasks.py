@@ -149,4 +149,4 @@ ARROYO_LONG = {
 ARROYO_MONTH = {
     "month_loose_watermark": (f"SELECT window_start, COUNT(*) FROM {tumble('ride', MONTH)} GROUP BY 1", f"SELECT w, s, count(*) FROM {hopped('ride', MONTH, MONTH)} GROUP BY ALL")}
 
-REFUSED = {"session_window_short_gap": "whole seconds"}
+REFUSED = {"session_window_short_gap": "whole seconds", "reinvoke_window_function": "reach back over 3600 seconds"}
