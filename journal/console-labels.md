@@ -21,3 +21,6 @@ The editor lost the comments around a statement, since the catalog keeps a state
 
 At first a partial window also withheld the map's ticks, so a new cluster showed ? everywhere for a minute. A tick says that a region measured something, was read whole
 and has nothing listed, which holds for a partial window too. So the ticks stay, and the bar says that the window is partial.
+
+`PageEvidenceTest` guards these with a made-up gateway. They were also gone through in Chromium on `bin/braid demo`, with Oceania cut off, `region_health` replaced and `worst_prefixes` dropped, and none showed.
+A query with 20 s of allowed lateness showed as live, with delays counted from its own deadline.

@@ -79,6 +79,10 @@ Two runs at a load of over 90, in which each question also verified 32 MiB, took
 With 8 MiB, at a load of 70, the five took 12, 72, 123, 850 and 378 ms. What is left over DuckDB alone is probably the spool, which each question parses,
 and the fresh database, which reads every file's description again.
 
+With [checks of what is read](read-checks.md), on three cores of an otherwise idle machine, the five took 19, 114, 115, 1,030 and 511 ms. So the targets are narrowly missed.
+Of a look-up, the checks take 5 to 10 ms, making the view and binding 13, the spool 8 and the footers 10. `date_trunc` took 45 of the busiest prefix's, in ICU's calendar.
+A macro now does it in UTC: 0.6 s for 3.0 over all rows. One macro for each type refused aggregates as arguments, and any macro loses the skipping of files, so conditions keep DuckDB's own.
+
 Writing: on a real node with one query of 20 rows a window, history's threads took 0.42 CPU-seconds in 329 s. Packing a day took 1.8 s on one thread. With an engine's start every 15 minutes, estimated at 1.5 s,
 that is about 3 ms a second on each console node. Three nodes take 180 to 1,600 ms a second for 400,000 rows ([sizing](../docs/sizing.md)), so it should add 0.6 to 5%. That is arithmetic, not a run under load.
 
@@ -88,4 +92,4 @@ history equalled that console's record. 50 heavy questions and one that ran out 
 ## Next
 
 - `to_char`; PostgreSQL's own type names in `information_schema`; the count of a `DELETE` in a transaction; the notes of a window that has no rows.
-- Grafana itself has not been run. The statements that its source builds, for its lists and its time macros, were sent through psql.
+- Grafana itself has not been run, and conda-forge had none. The statements that its source builds, for its lists and its time macros, were sent through psql.

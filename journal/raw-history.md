@@ -43,7 +43,7 @@ Parts travel as DuckDB's own files: through Parquet a 128-bit sum came back as a
 - That right answers show that sums run at the sites. At first every such rewriting failed, and the fallback hid it. `DividerTest` looks at the parts.
 - That a site which seals nothing can answer about earlier times. It can give receipts for late rows meanwhile, and 406 such rows were missing. It now looks for notices that are not sealed.
 - That one chunk at a time would do for a part. 30 MB over 80 ms took 23 to 33 s, and one late chunk lost all. Nor did rounds of eight. The overlay triples a sender's allowance only after a second that used it up,
-  and the pause between rounds left some unused. A sliding window of about a second's chunks took `large-part.py` from 18 to 25 s (the first, 45) to 7 to 11 s (20), on three busy cores. Refills use it too, where they fetched one chunk at a time.
+  and the pause between rounds left some unused. A sliding window of about a second's chunks, together with compressing them, which halves this part, took `large-part.py` from 18 to 25 s (the first, 45) to 7 to 11 s (20), on three busy cores. Refills use it too, where they fetched one chunk at a time.
 - That a node may check every file as it starts. A month of raw rows is terabytes. But a check at first use and weekly was too little: a bit that was flipped in between
   gave a wrong value, since DuckDB checks nothing. See [read-checks](read-checks.md).
 - That a log which has no room could be held to its seals less the retention time. Full disks stop the seals, so it would never have expired.
@@ -76,7 +76,16 @@ With no retention, a first question there copied 108 s of the log in 21 s, and t
 [Six nodes under faults](../benchmarks/history/faults.py), with logs that keep a minute: in two runs of ten minutes there were 6 kills, 5 power cuts as files were being finished,
 16 lost disks, each with a kill as soon as its first file was back, and 5 nearly full disks. All 549 answers about raw rows equalled the receipts, and all 529 about results a console's record. Nodes without room refused 19.
 Answers also stayed whole through `nodes replace`, and through adding a trio and retiring it, after the logs had expired.
-PyArrow 25 and Polars 1.44 read a node's 50 million raw rows with the same sums as DuckDB. Spark and Trino were not tried.
+PyArrow 25 and Polars 1.44 read a node's 50 million raw rows with the same sums as DuckDB. Spark and Trino were not tried. Files have since gained [checksums](read-checks.md), and only DuckDB has read those.
+
+### With checks of reads, and sliding downloads
+
+- The hour took 13.2, 9.1 and 10.0 s by source, against 7.6 to 8.1 for DuckDB alone. The targets took 34, 47 and 53 s against 29, 81 and 47, while other work came and went.
+- The crowd got 40 answers, ten 429s and a 422 on an idle machine, where the worst window took 276 ms. On a busy one it took 472 ms in one run, and **5.5 s** in the run before, whose logs were not kept.
+- The writer added 13 to 14% at that trio. One writer and a copy over the overlay would save little, at an estimated 90 ns a row for the packets against 130 for writing.
+  [The whole job](../benchmarks/history/share) on 60 nodes took 4.25 cores before its stream got a retention, 5.67 in the half minute after, and 4.01 later. The lab lagged in that one run, and called it invalid.
+- A part of 100 MB after compression crosses 80 ms in 21 s, the question included, with six nodes on three cores. Over [cables of 4 Mbit/s](../benchmarks/history/narrow.yaml), a question that sent about 1 MB from each of four sites took 38 s, and the worst live window 342 ms. Catch-up speeds up only slowly on a narrow link.
+- [A month of one light site's files](../benchmarks/history/RawMonth.java), 2,170 with 17 billion rows, ran out of 512 MiB. Parts now cache no footers, and the log of reads is no longer held on the heap. The search for late rows then takes 4.5 s, and one for a source 15 s. Counting all rows passes the 60 s.
 
 ## Next
 

@@ -48,12 +48,14 @@ Aiming spares a second save, but the window is the same or later, so it was drop
 
 ## Against the targets
 
-[The figures](../docs/performance.md#customers) are of one run with rules, where three were planned.
+[The figures](../docs/performance.md#customers) are of fb4d2cfb. The lab called one run without rules invalid, since it lagged by 0.7 s itself.
 
-- **CPU:** the rules add 22 to 26%, so the target of a quarter is met only within the noise. On 15 nodes of an overloaded machine, three pairs gave 28, 22 and 17%. Their timing says nothing: some were late without rules too.
-  The likeliest gain left is sharing: the query scans and groups the same rows as `anomalies`, and runs alone only because it reads a table.
-- **Delay:** the slowest of 30 windows of `anomalies` rose by 28 to 46 ms. So few give no 99th percentile.
-- **`from_window`:** within 2 s while nothing fails, and up to 2.8 s under faults. I have not traced that; a read waits 0.5 s before it asks another member.
+- **CPU:** the rules added 7, 4 and 3%. An earlier commit gave 22 to 26% in one run, and I can't say which change made the difference. Both sides are measured 30 s after the start, so both include compiling.
+  The query's site stage is the same as that of `anomalies`, and runs apart only because the query reads a table.
+- **Delay:** the slowest of 30 windows of `anomalies` changed by -360, -12 and +7 ms. So few give no 99th percentile.
+- **Faults:** in one run all queries took 3.3 to 3.5 s, three seconds after the cable healed. That is not traced.
+- **`from_window`:** within 2 s while nothing fails. Under faults the 99th percentiles were 1.7, 1.7 and 2.8 s, and the worst 1.9, 3.3 and 4.9 s. So real nodes did not confirm the simulator's gain against the one earlier run.
+  A save that is late twice aims a window further ahead, and then three, which probably makes that tail.
 - **Still open:** each open alert is a row in every window, so 2,000 of them are about 30 GB a day at each console node.
 
 ## One tenant's share of the work

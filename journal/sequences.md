@@ -50,8 +50,9 @@ CPU time of a window through all stages, with 400,000 pings and 40,000 route cha
 
 `LAG` and `ASOF JOIN` need about three cache misses a row, or some 100 ms, so both have headroom. They also send every row between stages, sorted for equal bytes. Neither has been profiled. A pattern takes about 3 µs a text.
 
-`files.py` checks that input against DuckDB through `braid run`, and `cluster.py` a light load on real nodes under faults. `outside.py` has the tasks of Nexmark's queries 11 and 21 and of Arroyo's `session_window`, which agree.
-Query 21 needed `REGEXP_MATCHES`, since Flink's `REGEXP_EXTRACT` gives null where DuckDB's and ours give `''`. The rest of those suites was not run again.
+`files.py` checks that input against DuckDB through `braid run`, and `cluster.py` a light load on real nodes under faults. `outside.py` has the tasks of Nexmark's 24 queries and of Arroyo's 14 tests of windows, on rows of our own. 36 agree with DuckDB through `braid run`, and the 29 short ones also on six nodes with a kill.
+Query 21 needed `REGEXP_MATCHES`, since Flink's `REGEXP_EXTRACT` gives null where DuckDB's and ours give `''`. Eight of Nexmark's keep a result up to date for ever, and are checked over a sliding minute; five of those keep every row, for which a longer window is refused. Query 12 goes by event time.
+Two of Arroyo's are refused: a session's gap of 500 ms, and an hour's window over another hour's.
 
 ## The late route
 
