@@ -652,12 +652,13 @@ final class TrioMember implements TrioPeer.Handler {
 
     /** The last resort for full disks. */
     private void sealToMakeRoom() {
-        admission.lendHeadroom();
         for (TrioPeer peer : peers) peer.send(Item.RELEASE_GONE);
         releaseGoneHere();
     }
 
+    /** A member lends its room on a peer's word too, since the window that this closes starts its own count again. */
     private void releaseGoneHere() {
+        admission.lendHeadroom();
         grace.reconsider();
         roster.releaseGone(peers.siteMillis());
     }

@@ -118,6 +118,23 @@ class RoomTest {
 
     @Test
     void aBurstTooShortToExpireEndsWithNoLiveProbeLate() {
+        fillAllDisksBesideLiveProbes();
+    }
+
+    @Test
+    void soDoesOneInWhichOneMemberFindsItselfStuckFirst() {
+        for (int node = 1; node < 3; node++) {
+            site.world.after(Duration.ofSeconds(500 + 10L * node), site.machine(node)::pause);
+            site.world.after(Duration.ofSeconds(505 + 10L * node), site.machine(node)::resume);
+        }
+        Probe dead = site.addProbe(0, true);
+        // The window that lacks only this probe is still waiting when the disks fill.
+        site.world.after(Duration.ofSeconds(8), dead::die);
+        site.world.after(Duration.ofSeconds(7), () -> site.machine(0).run(site.ingest(0)::turnedAway));
+        fillAllDisksBesideLiveProbes();
+    }
+
+    private void fillAllDisksBesideLiveProbes() {
         site.keepWindows = 60;
         for (Machine machine : site.world.machines()) machine.disk().capacityBytes = 24_000_000;
         site.start().addProbes(3, true).forEach(probe -> probe.batchMillis = 1000);
