@@ -138,6 +138,40 @@ class FallingBehindTest {
     }
 
     @Test
+    void norInARollingRestart() {
+        for (long clockMillis : new long[] {-2500, -3000, -90_000})
+            for (boolean wasRight : new boolean[] {false, true}) {
+                TestSite site = steady(1);
+                List<Probe> slow = site.addProbes(3, false);
+                slow.forEach(probe -> probe.returnsHome = true);
+                if (wasRight) site.run(3000);
+                slow.forEach(probe -> probe.clockMillis = clockMillis);
+                long window = site.run(15_000 - clockMillis).window();
+                for (int node = 0; node < 3; node++) {
+                    site.machine(node).kill();
+                    site.run(2000).machine(node).start();
+                    site.run(25_000);
+                }
+                assertThat(site.worstDelayMillis(window))
+                        .as("%d ms, once right: %s", clockMillis, wasRight)
+                        .isLessThan(1000);
+            }
+    }
+
+    @Test
+    void norDoesABacklogThatARestartedMemberTakesForANewSources() {
+        TestSite site = steady(1);
+        Probe back = oneAtATime(site);
+        back.returnsHome = true;
+        site.run(3000).probes.getLast().fallSilent(60_000);
+        back.queueMillis = 120;
+        long window = site.run(72_000).window();
+        site.machine(0).kill();
+        site.run(2000).machine(0).start();
+        assertThat(site.run(20_000).worstDelayMillis(window)).isLessThan(500);
+    }
+
+    @Test
     void oneThatWasTooSlowEverToBeAwaitedIsNotAnnouncedByItsHedgesDuringAFault() {
         TestSite site = steady(1).run(12_000);
         Probe slow = site.addProbe(0, false);

@@ -56,6 +56,11 @@ final class ClockLag {
         clock = Clock.RIGHT;
     }
 
+    /** The source has been given up on, perhaps because its clock has gone wrong since. */
+    void doubt() {
+        if (clock == Clock.RIGHT) forget();
+    }
+
     /** The source has begun another run. */
     void forget() {
         clock = Clock.UNMEASURED;

@@ -151,7 +151,11 @@ public final class Roster {
     public Label copy(Label batch, int taker, long nowMillis) {
         Source source = source(batch.source());
         long awaitedFrom = batch.marks().awaitedFrom();
+        // A taker that has restarted may have taken it for a new source's first.
+        boolean isBacklog =
+                source.wasGivenUpOn && source.isRunning() && batch.until() < openMillis() - Windows.DEADLINE_MILLIS;
         boolean joins = !source.awaited
+                && !isBacklog
                 && awaitedFrom != Marks.NEVER
                 && (batch.until() >= openMillis()
                         || (awaitedFrom > source.lapsedInWindow
@@ -205,7 +209,7 @@ public final class Roster {
         labels.sort(Comparator.comparingLong(Label::from));
         for (Label label : labels) copy(label, UNKNOWN, nowMillis);
         // Their next batches may be the backlog of an outage, which must not pass for slow clocks.
-        for (Source source : sources.values()) source.lag.presumeRight();
+        for (Source source : awaited) source.lag.presumeRight();
         // The seals of closed windows are still to come, and may give up on a source that nothing later has vouched
         // for.
         for (Source source : awaited)
@@ -561,6 +565,7 @@ public final class Roster {
         if (index < checkedHere) checkedHere--;
         source.awaited = false;
         source.lapsedInWindow = window;
+        source.lag.doubt();
         LOG.debug("{} is not awaited after window {}", source.id.name(), window);
     }
 
