@@ -88,7 +88,7 @@ public final class Availability {
     }
 
     /**
-     * Half of the sources are at least so far behind the read-through time. A slow site fills the queues that no node sees: at a
+     * Half of the sources are at least so far behind. A slow site also fills the queues that no node sees: at a
      * proxy, or for a pool's connections. Any source's request may be spending that long in them.
      */
     void measuredQueue(long millis) {
@@ -102,7 +102,8 @@ public final class Availability {
 
     /** The clock of every wait: whatever a source sent before this moment has reached ingest. */
     long throughAt() {
-        return readThrough.at() - queueMillis();
+        long at = readThrough.at();
+        return Math.min(at, Math.max(at, queueMeasuredAt) - queueMillis());
     }
 
     long refusedAt() {
@@ -146,7 +147,7 @@ public final class Availability {
 
     /** The end of the last doubt or failure, on the clock of {@link #throughAt}, or a queue would be waited for twice. */
     long doubtedAt() {
-        return doubtedAt - queueMillis();
+        return doubtedAt - (readThrough.at() - throughAt());
     }
 
     /** Something has happened to the trio that may have held up a source's first batch. */

@@ -71,7 +71,7 @@ public final class OutageDetector {
     void survey(long window, long nowMillis, Runnable done) {
         long at = availability.readThrough.at();
         long throughMillis = nowMillis - (availability.nowAt() - at);
-        availability.measuredQueue(queueMillis(window, at, throughMillis));
+        availability.measuredQueue(queueMillis(window, at, nowMillis));
         var tally = new Tally();
         tally.add(tally(window, at, throughMillis));
         siblings.ask(sibling -> sibling.recentTally(window, at, throughMillis), others -> {
@@ -82,14 +82,14 @@ public final class OutageDetector {
     }
 
     /** The delay that half of the sources have at least. */
-    private long queueMillis(long window, long at, long throughMillis) {
+    private long queueMillis(long window, long at, long nowMillis) {
         long admittedUntil = admittedUntil(window);
         var delays = new LongArrayList();
         int all = 0;
         for (Source source : roster.awaited()) {
             if (isGone(source, at)) continue;
             all++;
-            long delayMillis = source.newestUntil > admittedUntil ? 0 : delayMillis(source, throughMillis);
+            long delayMillis = source.newestUntil > admittedUntil ? 0 : delayMillis(source, nowMillis);
             if (delayMillis > 0) delays.add(delayMillis);
         }
         int enough = Math.max(LEAST_QUEUE, (all + 1) / 2);
@@ -177,13 +177,12 @@ public final class OutageDetector {
      * How much later its next batch is than its habit explains. If it is heard often, most of a long delay is a backlog that has yet to
      * be sent, and says nothing of any queue.
      */
-    private long delayMillis(Source source, long throughMillis) {
+    private long delayMillis(Source source, long nowMillis) {
         if (!source.isRunning() || source.spans.habitualPauseMillis() > 0) return 0;
         long usualLagMillis = Math.clamp(source.lag.leastMillis(), 0, source.stream.graceMillis());
         long dueMillis = source.newestUntil + source.spans.expectedMillis() + usualLagMillis;
         long turnMillis = Math.max(0, availability.nowAt() - source.heardAt);
-        return Math.min(
-                throughMillis - dueMillis, source.stream.failoverGraceMillis() + MOST_TURNS_MISSED * turnMillis);
+        return Math.min(nowMillis - dueMillis, source.stream.failoverGraceMillis() + MOST_TURNS_MISSED * turnMillis);
     }
 
     private static boolean isBehind(Source source, long window, long throughMillis) {
