@@ -46,7 +46,7 @@ final class BatchQueue {
     /** An old batch can make the trio's three members read an index. Each of them then rests so many times as long. */
     private static final int BACKLOG_REST_FACTOR = 5;
 
-    private static final long WATCH_NANOS = 100_000_000;
+    private static final long WATCH_NANOS = BacklogPacer.PERIOD_NANOS;
 
     /** One request. Exactly one of its methods is called. */
     interface Job {
@@ -104,6 +104,7 @@ final class BatchQueue {
     private final Queue<Waiting> unfinished = new ArrayDeque<>();
 
     private final Queue<Backlog> backlog = new ArrayDeque<>();
+    private final BacklogPacer pacer;
     private final long mostBacklogBytes;
     private long backlogBytes;
     private boolean parsingBacklog;
@@ -121,6 +122,7 @@ final class BatchQueue {
         medium = new SizeClass((long) MEDIUM_PARSES_PER_PROCESSOR * processors);
         large = new SizeClass(largePlaces(heapBytes));
         classes = List.of(large, medium, small);
+        pacer = new BacklogPacer(loop.nanos());
         backlogRestsUntilNanos = loop.nanos();
         mostBacklogBytes = heapBytes / HEAP_BYTES_PER_BACKLOG_BYTE;
     }
@@ -146,6 +148,10 @@ final class BatchQueue {
         backlogBytes += bodyBytes;
         backlog.add(new Backlog(job, bodyBytes, loop.nanos()));
         drainSoon();
+    }
+
+    void noteLiveReceipt(long tookNanos) {
+        pacer.noteLiveReceipt(tookNanos, loop.nanos());
     }
 
     /** Refuses a request whose body was dropped, once no other of its size is waiting or it has waited as long as any may. */
@@ -202,7 +208,7 @@ final class BatchQueue {
             }
             if (spentNanos >= BACKLOG_SLICE_NANOS) return true;
             SizeClass sizeClass = classOf(backlog.element().bytes);
-            if (sizeClass.freePlaces == 0) break;
+            if (sizeClass.freePlaces == 0 || !pacer.tryTake(startNanos)) break;
             Job job = takeBacklog();
             sizeClass.freePlaces--;
             parsingBacklog = true;

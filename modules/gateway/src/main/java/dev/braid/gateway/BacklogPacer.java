@@ -1,0 +1,51 @@
+package dev.braid.gateway;
+
+/**
+ * How many batches of backlogs a loop may take. Each costs the trio several times its parse, and live probes hedge as soon as their
+ * receipts slow down. So the allowance grows only while those are as quick as usual. See journal/hedging-storm.md.
+ */
+final class BacklogPacer {
+    static final long PERIOD_NANOS = 50_000_000;
+
+    /** A third of a thousand probes then send a minute's backlog in about a minute. */
+    static final int LEAST_PER_PERIOD = 10;
+
+    private static final long NOISE_NANOS = 10_000_000;
+
+    /** What is usual is the mean of about so many periods with no backlog. */
+    private static final int USUAL_PERIODS = 40;
+
+    private long periodEndNanos;
+    private int allowance = LEAST_PER_PERIOD;
+    private int taken;
+    private long slowestNanos;
+    private long usualNanos;
+
+    BacklogPacer(long nowNanos) {
+        periodEndNanos = nowNanos;
+    }
+
+    void noteLiveReceipt(long tookNanos, long nowNanos) {
+        review(nowNanos);
+        slowestNanos = Math.max(slowestNanos, tookNanos);
+    }
+
+    boolean tryTake(long nowNanos) {
+        review(nowNanos);
+        if (taken == allowance) return false;
+        taken++;
+        return true;
+    }
+
+    private void review(long nowNanos) {
+        if (nowNanos - periodEndNanos < 0) return;
+        long tookNanos = slowestNanos == 0 ? usualNanos : slowestNanos;
+        if (usualNanos == 0) usualNanos = tookNanos;
+        boolean isSlow = tookNanos > usualNanos + usualNanos / 4 + NOISE_NANOS;
+        allowance = Math.max(LEAST_PER_PERIOD, isSlow ? taken / 2 : taken + Math.ceilDiv(taken, 16));
+        if (taken == 0) usualNanos += (tookNanos - usualNanos) / USUAL_PERIODS;
+        periodEndNanos = nowNanos + PERIOD_NANOS;
+        taken = 0;
+        slowestNanos = 0;
+    }
+}
