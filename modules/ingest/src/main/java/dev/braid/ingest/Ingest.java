@@ -8,6 +8,7 @@ import dev.braid.platform.Warning;
 import dev.braid.wire.Digest;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,11 @@ public interface Ingest extends IngestCondition {
     interface Readers {
         /** When they read the oldest live body that has yet to reach ingest, or the present if there is none. */
         long oldestUntakenNanos();
+
+        /** Since when requests may be waiting on new connections that no loop reads yet, if any are. Any thread may ask. */
+        default OptionalLong oldestUnadmittedNanos() {
+            return OptionalLong.empty();
+        }
 
         /** Calls back once those besides the node's own have read all that has reached their sockets by now. */
         default void markOtherLoops(Runnable passed) {

@@ -20,7 +20,7 @@ final class ShardLoops {
     private final TrioIngest.Messengers messengers;
     private final List<Further> further = new ArrayList<>();
     private List<Runnable> waiting = new ArrayList<>();
-    private Ingest.Readers readers;
+    private volatile Ingest.Readers readers;
     /** What the other loops see of the node's readers. It may leave out bodies that were read after the last marker. */
     private volatile OptionalLong oldestUntakenNanos = OptionalLong.empty();
 
@@ -45,6 +45,11 @@ final class ShardLoops {
         @Override
         public long oldestUntakenNanos() {
             return oldestUntakenNanos.orElseGet(loop::nanos);
+        }
+
+        @Override
+        public OptionalLong oldestUnadmittedNanos() {
+            return readers.oldestUnadmittedNanos();
         }
 
         @Override
@@ -73,6 +78,11 @@ final class ShardLoops {
             @Override
             public long oldestUntakenNanos() {
                 return readers.oldestUntakenNanos();
+            }
+
+            @Override
+            public OptionalLong oldestUnadmittedNanos() {
+                return readers.oldestUnadmittedNanos();
             }
 
             @Override

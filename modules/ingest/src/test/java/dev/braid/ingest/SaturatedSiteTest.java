@@ -44,6 +44,16 @@ class SaturatedSiteTest {
     }
 
     @Test
+    void norIfItsNewConnectionsWaitToBeAdmitted() {
+        TestSite site = new TestSite(1).start();
+        site.addProbes(9, false);
+        site.run(12_000).probes.getFirst().fallSilent(2000);
+        for (int node = 0; node < 3; node++)
+            site.ingest(node).readBy(site.admittingNobodyUntil(node, site.world.millis() + 2100));
+        assertThat(site.run(5000).probes.getFirst().lateWindows()).isEmpty();
+    }
+
+    @Test
     void aDeadProbeBesideAPausedNodeCostsItsDeclaredWaitAndTheQueue() {
         for (long queueMillis : new long[] {300, 400, 600}) {
             TestSite site = new TestSite(queueMillis).start();

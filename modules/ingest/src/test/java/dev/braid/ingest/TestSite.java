@@ -279,6 +279,22 @@ final class TestSite {
         run(10_000);
     }
 
+    Ingest.Readers admittingNobodyUntil(int node, long millis) {
+        Loop loop = loops.get(node);
+        long sinceNanos = loop.nanos();
+        return new Ingest.Readers() {
+            @Override
+            public long oldestUntakenNanos() {
+                return loop.nanos();
+            }
+
+            @Override
+            public OptionalLong oldestUnadmittedNanos() {
+                return world.millis() < millis ? OptionalLong.of(sinceNanos) : OptionalLong.empty();
+            }
+        };
+    }
+
     void isolate(int node) {
         for (NodeId other : ids) {
             wires.cut(ids.get(node), other);

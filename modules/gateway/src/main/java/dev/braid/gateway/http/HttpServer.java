@@ -13,12 +13,14 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HttpServer {
 
-    /** Room for every probe of a site to reconnect at once. The kernel may grant less. */
-    private static final int BACKLOG = 16_384;
+    /** Room for every probe of a site to reconnect at once, if the kernel grants that. */
+    private static final int BACKLOG = Math.clamp(NetUtil.SOMAXCONN, 1, 16_384);
 
     private static final int ACCEPTS_PER_PASS = 1024;
 
@@ -193,19 +195,42 @@ public final class HttpServer {
 
     /** A pass that accepts all it may leaves others in the kernel's backlog, which drops them in silence once it is full. */
     private final class Acceptor extends ChannelInboundHandlerAdapter {
-        private int accepted;
+        private int acceptedInPass;
+
+        /** When the backlog was last empty, and how many have come from it since. */
+        private long emptyNanos = own.loop.nanos();
+
+        private long acceptedSinceEmpty;
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object connection) {
-            accepted++;
+            acceptedInPass++;
             admit((Channel) connection);
         }
 
         @Override
         public void channelReadComplete(ChannelHandlerContext context) {
-            if (accepted >= ACCEPTS_PER_PASS) own.handler().overloaded();
-            accepted = 0;
+            acceptedSinceEmpty += acceptedInPass;
+            if (acceptedSinceEmpty >= BACKLOG) own.handler().overloaded();
+            if (acceptedInPass < ACCEPTS_PER_PASS) emptied();
+            else leftSome();
+            acceptedInPass = 0;
             context.fireChannelReadComplete();
+        }
+
+        /** It may have taken the very last, and then no other pass comes to say so. */
+        private void leftSome() {
+            moves.newOnesWait(OptionalLong.of(emptyNanos));
+            long soFar = acceptedSinceEmpty, sinceNanos = emptyNanos;
+            own.loop.afterPendingInput(() -> {
+                if (acceptedSinceEmpty == soFar && emptyNanos == sinceNanos) emptied();
+            });
+        }
+
+        private void emptied() {
+            moves.newOnesWait(OptionalLong.empty());
+            emptyNanos = own.loop.nanos();
+            acceptedSinceEmpty = 0;
         }
     }
 }

@@ -5,6 +5,7 @@ import dev.braid.ingest.IngestCondition;
 import dev.braid.platform.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,11 @@ public final class Inlets implements Ingest.Readers {
             if (reported - oldest < 0) oldest = reported;
         }
         return oldest;
+    }
+
+    @Override
+    public OptionalLong oldestUnadmittedNanos() {
+        return moves.newOnesWaitSinceNanos();
     }
 
     /** A connection that moves can dodge the first round, and what is then read from it is in the reports of the second. */

@@ -1,12 +1,14 @@
 package dev.braid.gateway.inlet;
 
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The connections that have left one loop, and have yet to be read by the next. Any thread may call it. */
 public final class MovingConnections {
+    private volatile OptionalLong newOnesWaitSinceNanos = OptionalLong.empty();
     private final Map<Long, CompletableFuture<Void>> underWay = new ConcurrentHashMap<>();
     private final AtomicLong begun = new AtomicLong();
     private final AtomicLong ended = new AtomicLong();
@@ -29,5 +31,14 @@ public final class MovingConnections {
 
     CompletableFuture<Void> underWay() {
         return CompletableFuture.allOf(underWay.values().toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Says since when connections may be waiting for their first loop, if any are. */
+    public void newOnesWait(OptionalLong sinceNanos) {
+        newOnesWaitSinceNanos = sinceNanos;
+    }
+
+    OptionalLong newOnesWaitSinceNanos() {
+        return newOnesWaitSinceNanos;
     }
 }

@@ -16,8 +16,8 @@ public final class ReadThrough {
 
     private static final int MOST_MARKERS = 256;
 
-    /** All that had reached the machine when a marker started had been read from the sockets when it ended. */
-    private record Marker(long startedNanos, long endedNanos) {}
+    /** All that had reached the machine by a marker's first moment had been read from the sockets when it ended. */
+    private record Marker(long coversNanos, long endedNanos) {}
 
     private final Loop loop;
     private final long originNanos;
@@ -75,7 +75,7 @@ public final class ReadThrough {
         if (!markers.isEmpty()) {
             long oldest = readers.oldestUntakenNanos();
             while (!markers.isEmpty() && oldest - markers.peek().endedNanos >= 0)
-                throughNanos = markers.remove().startedNanos;
+                throughNanos += Math.max(0, markers.remove().coversNanos - throughNanos);
         }
         return (throughNanos - originNanos) / 1_000_000;
     }
@@ -85,14 +85,21 @@ public final class ReadThrough {
         markingSinceNanos = loop.nanos();
         List<Runnable> callbacks = waiting;
         waiting = new ArrayList<>();
-        loop.afterPendingInput(() -> readers.markOtherLoops(() -> passed(callbacks)));
+        long coversNanos = admittedBy(markingSinceNanos);
+        loop.afterPendingInput(() -> readers.markOtherLoops(() -> passed(admittedBy(coversNanos), callbacks)));
     }
 
-    private void passed(List<Runnable> callbacks) {
+    /** A marker doesn't wait for new connections, and so covers only the time before they came. */
+    private long admittedBy(long nanos) {
+        long oldest = readers.oldestUnadmittedNanos().orElse(nanos);
+        return oldest - nanos < 0 ? oldest : nanos;
+    }
+
+    private void passed(long coversNanos, List<Runnable> callbacks) {
         long now = loop.nanos();
         lastMarkerNanos = now - markingSinceNanos;
         if (markers.size() == MOST_MARKERS) markers.removeLast();
-        markers.add(new Marker(markingSinceNanos, now));
+        markers.add(new Marker(coversNanos, now));
         callbacks.forEach(Runnable::run);
         marking = false;
         if (!waiting.isEmpty()) mark();
