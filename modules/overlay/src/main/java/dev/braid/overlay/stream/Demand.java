@@ -10,11 +10,11 @@ import dev.braid.wire.WireWriter;
  * All that a subscriber tells a sender. Each one replaces the last, so any may be lost, and a restarted sender needs
  * nothing else.
  *
- * @param feed the subscriber's number for this subscription at this sender
+ * @param racer the subscriber's number for this subscription at this sender
  * @param strand which symbols are this sender's: even strands start at a block's front, odd ones at its back, and each
  *     has its own repair symbols
  */
-record Demand(long feed, long version, StreamKey key, int strand, Terms terms) {
+record Demand(long racer, long version, StreamKey key, int strand, Terms terms) {
     static final int STRANDS = 4;
     /** However much the subscriber allows. */
     static final int MAX_WINDOWS_AHEAD = 256;
@@ -31,7 +31,7 @@ record Demand(long feed, long version, StreamKey key, int strand, Terms terms) {
     record Terms(long cursor, long limit, long neededFrom, Share share, boolean hedged, boolean isProtected) {}
 
     static Demand read(WireReader in) {
-        long feed = in.varint();
+        long racer = in.varint();
         long version = in.varint();
         var key = new StreamKey(in.text());
         long cursor = in.signedVarint();
@@ -40,12 +40,12 @@ record Demand(long feed, long version, StreamKey key, int strand, Terms terms) {
         Share share = in.oneOf(SHARES);
         int flags = in.bounded(4 * STRANDS - 1);
         var terms = new Terms(cursor, cursor + allowed, neededFrom, share, (flags & 1) != 0, (flags & 2) != 0);
-        return new Demand(feed, version, key, flags >> 2, terms);
+        return new Demand(racer, version, key, flags >> 2, terms);
     }
 
     Note toNote() {
         WireWriter out = Note.begin(PacketChunk.Type.SUBSCRIBE)
-                .varint(feed)
+                .varint(racer)
                 .varint(version)
                 .text(key.name());
         out.signedVarint(terms.cursor).varint(terms.limit - terms.cursor).varint(terms.neededFrom - terms.cursor);

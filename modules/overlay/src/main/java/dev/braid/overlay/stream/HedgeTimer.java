@@ -38,12 +38,12 @@ final class HedgeTimer {
         boolean divided = false;
         boolean allStarted = true;
         long dueAt = seenAt;
-        for (Racer feed : senderSet.feeds()) {
-            divided |= senderSet.share(feed, cursor) != Share.WHOLE;
-            if (feed.hasShown(cursor) || !feed.keepsUp(cursor)) continue;
+        for (Racer racer : senderSet.racers()) {
+            divided |= senderSet.share(racer, cursor) != Share.WHOLE;
+            if (racer.hasShown(cursor) || !racer.keepsUp(cursor)) continue;
             allStarted = false;
             // A near sender's own input may be crawling over the very cable that the far one's copy would load.
-            if (!feed.far()) dueAt = Nanos.later(dueAt, feed.advancedAt() + Nanos.SECOND);
+            if (!racer.far()) dueAt = Nanos.later(dueAt, racer.advancedAt() + Nanos.SECOND);
         }
         if (allStarted) wholeBefore = Math.min(wholeBefore, lostAt + 1);
         if (!divided || cursor < wholeBefore || (allStarted && !hurried)) return;

@@ -31,7 +31,7 @@ public final class Publications {
     private final Metrics metrics;
     private final Set<String> meteredRegions = new HashSet<>();
     private final Map<String, Publication> byKey = new LinkedHashMap<>();
-    /** By the subscriber's node code and feed number. */
+    /** By the subscriber's node code and racer number. */
     private final Map<Long, Subscriber> subscribers = new LinkedHashMap<>();
 
     private final SendBudget budget = new SendBudget();
@@ -63,7 +63,7 @@ public final class Publications {
     }
 
     private void subscribe(Link from, Demand demand) {
-        long index = index(from.id(), demand.feed());
+        long index = index(from.id(), demand.racer());
         Subscriber subscriber = subscribers.get(index);
         if (subscriber != null) subscriber.update(demand, from, loop.nanos());
         else {
@@ -109,7 +109,7 @@ public final class Publications {
     private void removeIf(Predicate<Subscriber> doomed) {
         for (Subscriber subscriber : new ArrayList<>(subscribers.values()))
             if (doomed.test(subscriber))
-                remove(index(subscriber.node, subscriber.demand().feed()));
+                remove(index(subscriber.node, subscriber.demand().racer()));
     }
 
     private void remove(long index) {
@@ -118,7 +118,7 @@ public final class Publications {
             byKey.remove(subscriber.publication.key.name());
     }
 
-    private static long index(NodeId node, long feed) {
-        return (long) node.code() << 32 | (feed & 0xffffffffL);
+    private static long index(NodeId node, long racer) {
+        return (long) node.code() << 32 | (racer & 0xffffffffL);
     }
 }

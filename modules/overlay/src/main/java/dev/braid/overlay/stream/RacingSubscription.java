@@ -94,7 +94,7 @@ final class RacingSubscription implements FrameStreams.Subscription {
     public void skipTo(long window) {
         if (window <= cursor) return;
         for (Entry entry : entries.headMap(window).values()) entry.assembly = null;
-        for (Racer feed : senderSet.feeds()) feed.skipped(window);
+        for (Racer racer : senderSet.racers()) racer.skipped(window);
         advanceTo(window);
         settleSoon();
     }
@@ -128,19 +128,19 @@ final class RacingSubscription implements FrameStreams.Subscription {
     }
 
     /** Notes a sender's digest, and returns whether it agrees with the first. */
-    boolean digest(Racer feed, long window, Digest digest) {
+    boolean digest(Racer racer, long window, Digest digest) {
         if (window < cursor - DIGESTS_KEPT || window >= Math.max(limit, cursor)) return false;
-        feed.showed(window, loop.nanos());
+        racer.showed(window, loop.nanos());
         Entry entry = entries.get(window);
         if (entry == null) {
-            entries.put(window, new Entry(digest, feed.sender, loop.nanos()));
+            entries.put(window, new Entry(digest, racer.sender, loop.nanos()));
             settleSoon();
             return true;
         }
         if (entry.digest.equals(digest)) return true;
         if (!entry.disputed) {
             entry.disputed = true;
-            sink.mismatch(window, entry.witness, feed.sender);
+            sink.mismatch(window, entry.witness, racer.sender);
         }
         return false;
     }
@@ -158,9 +158,9 @@ final class RacingSubscription implements FrameStreams.Subscription {
         if (window == cursor && entry.assembly.complete()) settleSoon();
     }
 
-    void gone(Racer feed, long window) {
+    void gone(Racer racer, long window) {
         if (window < cursor || window >= limit) return;
-        feed.gone.add(window);
+        racer.gone.add(window);
         settleSoon();
     }
 
@@ -202,23 +202,23 @@ final class RacingSubscription implements FrameStreams.Subscription {
         long end = Math.clamp(limit, cursor, cursor + Demand.MAX_WINDOWS_AHEAD);
         long needed = Math.clamp(needed(), cursor, end);
         calm = true;
-        for (Racer feed : senderSet.feeds()) {
-            Share share = senderSet.share(feed, cursor);
+        for (Racer racer : senderSet.racers()) {
+            Share share = senderSet.share(racer, cursor);
             // A near sender that is alive but behind may be waiting for the very link that the far one's copy would
             // load.
-            boolean standsIn = !small && share != Share.NONE && senderSet.hasLiveNearer(feed, cursor, now);
+            boolean standsIn = !small && share != Share.NONE && senderSet.hasLiveNearer(racer, cursor, now);
             boolean hedged = standsIn || (share != Share.WHOLE && hedgeTimer.hedges(cursor));
             var terms = new Demand.Terms(cursor, end, needed, standsIn ? Share.NONE : share, hedged, isProtected);
-            boolean doubt = stuck || !feed.keepsUp(cursor);
-            boolean routine = !doubt && needed == cursor && feed.canWait(cursor, end) && feed.wasTold(terms);
+            boolean doubt = stuck || !racer.keepsUp(cursor);
+            boolean routine = !doubt && needed == cursor && racer.canWait(cursor, end) && racer.wasTold(terms);
             calm &= routine && !hedged;
             // Asking again is also what uncovers a sender's restart.
-            boolean lapsed = feed.toldNanos(now) >= (doubt && !subscriptions.jammed() ? REPEAT_NANOS : RENEW_NANOS);
-            boolean news = !feed.knows(terms);
-            if (news && !routine) feed.tell(key, terms, Haste.PROMPT, now);
-            else if (news && !small) feed.tell(key, terms, Haste.ROUTINE, now);
-            else if (news && feed.windowsSinceTold(cursor) >= 2) feed.tell(key, terms, Haste.WITH_ANSWER, now);
-            else if (lapsed) feed.tell(key, terms, Haste.PROMPT, now);
+            boolean lapsed = racer.toldNanos(now) >= (doubt && !subscriptions.jammed() ? REPEAT_NANOS : RENEW_NANOS);
+            boolean news = !racer.knows(terms);
+            if (news && !routine) racer.tell(key, terms, Haste.PROMPT, now);
+            else if (news && !small) racer.tell(key, terms, Haste.ROUTINE, now);
+            else if (news && racer.windowsSinceTold(cursor) >= 2) racer.tell(key, terms, Haste.WITH_ANSWER, now);
+            else if (lapsed) racer.tell(key, terms, Haste.PROMPT, now);
         }
     }
 

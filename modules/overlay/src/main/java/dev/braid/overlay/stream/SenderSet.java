@@ -17,7 +17,7 @@ final class SenderSet {
 
     private final Subscriptions subscriptions;
     private final RacingSubscription race;
-    private final List<Racer> feeds = new ArrayList<>();
+    private final List<Racer> racers = new ArrayList<>();
     private List<NodeId> senders = List.of();
 
     SenderSet(Subscriptions subscriptions, RacingSubscription race) {
@@ -25,13 +25,13 @@ final class SenderSet {
         this.race = race;
     }
 
-    List<Racer> feeds() {
-        return feeds;
+    List<Racer> racers() {
+        return racers;
     }
 
     void senders(List<NodeId> next) {
         senders = List.copyOf(new LinkedHashSet<>(next));
-        for (Racer feed : List.copyOf(feeds)) if (!senders.contains(feed.sender)) dismiss(feed);
+        for (Racer racer : List.copyOf(racers)) if (!senders.contains(racer.sender)) dismiss(racer);
     }
 
     /**
@@ -44,74 +44,74 @@ final class SenderSet {
         int keepingUp = 0;
         int proven = 0;
         for (NodeId sender : senders) {
-            Racer feed = find(sender);
-            if (feed == null && keepingUp - RACERS < extra) feed = enlist(sender, cursor);
-            if (feed == null) continue;
-            if (proven >= RACERS && extra == 0 && now - feed.enlistedAt > LEAST_STAY_NANOS) dismiss(feed);
-            else if (feed.keepsUp(cursor)) {
+            Racer racer = find(sender);
+            if (racer == null && keepingUp - RACERS < extra) racer = enlist(sender, cursor);
+            if (racer == null) continue;
+            if (proven >= RACERS && extra == 0 && now - racer.enlistedAt > LEAST_STAY_NANOS) dismiss(racer);
+            else if (racer.keepsUp(cursor)) {
                 keepingUp++;
-                if (feed.hasShown(cursor - 2)) proven++;
+                if (racer.hasShown(cursor - 2)) proven++;
             }
         }
     }
 
     /** Inside a region both racers send everything, so the faster wins. Across an ocean, bytes count for more. */
-    Share share(Racer feed, long cursor) {
-        if (!feed.far()) return Share.WHOLE;
+    Share share(Racer racer, long cursor) {
+        if (!racer.far()) return Share.WHOLE;
         Share share = Share.WHOLE;
-        for (Racer other : feeds) {
-            if (other == feed || !other.keepsUp(cursor)) continue;
+        for (Racer other : racers) {
+            if (other == racer || !other.keepsUp(cursor)) continue;
             if (!other.far()) return Share.NONE;
-            if (other.strand % 2 != feed.strand % 2) share = Share.HALF;
+            if (other.strand % 2 != racer.strand % 2) share = Share.HALF;
         }
         return share;
     }
 
     /** Whether this sender is far, and one in the receiver's region answers and has lately had a new frame. */
-    boolean hasLiveNearer(Racer feed, long cursor, long now) {
-        if (!feed.far()) return false;
-        for (Racer other : feeds)
+    boolean hasLiveNearer(Racer racer, long cursor, long now) {
+        if (!racer.far()) return false;
+        for (Racer other : racers)
             if (!other.far() && other.mayHave(cursor) && now - other.advancedAt() < ALIVE_NANOS) return true;
         return false;
     }
 
     /** Whether just the racers are asked, and they keep up and have lately been told so. */
     boolean isSteady(long cursor, long latelyNanos, long now) {
-        for (Racer feed : feeds) if (!feed.keepsUp(cursor) || feed.toldNanos(now) >= latelyNanos) return false;
-        return feeds.size() <= RACERS;
+        for (Racer racer : racers) if (!racer.keepsUp(cursor) || racer.toldNanos(now) >= latelyNanos) return false;
+        return racers.size() <= RACERS;
     }
 
     boolean hasSource(long window) {
-        for (Racer feed : feeds) if (feed.hasShown(window) && feed.mayHave(window)) return true;
+        for (Racer racer : racers) if (racer.hasShown(window) && racer.mayHave(window)) return true;
         return false;
     }
 
     boolean allSayGone(long window) {
-        for (Racer feed : feeds) if (!feed.gone.contains(window)) return false;
-        return !feeds.isEmpty() && feeds.size() == senders.size();
+        for (Racer racer : racers) if (!racer.gone.contains(window)) return false;
+        return !racers.isEmpty() && racers.size() == senders.size();
     }
 
     private @Nullable Racer find(NodeId sender) {
-        for (Racer feed : feeds) if (feed.sender.code() == sender.code()) return feed;
+        for (Racer racer : racers) if (racer.sender.code() == sender.code()) return racer;
         return null;
     }
 
     /** Takes a free strand, on the side of the block that fewer working senders start from. */
     private Racer enlist(NodeId sender, long cursor) {
         int[] crowding = new int[Demand.STRANDS];
-        for (Racer feed : feeds) {
-            crowding[feed.strand] += 8;
-            if (feed.keepsUp(cursor)) crowding[feed.strand ^ 2]++;
+        for (Racer racer : racers) {
+            crowding[racer.strand] += 8;
+            if (racer.keepsUp(cursor)) crowding[racer.strand ^ 2]++;
         }
         int strand = 0;
         for (int i = 1; i < crowding.length; i++) if (crowding[i] < crowding[strand]) strand = i;
-        Racer feed = subscriptions.open(race, sender, strand, cursor);
-        feeds.add(feed);
-        return feed;
+        Racer racer = subscriptions.open(race, sender, strand, cursor);
+        racers.add(racer);
+        return racer;
     }
 
-    private void dismiss(Racer feed) {
-        feeds.remove(feed);
-        subscriptions.close(feed);
+    private void dismiss(Racer racer) {
+        racers.remove(racer);
+        subscriptions.close(racer);
     }
 }

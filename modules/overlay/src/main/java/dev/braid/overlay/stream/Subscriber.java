@@ -91,7 +91,7 @@ final class Subscriber {
         Link link = linkToAnswer(window);
         if (link == null) return;
         answered.put(window, Optional.empty());
-        tell(link, Note.begin(PacketChunk.Type.GONE).varint(demand.feed()).signedVarint(window));
+        tell(link, Note.begin(PacketChunk.Type.GONE).varint(demand.racer()).signedVarint(window));
     }
 
     /** A new source may have what the last one lacked. */

@@ -26,10 +26,10 @@ public final class Subscriptions {
     private final Loop loop;
     private final Links links;
     private final Set<RacingSubscription> races = new LinkedHashSet<>();
-    private final Long2ObjectLinkedOpenHashMap<Racer> feeds = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectLinkedOpenHashMap<Racer> racers = new Long2ObjectLinkedOpenHashMap<>();
     private final Metrics.Counter wholeFrames;
     private final Metrics.Counter repairedFrames;
-    private long nextFeed;
+    private long nextRacer;
 
     public Subscriptions(Platform platform, Links links) {
         loop = platform.loop();
@@ -71,14 +71,14 @@ public final class Subscriptions {
     }
 
     Racer open(RacingSubscription race, NodeId sender, int strand, long cursor) {
-        var feed = new Racer(links, nextFeed++, race, sender, strand, cursor, loop.nanos());
-        feeds.put(feed.id, feed);
-        return feed;
+        var racer = new Racer(links, nextRacer++, race, sender, strand, cursor, loop.nanos());
+        racers.put(racer.id, racer);
+        return racer;
     }
 
-    void close(Racer feed) {
-        feeds.remove(feed.id);
-        feed.close(loop);
+    void close(Racer racer) {
+        racers.remove(racer.id);
+        racer.close(loop);
     }
 
     void closed(RacingSubscription race) {
@@ -90,40 +90,40 @@ public final class Subscriptions {
     }
 
     private void readSymbol(Link from, WireReader in) {
-        Racer feed = readFeed(from, in);
+        Racer racer = readRacer(from, in);
         long window = in.signedVarint();
         Digest digest = in.digest();
         Layout layout = Layout.of(in.bounded(Layout.MAX_FRAME_BYTES));
         int block = in.bounded(layout.blocks() - 1);
         int index = in.u8();
         int offset = in.skip(layout.symbolBytes());
-        if (feed != null && feed.race.digest(feed, window, digest))
-            feed.race.symbol(window, layout, block, index, in.array(), offset);
+        if (racer != null && racer.race.digest(racer, window, digest))
+            racer.race.symbol(window, layout, block, index, in.array(), offset);
     }
 
     private void readDigest(Link from, WireReader in) {
-        Racer feed = readFeed(from, in);
+        Racer racer = readRacer(from, in);
         long window = in.signedVarint();
         Digest digest = in.digest();
-        if (feed != null) feed.race.digest(feed, window, digest);
+        if (racer != null) racer.race.digest(racer, window, digest);
     }
 
     private void readGone(Link from, WireReader in) {
-        Racer feed = readFeed(from, in);
+        Racer racer = readRacer(from, in);
         long window = in.signedVarint();
-        if (feed != null) feed.race.gone(feed, window);
+        if (racer != null) racer.race.gone(racer, window);
     }
 
-    private @Nullable Racer readFeed(Link from, WireReader in) {
-        Racer feed = feeds.get(in.varint());
-        return feed != null && feed.sender.code() == from.id().code() ? feed : null;
+    private @Nullable Racer readRacer(Link from, WireReader in) {
+        Racer racer = racers.get(in.varint());
+        return racer != null && racer.sender.code() == from.id().code() ? racer : null;
     }
 
     private void restarted(NodeId node) {
-        for (Racer feed : feeds.values()) {
-            if (!feed.sender.equals(node)) continue;
-            feed.senderRestarted();
-            feed.race.settleSoon();
+        for (Racer racer : racers.values()) {
+            if (!racer.sender.equals(node)) continue;
+            racer.senderRestarted();
+            racer.race.settleSoon();
         }
     }
 }

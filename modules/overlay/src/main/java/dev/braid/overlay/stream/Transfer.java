@@ -110,7 +110,7 @@ final class Transfer {
     }
 
     private WireWriter heading(WireWriter out) {
-        return out.varint(subscriber.demand().feed()).signedVarint(window).digest(digest);
+        return out.varint(subscriber.demand().racer()).signedVarint(window).digest(digest);
     }
 
     private final class Symbol extends PacketChunk {
