@@ -21,6 +21,13 @@ final class Requests {
 
     /** The line is a method and a path, with one parameter at most. */
     static Control.Response send(SimulatedCluster cluster, NodeId at, String line, String body) {
+        List<Control.Response> responses = begin(cluster, at, line, body);
+        cluster.world.runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(30));
+        return responses.getFirst();
+    }
+
+    /** The same, without waiting. The list gets the answer. */
+    static List<Control.Response> begin(SimulatedCluster cluster, NodeId at, String line, String body) {
         String[] parts = line.split("[ ?=]");
         var request = new Control.Request(
                 parts[0],
@@ -30,8 +37,7 @@ final class Requests {
         var responses = new ArrayList<Control.Response>();
         SimulatedCluster.Running node = cluster.running(at);
         node.loop().schedule(0, () -> node.member().control().handle(request, responses::add));
-        cluster.world.runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(30));
-        return responses.getFirst();
+        return responses;
     }
 
     /** The same, where the answer must be a 200. */

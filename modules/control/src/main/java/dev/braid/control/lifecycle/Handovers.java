@@ -1,7 +1,6 @@
 package dev.braid.control.lifecycle;
 
 import dev.braid.catalog.Query;
-import dev.braid.catalog.StopReasons;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Handover;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -190,66 +188,8 @@ public final class Handovers {
     private void conclude(ClusterState state, Draft draft, Handover handover, long agreedEnd) {
         QueryLife.step(draft, handover.name(), Event.AGREE, () -> {
             release(draft, handover);
-            if (handover.purpose() instanceof Handover.Stop(String reason))
-                stopVersions(state, draft, handover, reason, agreedEnd);
-            else endVersions(state, draft, handover, agreedEnd);
+            new ChainCut(view, state, draft, handover).at(agreedEnd);
         });
-    }
-
-    private void endVersions(ClusterState state, Draft draft, Handover handover, long end) {
-        var successors = new Successors(view, state, draft, handover, end);
-        cutChain(state, draft, successors.lastKept(), end, null);
-        successors.add();
-    }
-
-    /**
-     * Ends a failed version where the known consoles are, since it gives no more.
-     *
-     * @param reach no console can have had this window
-     */
-    private void stopVersions(ClusterState state, Draft draft, Handover handover, String reason, long reach) {
-        long known = Math.min(reach, Math.max(judge.cutAfterFailure(state, handover.name()), handover.earliestEnd()));
-        // Consoles may have had either of a disputed window's results, so it is taken back with all that follow it.
-        long disputed = Math.max(StopReasons.disputedWindow(reason), handover.earliestEnd());
-        long end = Math.min(known, disputed);
-        long doubtedBefore = Math.min(reach, disputed);
-        draft.queries.replaceAll(query -> query.name().equals(handover.name()) && query.endWindow() > end
-                ? query.doubtedBefore(doubtedBefore)
-                : query);
-        ClusterState doubted = draft.asChanged(state);
-
-        var successors = new Successors(view, doubted, draft, handover, doubtedBefore);
-        Query failed = successors.lastKept();
-        boolean laterMayHaveBegun = doubtedBefore > failed.endWindow();
-        // Consoles have gone on to a later version, or that has lost its tables. It then starts as it would have.
-        if (known > failed.endWindow() || (!laterMayHaveBegun && successors.obstacle() != null)) {
-            draft.changeVersion(failed.id(), version -> version.endingAt(version.endWindow(), reason));
-            return;
-        }
-        List<Query> later = cutChain(doubted, draft, failed, end, reason);
-        if (!laterMayHaveBegun && successors.areNone()) return;
-        var reruns = new Reruns(view, doubted, draft);
-        boolean worthTrying = !failed.isRerun() && !StopReasons.isCrashingFunction(reason);
-        reruns.bridge(failed.endingAt(end, reason), Math.min(doubtedBefore, failed.endWindow()), worthTrying);
-        // Readers take the order of ids for that of windows, so the later versions are issued again behind the rerun.
-        if (laterMayHaveBegun)
-            for (Query version : later) reruns.addCopy(version, version.firstWindow(), version.endWindow());
-        else successors.add();
-    }
-
-    /** Ends a version, and takes away those after it, which it returns. */
-    private static List<Query> cutChain(
-            ClusterState state, Draft draft, Query last, long end, @Nullable String reason) {
-        List<Query> later = state.chain(last.name()).stream()
-                .filter(query -> query.id() > last.id())
-                .toList();
-        for (Query query : later) {
-            draft.queries.removeIf(other -> other.id() == query.id());
-            draft.removeReplicas(query.id());
-        }
-        draft.changeVersion(last.id(), query -> query.endingAt(end, reason));
-        LOG.info("The present version of {} ends before window {}", last.name(), end);
-        return later;
     }
 
     private static void giveUp(Draft draft, Handover handover) {

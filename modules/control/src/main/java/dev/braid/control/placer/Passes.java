@@ -2,6 +2,7 @@ package dev.braid.control.placer;
 
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
+import dev.braid.control.lifecycle.VersionLife;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -42,8 +43,10 @@ final class Passes {
         ClusterState state = base;
         while (!due.isEmpty()) {
             due.removeFirst().run(state, draft);
+            ClusterState changed = draft.asChanged(state);
+            if (!changed.catalog().equals(state.catalog())) VersionLife.checkStep(state, changed);
             if (draft.needsPlacing(base)) return;
-            state = draft.asChanged(state);
+            state = changed;
         }
     }
 }

@@ -1,0 +1,91 @@
+package dev.braid.control.lifecycle;
+
+import dev.braid.catalog.Query;
+import dev.braid.catalog.StopReasons;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Handover;
+import dev.braid.control.health.ClusterView;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Cuts a query's versions where its handover was agreed, and starts those that follow. */
+final class ChainCut {
+    private static final Logger LOG = LoggerFactory.getLogger(ChainCut.class);
+
+    private final ClusterView view;
+    private final ClusterState state;
+    private final Draft draft;
+    private final Handover handover;
+
+    ChainCut(ClusterView view, ClusterState state, Draft draft, Handover handover) {
+        this.view = view;
+        this.state = state;
+        this.draft = draft;
+        this.handover = handover;
+    }
+
+    void at(long agreedEnd) {
+        if (handover.purpose() instanceof Handover.Stop(String reason)) stopVersions(reason, agreedEnd);
+        else endVersions(agreedEnd);
+    }
+
+    private void endVersions(long end) {
+        var successors = new Successors(view, state, draft, handover, end);
+        cutChain(state, successors.lastKept(), end, null);
+        successors.add();
+    }
+
+    /**
+     * Ends a failed version where the known consoles are, since it gives no more.
+     *
+     * @param reach no console can have had this window
+     */
+    private void stopVersions(String reason, long reach) {
+        long known = Math.min(
+                reach,
+                Math.max(new HandoverJudge(view).cutAfterFailure(state, handover.name()), handover.earliestEnd()));
+        // Consoles may have had either of a disputed window's results, so it is taken back with all that follow it.
+        long disputed = Math.max(StopReasons.disputedWindow(reason), handover.earliestEnd());
+        long end = Math.min(known, disputed);
+        long doubtedBefore = Math.min(reach, disputed);
+        draft.queries.replaceAll(query -> query.name().equals(handover.name()) && query.endWindow() > end
+                ? query.doubtedBefore(doubtedBefore)
+                : query);
+        ClusterState doubted = draft.asChanged(state);
+
+        var successors = new Successors(view, doubted, draft, handover, doubtedBefore);
+        Query failed = successors.lastKept();
+        boolean laterMayHaveBegun = doubtedBefore > failed.endWindow();
+        // Consoles have gone on to a later version, or that has lost its tables. It then starts as it would have.
+        if (known > failed.endWindow() || (!laterMayHaveBegun && successors.obstacle() != null)) {
+            draft.changeVersion(failed.id(), version -> version.endingAt(version.endWindow(), reason));
+            return;
+        }
+        List<Query> later = cutChain(doubted, failed, end, reason);
+        if (!laterMayHaveBegun && successors.areNone()) return;
+        var reruns = new Reruns(view, doubted, draft);
+        boolean worthTrying = !failed.isRerun() && !StopReasons.isCrashingFunction(reason);
+        reruns.bridge(failed.endingAt(end, reason), Math.min(doubtedBefore, failed.endWindow()), worthTrying);
+        // Readers take the order of ids for that of windows, so the later versions are issued again behind the rerun.
+        if (laterMayHaveBegun)
+            for (Query version : later) reruns.addCopy(version, version.firstWindow(), version.endWindow());
+        else successors.add();
+    }
+
+    /** Ends a version, and takes away those after it, which it returns. */
+    private List<Query> cutChain(ClusterState from, Query last, long end, @Nullable String reason) {
+        List<Query> later = from.chain(last.name()).stream()
+                .filter(query -> query.id() > last.id())
+                .toList();
+        for (Query query : later) {
+            draft.queries.removeIf(other -> other.id() == query.id());
+            draft.removeReplicas(query.id());
+        }
+        draft.changeVersion(last.id(), query -> query.endingAt(end, reason));
+        LOG.info("The present version of {} ends before window {}", last.name(), end);
+        return later;
+    }
+}
