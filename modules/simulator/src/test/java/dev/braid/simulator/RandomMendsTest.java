@@ -39,7 +39,7 @@ class RandomMendsTest extends TableScenario {
     private int texts;
 
     static IntStream seeds() {
-        return IntStream.range(Integer.getInteger("mends.from", 0), Integer.getInteger("mends.to", 10));
+        return IntStream.range(Integer.getInteger("mends.from", 0), Integer.getInteger("mends.to", 20));
     }
 
     @ParameterizedTest
