@@ -86,13 +86,14 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | File | Subject |
 | --- | --- |
 | [catalog](catalog.md) | Agreeing on the catalog |
+| [catalog-format](catalog-format.md) | A library for the stored catalog, and none for reports |
 | [query-life](query-life.md) | A query's states, pending operations, and passes that run in any order |
 | [placement](placement.md) | Where replicas run, and how they move |
 | [placer-liveness](placer-liveness.md) | Why a large cluster never finished its splits |
 | [joiners](joiners.md) | Why new slices never caught up, what a split costs, and two scenarios that failed |
 | [reconciler](reconciler.md), [pacing](pacing.md) | How many moves may run at once, and when |
 | [operations](operations.md) | Changing a running cluster |
-| [mends](mends.md) | Where a stopped query ends, and three failing seeds |
+| [mends](mends.md) | Where a stopped query ends, who gives the windows in doubt, and three failing seeds |
 | [what-cannot-be-promised](what-cannot-be-promised.md) | Why no design covers a forced override, replicas that disagree, or an unheard revocation |
 
 ## Cost and scale

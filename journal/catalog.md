@@ -31,6 +31,17 @@ We took the last. With everyone up, a restart takes one round trip. An answer fr
 counts only if all have answered. This race was found by reasoning, and no test has produced it. `ChaosTest` aims pauses,
 one-way cuts, power loss, and empty and old disks at the members while changes race. It passed 100 seeds of 40 faults each.
 
+## A bare majority after a power loss
+
+If A and B of three members return, they wait for C. They must. In one history all three lost power together. In another A went first, B and C confirmed a change, and B came back on a copy of its disk from when A went.
+The two disks are the same in both, so going on would lose a confirmed change through one old disk. `CatalogAfterPowerLossTest` has both histories.
+
+| Option | Why not |
+| --- | --- |
+| Members note each other's heartbeats on disk | It finds older copies, but not one from the moment at which A went. |
+| A change needs all the members | One dead member then stops every repair. Shutting it out first is itself a change that an old disk forgets. |
+| Ask the nodes that are not members | They hear of a change only after it is confirmed. Waiting for them makes them members. |
+
 ## Forming only once
 
 The first members follow from the cluster file. A majority of them is not enough to form a cluster: after the file has

@@ -56,6 +56,9 @@ The new text begins where the doubt ends. That window is in the catalog, and no 
 A rerun usually succeeds, since a heap that filled over hours holds a few more windows. If it fails through a window's own input, nobody had that window, and the new text takes over there.
 A function that calls `System.exit` notes its window as it dies, so that is known at the stop, and no node dies twice.
 
+`RandomMendsTest` reads every node in every life through random stops, mends, suspensions, restarts and cuts. With the doubt switched off, consoles disagreed in 12 of its first 60 seeds.
+On real nodes, `results/mend-changes-given-windows` had a window that a console got and no disk kept, and the rerun gave the same rows.
+
 **When both can't be had.** The old text may be unable to run: its table, jar or site is gone, it fills the heap again, or it crashes the JVM. Take two histories. In one, a node showed window W and then lost its disk. In the other it lost the disk first.
 All that remains is the same in both. Only the old text's rows are right in the first, and nothing can compute them, so W can't be given in either. Waiting would not end that. Every node answers 410 and names the same next window.
 A mend with the same text leaves no gap: if its rerun fails, the query just stops again.

@@ -6,6 +6,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.world.Machine;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -24,6 +25,31 @@ class CatalogAfterPowerLossTest {
                                 new NodeId(members.getFirst().name()), "POST", "revocations", "{\"token\": \"leaked\"}")
                         .status())
                 .isEqualTo(200);
+    }
+
+    /** The first two disks are as in the test above. */
+    @Test
+    void aChangeThatOnlyTheThirdRemembersIsKept() {
+        Rig rig = Rig.formed(1, Maps.topology(1, 3, 1));
+        List<Machine> members =
+                rig.catalog().members().stream().map(rig::machine).toList();
+        var first = new NodeId(members.get(0).name());
+        Map<String, byte[]> copy = members.get(1).disk().copy();
+        members.get(0).kill();
+        assertThat(rig.requestAt(new NodeId(members.get(2).name()), "POST", "revocations", "{\"token\": \"leaked\"}")
+                        .status())
+                .isEqualTo(200);
+        members.forEach(Machine::kill);
+        members.get(1).disk().restore(copy);
+        members.stream().limit(2).forEach(Machine::start);
+        rig.run(90);
+        assertThat(rig.requestAt(first, "POST", "revocations", "{\"token\": \"other\"}")
+                        .status())
+                .isEqualTo(503);
+        members.get(2).start();
+        rig.run(20);
+        assertThat(rig.peers.get(first.name()).control.catalog().revokedTokens())
+                .containsExactly("leaked");
     }
 
     @Test
