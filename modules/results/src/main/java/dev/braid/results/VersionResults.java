@@ -10,7 +10,9 @@ import dev.braid.replica.flow.Producer;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.protocol.ReplicaMessage;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ final class VersionResults implements FrameReceiver.Listener {
     private final Runnable changed;
     private final long startNanos;
     private final ArrayDeque<Long> recentNexts = new ArrayDeque<>();
+    private final Map<NodeId, PeerMessage.Fetch> passedOver = new HashMap<>();
     private Query query;
     private @Nullable FrameReceiver receiver;
     private @Nullable String failure;
@@ -53,6 +56,7 @@ final class VersionResults implements FrameReceiver.Listener {
     private int turn;
     private boolean located;
     private boolean overran;
+    private boolean closed;
 
     VersionResults(ResultsContext context, Query query, QueryCode code, Runnable changed) {
         this.context = context;
@@ -233,6 +237,7 @@ final class VersionResults implements FrameReceiver.Listener {
     }
 
     void close() {
+        closed = true;
         closeReceiver();
         backfill.close();
         results.close();
@@ -318,8 +323,20 @@ final class VersionResults implements FrameReceiver.Listener {
         Messenger.Priority priority =
                 fetch.urgent() && !context.jammed(to) ? Messenger.Priority.LIVE : Messenger.Priority.CATCH_UP;
         long end = Math.min(next, from + fetch.most());
-        Runnable release = context.answers.take(to, priority, results.storedBytes(from, end));
-        if (release == null) return;
+        Runnable room = context.answers.take(to, priority, results.storedBytes(from, end));
+        if (room == null) {
+            passedOver.put(to, fetch);
+            return;
+        }
+        Runnable release = () -> {
+            room.run();
+            // A peer asks for the next windows before its acknowledgement frees the room, and would wait seconds to ask
+            // again.
+            if (passedOver.remove(to) instanceof PeerMessage.Fetch later && later.from() != from)
+                context.loop.defer(() -> {
+                    if (!closed) answer(to, later);
+                });
+        };
         results.readStored(from, end, windows -> {
             long lacksBefore = windows.isEmpty() ? results.stretchEnd(false, from, next) : from;
             context.send(to, priority, new PeerMessage.Found(query.id(), from, windows, lacksBefore, next), release);

@@ -93,6 +93,29 @@ class LargeResultsTest {
     }
 
     @Test
+    void aNodeWithAnEmptyDiskCopiesLargeWindowsWithNoPauseBetweenThem() {
+        var rig = new Rig(1);
+        rig.create("q", ToyQuery.plan(0, 0), Rig.FIRST);
+        rig.consoles.clear();
+        rig.world.machines().forEach(Machine::start);
+        rig.run(5);
+        for (String node : List.of("a1-1", "a1-2", "a1-3")) rig.knobs.get(node).extraResultRows = 80_000;
+        rig.run(20);
+        for (String node : List.of("a1-1", "a1-2", "a1-3")) rig.knobs.get(node).extraResultRows = 0;
+        rig.run(250);
+
+        long before = rig.now();
+        rig.wipe("a1-3");
+        rig.world.machine("a1-3").start();
+        rig.run(35);
+        assertThat(rig.on("a1-3").results().safeBeforeWindow()).isGreaterThan(before);
+        assertThat(rig.world.machine("a1-3").disk().copy().values().stream()
+                        .mapToLong(file -> file.length)
+                        .sum())
+                .isGreaterThan(40_000_000);
+    }
+
+    @Test
     void theNewestWindowsOfManyQueriesShareOneRoomAndTheRestComeFromDisk() {
         var rig = new Rig(1);
         for (int i = 0; i < 24; i++) rig.create("q" + i, ToyQuery.plan(0, 0), Rig.FIRST);
