@@ -72,6 +72,17 @@ class OperationsTest {
                 () -> rig.catalog().queries().stream().anyMatch(query -> query.id() == old.id() && !query.isOpen()));
     }
 
+    @Test
+    void theNodeThatConfirmsAChangeHasIt() {
+        var asked = new NodeId("oceania1-1");
+        rig.machine(asked).disk().syncNanos = 800_000_000;
+        assertThat(rig.requestAt(asked, "POST", "revocations", "{\"token\": \"leaked\"}")
+                        .status())
+                .isEqualTo(200);
+        assertThat(rig.peers.get(asked.name()).control.catalog().revokedTokens())
+                .contains("leaked");
+    }
+
     private void killOnceHeld(Machine placer) {
         if (rig.query("extra").holdWindow() != Query.OPEN) placer.kill();
         else rig.world.afterNanos(1_000_000, () -> killOnceHeld(placer));

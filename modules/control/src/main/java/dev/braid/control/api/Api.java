@@ -73,6 +73,7 @@ public final class Api {
         forwarder = new RpcForwarder(
                 context.loop(),
                 context.channel(),
+                context.store(),
                 (id, request, sendersVersion, reply) ->
                         (isRead(request) || !staleness.mayBeStale(sendersVersion)) && serveHere(id, request, reply));
     }

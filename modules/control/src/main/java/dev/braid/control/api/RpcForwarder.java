@@ -22,6 +22,10 @@ import java.util.function.Supplier;
 /** Carries a request to another node and its answer back. It asks again until it hears, and each is served once. */
 final class RpcForwarder {
     private static final long RESEND_NANOS = Seconds.nanos(1);
+    private static final long LOOK_NANOS = Seconds.nanos(0.01);
+    /** The change is made either way, so a node that has just been cut off or removed says so after 5 s. */
+    private static final int MOST_LOOKS = 500;
+
     private static final int MOST_OPEN = 64;
     private static final int MOST_ANSWER_BYTES = 24 << 20;
     private static final int REMEMBERED = 256;
@@ -31,14 +35,19 @@ final class RpcForwarder {
         boolean serve(long id, Control.Request request, long sendersVersion, Consumer<Control.Response> reply);
     }
 
+    /** @param version the catalog of the node that answered */
+    private record Answered(Control.Response response, long version) {}
+
     private final Loop loop;
+    private final CatalogStore store;
     private final ControlChannel channel;
-    private final Requests<Consumer<Control.Response>> open;
+    private final Requests<Consumer<Answered>> open;
 
     /** The requests taken lately, with the answers to those that changed something. */
     private final LinkedHashMap<Long, Optional<Control.Response>> served = new LinkedHashMap<>();
 
-    RpcForwarder(Loop loop, ControlChannel channel, Server server) {
+    RpcForwarder(Loop loop, ControlChannel channel, CatalogStore store, Server server) {
+        this.store = store;
         open = new Requests<>(loop);
         this.loop = loop;
         this.channel = channel;
@@ -47,8 +56,8 @@ final class RpcForwarder {
             long id = received.body().i64();
             var response = new Control.Response(
                     Fields.readInt(received.body()), received.body().bytes());
-            Consumer<Control.Response> reply = open.finish(id);
-            if (reply != null) reply.accept(response);
+            Consumer<Answered> reply = open.finish(id);
+            if (reply != null) reply.accept(new Answered(response, received.version()));
         });
     }
 
@@ -63,8 +72,9 @@ final class RpcForwarder {
             throw new Refusal(429, "too many requests are waiting at this node; try again shortly");
         // Tries are counted, and a node that stood still has some left long after its caller has gone.
         long deadlineNanos = loop.nanos() + Seconds.nanos(seconds);
+        int looks = request.method().equals("GET") ? 0 : MOST_LOOKS;
         open.start(
-                reply,
+                answered -> onceLevel(answered, looks, reply),
                 seconds,
                 RESEND_NANOS,
                 id -> {
@@ -78,6 +88,12 @@ final class RpcForwarder {
                     } else if (loop.nanos() - deadlineNanos < 0) channel.send(to.get(), encode(id, request));
                 },
                 unanswered);
+    }
+
+    /** Passes an answer on once this node has the change too, so that its caller's next request finds it. */
+    private void onceLevel(Answered answered, int looksLeft, Consumer<Control.Response> reply) {
+        if (store.version() >= answered.version() || looksLeft == 0) reply.accept(answered.response());
+        else loop.schedule(LOOK_NANOS, () -> onceLevel(answered, looksLeft - 1, reply));
     }
 
     private WireWriter encode(long id, Control.Request request) {
