@@ -49,6 +49,9 @@ final class Peer implements Messenger {
         MessageKind kind = MessageKind.values()[message[1]];
         if (kind == MessageKind.UPDATE && rig.deafToCatalogs.contains(to)) return true;
         long delayMillis = kind == MessageKind.UPDATE ? rig.catalogDelayMillis.applyAsLong(to) : 0;
+        if (kind == MessageKind.GROUP_REPORT
+                && rig.reportDelayMillis > 0
+                && !topology.siteOf(id).equals(topology.siteOf(to))) delayMillis = rig.reportDelayMillis;
         if (delayMillis == 0) rig.carry(this, to, message);
         else loop.schedule(delayMillis * 1_000_000, () -> rig.carry(this, to, message));
         return true;

@@ -98,6 +98,9 @@ final class Rig {
     /** Nodes whose frames differ from everyone else's. */
     final Set<NodeId> corrupt = new HashSet<>();
 
+    /** How much longer reports take to reach the placer from other sites than the round trips show. */
+    long reportDelayMillis;
+
     /** Nodes whose replicas report a failure. */
     final Map<NodeId, String> failures = new HashMap<>();
 

@@ -51,6 +51,23 @@ class WrongClockTest {
         assertStartsNow(rig, "health");
     }
 
+    @Test
+    void reportsThatLookLikeSlowClocksPutNoEndInThePast() {
+        var rig = Rig.formed(1, Maps.topology(5, 3, 2));
+        rig.reportDelayMillis = 2200;
+        rig.run(10);
+        long old = rig.query("health").id();
+        long[] agreedIn = {0};
+        rig.peers.get(rig.placer().name()).control.watch(catalog -> {
+            if (agreedIn[0] == 0 && catalog.queries().getLast().id() > old)
+                agreedIn[0] = Windows.of(rig.world.millis());
+        });
+        rig.ok("POST", "queries", "light:health!");
+        assertThat(agreedIn[0])
+                .isPositive()
+                .isLessThanOrEqualTo(rig.query("health").firstWindow());
+    }
+
     private static void assertStartsNow(Rig rig, String query) {
         assertThat(rig.query(query).firstWindow() - Windows.of(rig.world.millis()))
                 .isBetween(-15L, 15L);

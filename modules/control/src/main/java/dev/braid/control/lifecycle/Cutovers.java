@@ -239,7 +239,7 @@ final class Cutovers {
     }
 
     private long reportedMillis(NodeId node) {
-        return view.millis() - Seconds.toMillis(view.reportAgeNanos(node));
+        return view.latestMillis() - Seconds.toMillis(view.reportAgeNanos(node));
     }
 
     /** None of these versions gives a window sooner than so many later. */
@@ -255,7 +255,7 @@ final class Cutovers {
         long windowMillis = Windows.startMillis(window);
         NodeReport report = view.report(node);
         if (report == null)
-            return view.millis() - Seconds.toMillis(view.silentNanos(node)) > windowMillis - LOOK_AHEAD_MILLIS;
+            return view.latestMillis() - Seconds.toMillis(view.silentNanos(node)) > windowMillis - LOOK_AHEAD_MILLIS;
         return reportedMillis(node) - report.upMillis() > windowMillis;
     }
 
