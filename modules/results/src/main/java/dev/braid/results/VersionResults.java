@@ -328,7 +328,8 @@ final class VersionResults implements FrameReceiver.Listener {
             passedOver.put(to, fetch);
             return;
         }
-        Runnable release = () -> {
+        passedOver.remove(to);
+Runnable release = () -> {
             room.run();
             // A peer asks for the next windows before its acknowledgement frees the room, and would wait seconds to ask
             // again.

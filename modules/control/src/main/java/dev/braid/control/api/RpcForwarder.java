@@ -1,5 +1,6 @@
 package dev.braid.control.api;
 
+import dev.braid.control.catalog.CatalogStore;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.Caller;
 import dev.braid.control.Control;

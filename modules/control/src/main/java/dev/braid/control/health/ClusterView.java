@@ -1,12 +1,12 @@
 package dev.braid.control.health;
 
-import dev.braid.cluster.Trio;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
+import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Move;
@@ -44,9 +44,9 @@ public final class ClusterView {
     private static final long LATE_NANOS = Seconds.nanos(1.5);
     private static final long UNREACHABLE_NANOS = Seconds.nanos(3);
     /** A trio that is further ahead of the rest has wrong clocks, which must not put off every change. */
-private static final long LONGEST_DELAY_MILLIS = 30_000;
+    private static final long LONGEST_DELAY_MILLIS = 30_000;
 
-private static final int KEPT_DIGESTS = 32;
+    private static final int KEPT_DIGESTS = 32;
     private static final int KEPT_ORIGINS = 3;
 
     private static final class Seen {
@@ -82,9 +82,9 @@ private static final int KEPT_DIGESTS = 32;
     private long periodNanos;
     private OptionalLong originMillis = OptionalLong.empty();
     /** Empty if a report has come since it was reckoned. */
-private OptionalLong foremostOriginMillis = OptionalLong.empty();
+    private OptionalLong foremostOriginMillis = OptionalLong.empty();
 
-private boolean timeIsAgreed;
+    private boolean timeIsAgreed;
     private int polls;
 
     public ClusterView(Loop loop, ControlChannel channel, CatalogStore store) {
@@ -320,25 +320,36 @@ private boolean timeIsAgreed;
     }
 
     /**
- * The latest that the time may be, for proofs that nobody has had a window. Reports that were held up look like slow clocks, and can
- * set {@link #millis} back. So this goes by the trio whose time is foremost.
- */
-public long latestMillis() {
- if (foremostOriginMillis.isEmpty())
-   foremostOriginMillis = store.state().topology().trios().stream().flatMapToLong(this::originOf).max();
- long now = millis();
- return foremostOriginMillis.isEmpty() ? now : Math.clamp(foremostOriginMillis.getAsLong() + Seconds.toMillis(loop.nanos()), now, now + LONGEST_DELAY_MILLIS);
-}
+     * The latest that the time may be, for proofs that nobody has had a window. Reports that were held up look like slow clocks, and can
+     * set {@link #millis} back. So this goes by the trio whose time is foremost.
+     */
+    public long latestMillis() {
+        if (foremostOriginMillis.isEmpty())
+            foremostOriginMillis = store.state().topology().trios().stream()
+                    .flatMapToLong(this::originOf)
+                    .max();
+        long now = millis();
+        return foremostOriginMillis.isEmpty()
+                ? now
+                : Math.clamp(
+                        foremostOriginMillis.getAsLong() + Seconds.toMillis(loop.nanos()),
+                        now,
+                        now + LONGEST_DELAY_MILLIS);
+    }
 
-/** By its second fastest clock, since one may be wrong. */
-private LongStream originOf(Trio trio) {
- return trio.members().stream().map(nodes::get)
-   .filter(seen -> seen != null && !seen.originsMillis.isEmpty())
-   .map(seen -> Collections.max(seen.originsMillis))
-   .sorted(Comparator.reverseOrder()).skip(1).limit(1).mapToLong(origin -> origin);
-}
+    /** By its second fastest clock, since one may be wrong. */
+    private LongStream originOf(Trio trio) {
+        return trio.members().stream()
+                .map(nodes::get)
+                .filter(seen -> seen != null && !seen.originsMillis.isEmpty())
+                .map(seen -> Collections.max(seen.originsMillis))
+                .sorted(Comparator.reverseOrder())
+                .skip(1)
+                .limit(1)
+                .mapToLong(origin -> origin);
+    }
 
-public long millisAt(long nanos) {
+    public long millisAt(long nanos) {
         return millis() - Seconds.toMillis(loop.nanos() - nanos);
     }
 
@@ -416,7 +427,7 @@ public long millisAt(long nanos) {
         seen.load += (report.loadPercent() / 100.0 - seen.load) / (seen.report == null ? 1 : 4);
         seen.report = report;
         seen.reportNanos = thenNanos;
-foremostOriginMillis = OptionalLong.empty();
+        foremostOriginMillis = OptionalLong.empty();
         seen.originsMillis.addLast(report.wallMillis() - Seconds.toMillis(thenNanos));
         if (seen.originsMillis.size() > KEPT_ORIGINS) seen.originsMillis.removeFirst();
         for (Replicas.Report replica : report.replicas()) {
