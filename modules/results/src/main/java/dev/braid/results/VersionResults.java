@@ -329,7 +329,7 @@ final class VersionResults implements FrameReceiver.Listener {
             return;
         }
         passedOver.remove(to);
-Runnable release = () -> {
+        Runnable release = () -> {
             room.run();
             // A peer asks for the next windows before its acknowledgement frees the room, and would wait seconds to ask
             // again.

@@ -98,7 +98,8 @@ class LargeResultsTest {
         rig.create("q", ToyQuery.plan(0, 0), Rig.FIRST);
         rig.consoles.clear();
         rig.world.machines().forEach(Machine::start);
-        rig.run(5);
+        // It renders its first few windows itself, before it learns how far behind it is.
+        rig.run(100);
         for (String node : List.of("a1-1", "a1-2", "a1-3")) rig.knobs.get(node).extraResultRows = 80_000;
         rig.run(20);
         for (String node : List.of("a1-1", "a1-2", "a1-3")) rig.knobs.get(node).extraResultRows = 0;

@@ -1,9 +1,9 @@
 package dev.braid.control.api;
 
-import dev.braid.control.catalog.CatalogStore;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.Caller;
 import dev.braid.control.Control;
+import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.Fields;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.messaging.ControlChannel;
