@@ -1,12 +1,12 @@
 package dev.braid.control;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
