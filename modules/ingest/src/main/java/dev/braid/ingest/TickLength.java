@@ -1,14 +1,26 @@
 package dev.braid.ingest;
 
-/** How long a batch waits for company: as long as some is likely, but so that its receipt comes before a probe's hedge. */
+/**
+ * How long a batch waits for company. A longer tick saves rounds of syncs and messages, and a slow receipt may cost a second
+ * request. So each round moves the length towards where the two cost least together. See journal/ticks.md.
+ */
 final class TickLength {
     private static final long MILLI_NANOS = 1_000_000, SECOND_NANOS = 1_000_000_000;
     private static final long SHORTEST_MILLIS = 4, LONGEST_MILLIS = 27;
 
-    /** Probes may hedge after 50 ms, so a tick and twice the usual round after it must fit in this. */
-    private static final long RECEIPT_MILLIS = 44;
+    /** Senders may hedge after 50 ms, and have delays of their own. */
+    private static final long SLOW_RECEIPT_MILLIS = 32;
 
-    /** The most for a few senders. Also the least that slow rounds leave, as more rounds would worsen a lack of CPU. */
+    /** A tick, the sync that is running and the block's own must fit in this. A slower disk gathers batches by itself. */
+    private static final long TICK_AND_SYNCS_MILLIS = 44;
+
+    /** A round takes as much processor time as so many requests. */
+    private static final int ROUND_COST = 16;
+
+    /** How far a round without slow receipts moves the length. */
+    private static final long STEP_NANOS = 50_000;
+
+    /** The most for a few senders. Also the least that slow receipts leave, as more rounds would worsen a lack of CPU. */
     private static final long LONGEST_BY_RATE_MILLIS = 16;
 
     /** A tick grows by a millisecond for so many batches a second. A sender that awaits each receipt gets no company by it. */
@@ -21,36 +33,48 @@ final class TickLength {
     private int batches;
     private int lastSecondsBatches;
     private int sources;
-    private long usualRoundNanos;
+    private long syncMillis;
+    private long cheapestNanos = LONGEST_MILLIS * MILLI_NANOS;
 
     TickLength(long nowNanos) {
         secondStartNanos = nowNanos;
     }
 
-    void countBatch() {
-        batches++;
+    void countBatches(int count) {
+        batches += count;
     }
 
-    void review(int awaitedSources, long nowNanos) {
+    void review(int awaitedSources, long syncNanos, long nowNanos) {
         sources = awaitedSources;
+        syncMillis = syncNanos / MILLI_NANOS;
         if (nowNanos - secondStartNanos < SECOND_NANOS) return;
         lastSecondsBatches = (int) (batches * SECOND_NANOS / (nowNanos - secondStartNanos));
         secondStartNanos = nowNanos;
         batches = 0;
     }
 
-    /** A round is the time from a tick's end to the end of its sync. One that spanned a pause says nothing of the next. */
-    void noteRound(long nanos) {
-        usualRoundNanos += (Math.min(nanos, RECEIPT_MILLIS * MILLI_NANOS) - usualRoundNanos) / 8;
+    /**
+     * @param taken how many batches this member took in the tick
+     * @param tickNanos how long the first of them waited for its end
+     * @param roundNanos from then to the last receipt
+     */
+    void noteRound(int taken, long tickNanos, long roundNanos) {
+        long slowNanos = SLOW_RECEIPT_MILLIS * MILLI_NANOS;
+        // After a round that is slow by itself, as in a pause, no shorter tick would have helped.
+        boolean wasTooLong = roundNanos < slowNanos && tickNanos + roundNanos > slowNanos;
+        cheapestNanos = Math.clamp(
+                cheapestNanos + STEP_NANOS - (wasTooLong ? STEP_NANOS * taken / ROUND_COST : 0),
+                LONGEST_BY_RATE_MILLIS * MILLI_NANOS,
+                LONGEST_MILLIS * MILLI_NANOS);
     }
 
     long nanos() {
         int rate = Math.max(lastSecondsBatches, batches);
         long byRate = Math.min(LONGEST_BY_RATE_MILLIS, rate / RATE_PER_MILLI);
-        long useful = sources < MANY_SOURCES ? 0 : Math.min(LONGEST_MILLIS, rate / SOURCES_RATE_PER_MILLI);
-        long affordable = RECEIPT_MILLIS - 2 * usualRoundNanos / MILLI_NANOS;
-        long millis = Math.max(byRate, Math.min(useful, affordable));
-        return millis < SHORTEST_MILLIS ? 0 : millis * MILLI_NANOS;
+        long useful = sources < MANY_SOURCES ? 0 : rate / SOURCES_RATE_PER_MILLI;
+        long affordable = Math.min(useful, TICK_AND_SYNCS_MILLIS - 2 * syncMillis);
+        long nanos = Math.max(byRate * MILLI_NANOS, Math.min(affordable * MILLI_NANOS, cheapestNanos));
+        return nanos < SHORTEST_MILLIS * MILLI_NANOS ? 0 : nanos;
     }
 
     /** How long a sync waits for the peers' blocks. Each must first wake, and read its clients. */

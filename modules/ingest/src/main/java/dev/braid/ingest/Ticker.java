@@ -4,8 +4,10 @@ import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.link.TrioPeer;
 import dev.braid.ingest.link.TrioPeers;
+import dev.braid.ingest.serve.Receipts;
 import dev.braid.ingest.store.Log;
 import dev.braid.platform.Loop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says when a member reads its clients, sends and syncs. A sync and the messages around it cost as much processor time as
@@ -21,6 +23,9 @@ final class Ticker {
         SENDING
     }
 
+    /** A block whose receipts are being timed. */
+    private record Round(int taken, long beginNanos, long endNanos, long sentNanos) {}
+
     /** While a window's last batches are due, clients are read after a third of the time since its end, but no sooner. */
     private static final long SHORTEST_HOLD_MILLIS = 2;
 
@@ -33,6 +38,8 @@ final class Ticker {
     private final Log log;
     private final TickLength length;
     private Phase phase = Phase.IDLE;
+    private @Nullable Round round;
+    private long beginNanos;
     private long endNanos;
     private long lastEndNanos;
     private long heldUntilNanos;
@@ -54,14 +61,14 @@ final class Ticker {
 
     /** Notes a batch from a source. */
     void took() {
-        length.countBatch();
+        length.countBatches(1);
         taken++;
         pulse.wake();
     }
 
     /** Notes batches from a peer. */
     void copied(int batches) {
-        for (int i = 0; i < batches; i++) length.countBatch();
+        length.countBatches(batches);
         hasCopiesToSync = true;
     }
 
@@ -93,7 +100,13 @@ final class Ticker {
     }
 
     void countSources(int sources) {
-        length.review(sources, loop.nanos());
+        length.review(sources, log.syncNanos(), loop.nanos());
+    }
+
+    void timeRound(Receipts receipts) {
+        if (round == null || (!receipts.isIdle() && receipts.oldestNanos() - round.sentNanos <= 0)) return;
+        length.noteRound(round.taken, round.endNanos - round.beginNanos, loop.nanos() - round.endNanos);
+        round = null;
     }
 
     /**
@@ -111,6 +124,7 @@ final class Ticker {
 
     private void begin(long now) {
         phase = Phase.GATHERING;
+        beginNanos = now;
         endNanos = now + length.nanos();
     }
 
@@ -132,7 +146,7 @@ final class Ticker {
             peer.send(Item.END_OF_BLOCK);
             peer.flush();
         }
-        length.noteRound(Math.max(0, loop.nanos() - endNanos) + log.syncNanos());
+        if (round == null && taken > 0) round = new Round(taken, beginNanos, endNanos, now);
         lastEndNanos = now;
         // Batches that came in company are probably followed by more.
         if (taken > 1 && length.nanos() > 0) begin(Math.min(now, endNanos + length.nanos() / 2));

@@ -584,6 +584,7 @@ final class TrioMember implements TrioPeer.Handler {
         ticker.flush(!receipts.isIdle(), isSealing());
         sealed.step();
         receipts.step();
+        ticker.timeRound(receipts);
         if (readThrough.queuedNanos() < HELD_UP_NANOS)
             ticker.holdClients(peers.siteMillis() - Windows.endMillis(ledger.judgedBefore()));
         boolean calm = isCalm();
