@@ -26,9 +26,6 @@ final class Ticker {
     /** A block whose receipts are being timed. */
     private record Round(int taken, long beginNanos, long endNanos, long sentNanos) {}
 
-    /** While a window's last batches are due, clients are read after a third of the time since its end, but no sooner. */
-    private static final long SHORTEST_HOLD_MILLIS = 2;
-
     private static final long MILLI_NANOS = 1_000_000, NONE = Long.MIN_VALUE;
     private static final int BOTH_PEERS = 3;
 
@@ -37,6 +34,7 @@ final class Ticker {
     private final TrioPeers peers;
     private final Log log;
     private final TickLength length;
+    private final ClientHolds holds = new ClientHolds();
     private Phase phase = Phase.IDLE;
     private @Nullable Round round;
     private long beginNanos;
@@ -109,16 +107,11 @@ final class Ticker {
         round = null;
     }
 
-    /**
-     * Lets requests gather in their sockets until the tick ends. Each would otherwise wake the node, and find its code cold.
-     *
-     * @param dueForMillis how long ago the first window that is not judged ended, which may be negative
-     */
-    void holdClients(long dueForMillis) {
-        long now = loop.nanos();
+    /** Lets requests gather in their sockets until the tick ends. Each would otherwise wake the node, and find its code cold. */
+    void holdClients(long firstUnjudged, long siteMillis) {
+        long now = loop.nanos(), mostMillis = holds.mostMillis(firstUnjudged, siteMillis);
         if (phase != Phase.GATHERING || now - heldUntilNanos < 0) return;
-        long mostMillis = Math.max(0, -dueForMillis) + Math.max(SHORTEST_HOLD_MILLIS, dueForMillis / 3);
-        heldUntilNanos = now + Math.min(endNanos - now, Math.min(mostMillis, 1000) * MILLI_NANOS);
+        heldUntilNanos = now + Math.min(endNanos - now, mostMillis * MILLI_NANOS);
         loop.holdClientsUntil(heldUntilNanos);
     }
 

@@ -586,7 +586,7 @@ final class TrioMember implements TrioPeer.Handler {
         receipts.step();
         ticker.timeRound(receipts);
         if (readThrough.queuedNanos() < HELD_UP_NANOS)
-            ticker.holdClients(peers.siteMillis() - Windows.endMillis(ledger.judgedBefore()));
+            ticker.holdClients(ledger.judgedBefore(), peers.siteMillis());
         boolean calm = isCalm();
         watchdog.follow(!calm);
         peerWatch.expectEventBy(calm ? upkeepNanos : loop.nanos() + Watchdog.PERIOD_NANOS);
