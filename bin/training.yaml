@@ -1,9 +1,10 @@
 about: >
   What `braid build` records for the ahead-of-time cache. The faults come first, since compiled code that meets a branch for the
   first time is thrown away, and the calm at the end lets the compilers catch up. ams-1 is recorded, and must serve from start
-  to end, so many probes stay with one node. Stopping it makes its JVM write the recording.
+  to end, so many probes stay with one node. Stopping it makes its JVM write the recording. It lasts until rows have
+  begun to leave the 30 s that `anomalies` looks back.
 warm_up: 0
-duration: 28
+duration: 39
 drain: 2
 cluster: {cities: [ams, nyc, sin], java_options: -Xmx256m -XX:ActiveProcessorCount=2}
 network: {conditions: [{between: [ams, nyc], loss_pct: 2}]}
@@ -16,5 +17,5 @@ steps:
   - {at: 7, do: pause, nodes: ams-1, lasting: 2}
   - {at: 11, do: pause, nodes: ams-2, lasting: 2}
   - {at: 13, do: impair, paths: {between: [ams, nyc], cut: true}, lasting: 3}
-  - {at: 26, do: restart, nodes: ams-1}
+  - {at: 37, do: restart, nodes: ams-1}
 expect: {timed: false, checked_windows: 1}
