@@ -319,7 +319,7 @@ final class TrioMember implements TrioPeer.Handler {
         Batch batch = offer.batch();
         // A hedge says nothing of where the next batch will go.
         if (batch.until() > roster.newestUntil(offer.source())) hearing.expectAnother(batch.until() - batch.from());
-        save(offer, reply);
+        loop.atOneMoment(() -> save(offer, reply));
     }
 
     void save(Offer offer, Consumer<SaveOutcome> reply) {
@@ -519,7 +519,7 @@ final class TrioMember implements TrioPeer.Handler {
     public void received(TrioPeer peer, Item item, WireReader in) {
         switch (item) {
             case GREETING -> recovery.receive(peer, Greeting.read(in));
-            case COPY -> ticker.copied(copies[peer.slot()].receive(in, recovery.mayStore()));
+            case COPY -> loop.atOneMoment(() -> ticker.copied(copies[peer.slot()].receive(in, recovery.mayStore())));
             case NOTICE -> {
                 copies[peer.slot()].receive(in, recovery.mayStore());
                 store.log().urgentBarrier();
@@ -583,10 +583,9 @@ final class TrioMember implements TrioPeer.Handler {
         ticker.countSources(roster.awaitedCount());
         ticker.flush(!receipts.isIdle(), isSealing());
         sealed.step();
-        receipts.step();
+        loop.atOneMoment(receipts::step);
         ticker.timeRound(receipts);
-        if (readThrough.queuedNanos() < HELD_UP_NANOS)
-            ticker.holdClients(ledger.judgedBefore(), peers.siteMillis());
+        if (readThrough.queuedNanos() < HELD_UP_NANOS) ticker.holdClients(ledger.judgedBefore(), peers.siteMillis());
         boolean calm = isCalm();
         watchdog.follow(!calm);
         peerWatch.expectEventBy(calm ? upkeepNanos : loop.nanos() + Watchdog.PERIOD_NANOS);

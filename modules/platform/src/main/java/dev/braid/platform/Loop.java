@@ -45,6 +45,11 @@ public interface Loop {
     /** This node's idea of the time since the epoch. It may be wrong, drift and step. */
     long wallMillis();
 
+    /** Runs a short task, during which both clocks may stand still. The steps of one batch would read them twenty times. */
+    default void atOneMoment(Runnable task) {
+        task.run();
+    }
+
     Timer schedule(long delayNanos, Runnable task);
 
     /** Runs a task on the loop. Any thread may call this, and each one's tasks keep their order. */

@@ -37,6 +37,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     private static final long LEAST_SHARE_NANOS = 50_000_000;
 
+    private record Moment(long nanos, long wallMillis) {}
+
     private final Thread thread;
     private final boolean isNodesOwn;
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
@@ -52,6 +54,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private Runnable endOfPass = () -> {};
     private Runnable afterSample = () -> {};
     private @Nullable Timer schedulerTick;
+    private @Nullable Moment moment;
     private int offloaded;
     private int markers;
     private @Nullable ClientGate gate;
@@ -106,7 +109,18 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     @Override
     public long nanos() {
-        return System.nanoTime();
+        return heldMoment() instanceof Moment held ? held.nanos : System.nanoTime();
+    }
+
+    @Override
+    public void atOneMoment(Runnable task) {
+        Moment outer = moment;
+        moment = new Moment(nanos(), wallMillis());
+        try {
+            task.run();
+        } finally {
+            moment = outer;
+        }
     }
 
     @Override
@@ -116,7 +130,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     @Override
     public long wallMillis() {
-        return System.currentTimeMillis();
+        return heldMoment() instanceof Moment held ? held.wallMillis : System.currentTimeMillis();
     }
 
     @Override
@@ -240,6 +254,10 @@ public final class NettyLoop implements Loop, AutoCloseable {
             T result = work.get();
             execute(() -> done.accept(result));
         });
+    }
+
+    private @Nullable Moment heldMoment() {
+        return Thread.currentThread().equals(thread) ? moment : null;
     }
 
     private void serveHeldClients() {
