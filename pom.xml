@@ -8,6 +8,7 @@
   <description>A wide-area stream processor</description>
 
   <modules>
+    <module>modules/lambdas</module>
     <module>modules/wire</module>
     <module>modules/platform</module>
     <module>modules/world</module>
@@ -224,6 +225,45 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>named-lambdas</id>
+      <activation>
+        <file>
+          <exists>src/main/java</exists>
+        </file>
+      </activation>
+      <build>
+        <plugins>
+          <!-- It comes before the tests, so that they run what is shipped. -->
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>exec-maven-plugin</artifactId>
+            <version>3.6.4</version>
+            <executions>
+              <execution>
+                <id>name-lambdas</id>
+                <phase>process-classes</phase>
+                <goals>
+                  <goal>exec</goal>
+                </goals>
+                <configuration>
+                  <executable>${java.home}/bin/java</executable>
+                  <classpathScope>compile</classpathScope>
+                  <arguments>
+                    <argument>-XX:TieredStopAtLevel=1</argument>
+                    <argument>-Xbootclasspath/a:${project.basedir}/../lambdas/target/classes</argument>
+                    <argument>-cp</argument>
+                    <classpath/>
+                    <argument>dev.braid.lambdas.NamedLambdas</argument>
+                    <argument>${project.build.outputDirectory}</argument>
+                  </arguments>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <profile>
       <id>lint</id>
       <build>

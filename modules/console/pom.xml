@@ -9,6 +9,9 @@
   </parent>
   <artifactId>braid-console</artifactId>
   <description>The web console</description>
+  <properties>
+    <exec.skip>true</exec.skip>
+  </properties>
   <!-- These versions are also in libraries.js, index.html and package.json. -->
   <dependencies>
     <dependency>

@@ -9,4 +9,13 @@
   </parent>
   <artifactId>braid-wire</artifactId>
   <description>Byte-level encoding and digests</description>
+  <dependencies>
+    <!-- Only so that it is built before any other code. -->
+    <dependency>
+      <groupId>dev.braid</groupId>
+      <artifactId>braid-lambdas</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
 </project>

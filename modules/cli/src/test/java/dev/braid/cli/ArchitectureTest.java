@@ -2,14 +2,17 @@ package dev.braid.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaPackage;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.File;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Collections;
@@ -17,7 +20,9 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ArchitectureTest {
     /** The rows of the manual's table of modules. A module may use only the rows above its own. */
@@ -26,9 +31,25 @@ class ArchitectureTest {
     private static final String[] STATE_MACHINES =
             packages("overlay cluster.paxos ingest replica results control catalog");
 
-    private static final JavaClasses BRAID = new ClassFileImporter()
-            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-            .importPackages("dev.braid");
+    private static JavaClasses braid;
+
+    /** ArchUnit would ignore the body of a lambda that the build has given a class, so it gets copies with those methods renamed. */
+    @BeforeAll
+    static void importClasses(@TempDir Path copies) throws IOException {
+        for (File module : Installation.ROOT.resolve("modules").toFile().listFiles()) {
+            Path classes = module.toPath().resolve("target/classes");
+            try (var paths = Files.walk(classes)) {
+                for (Path path :
+                        paths.filter(each -> each.toString().endsWith(".class")).toList()) {
+                    Path copy = copies.resolve(classes.relativize(path));
+                    Files.createDirectories(copy.getParent());
+                    Files.writeString(
+                            copy, Files.readString(path, ISO_8859_1).replace("lambda$", "lambda_"), ISO_8859_1);
+                }
+            }
+        }
+        braid = new ClassFileImporter().importPath(copies);
+    }
 
     private static List<String> layersInTheManual() {
         String page = contentOf(
@@ -51,7 +72,7 @@ class ArchitectureTest {
         assertThat(String.join(" ", LAYERS).split(" "))
                 .containsExactlyInAnyOrder(
                         Installation.ROOT.resolve("modules").toFile().list())
-                .containsAll(BRAID.getPackage("dev.braid").getSubpackages().stream()
+                .containsAll(braid.getPackage("dev.braid").getSubpackages().stream()
                         .map(JavaPackage::getRelativeName)
                         .toList());
     }
@@ -71,14 +92,14 @@ class ArchitectureTest {
                         .dependOnClassesThat()
                         .resideInAnyPackage(packages(others))
                         .allowEmptyShould(true)
-                        .check(BRAID);
+                        .check(braid);
             }
     }
 
     /** A module's root package is left out, since it holds both the interfaces and the wiring. */
     @Test
     void soDoThoseBetweenAModulesPackages() {
-        slices().matching("dev.braid.(*).(*)..").should().beFreeOfCycles().check(BRAID);
+        slices().matching("dev.braid.(*).(*)..").should().beFreeOfCycles().check(braid);
     }
 
     @Test
@@ -104,7 +125,7 @@ class ArchitectureTest {
                 .orShould()
                 .dependOnClassesThat()
                 .resideInAnyPackage("io.netty..", "java.nio.channels..")
-                .check(BRAID);
+                .check(braid);
     }
 
     @Test
@@ -115,6 +136,6 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("org.apache.calcite..")
-                .check(BRAID);
+                .check(braid);
     }
 }

@@ -1,4 +1,4 @@
-package dev.braid.cli.lambdas;
+package dev.braid.lambdas;
 
 import static java.lang.classfile.ClassFile.ACC_FINAL;
 import static java.lang.classfile.ClassFile.ACC_PRIVATE;

@@ -1,2 +1,2 @@
 /** The step of the build that gives lambdas ordinary classes. */
-package dev.braid.cli.lambdas;
+package dev.braid.lambdas;

@@ -1,4 +1,4 @@
-package dev.braid.cli.lambdas;
+package dev.braid.lambdas;
 
 import java.util.ArrayList;
 import java.util.List;
