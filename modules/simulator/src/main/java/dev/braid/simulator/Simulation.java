@@ -155,6 +155,7 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
         prelude = settings.storms() == 0 || settings.sites() > SMALL_SITES ? Prelude.NONE : Prelude.draw(random);
         if (prelude == Prelude.TRIO_RETIRED
                 && topology.sites().getFirst().trios().size() == 1) topology = DrawnGeography.withSecondTrio(topology);
+        if (prelude == Prelude.SEAT_LENT) topology = DrawnGeography.withNeighbour(topology, random);
         String shapes = prelude == Prelude.EXPIRY ? TABLES : new Dice(random).one(OTHER_SHAPES);
         cluster = new SimulatedCluster(
                 world,

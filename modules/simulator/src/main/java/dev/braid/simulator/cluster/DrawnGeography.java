@@ -89,6 +89,12 @@ public final class DrawnGeography {
         return topology.with(Trios.form(site.withNodes(nodes), trios, topology));
     }
 
+    /** Adds a site in the first one's region. */
+    public static Topology withNeighbour(Topology topology, RandomGenerator random) {
+        Site site = site(topology.sites().size(), 0, Trios.SIZE, false, random);
+        return topology.with(Trios.form(site, List.of(List.of()), topology));
+    }
+
     /** From 10 ms one way between neighbours to {@code farthestMillis} across the world. */
     static void connect(World world, Function<Machine, Site> siteOf, long farthestMillis) {
         world.network().change(path -> {

@@ -161,7 +161,7 @@ public final class SimulatedCluster {
 
     public List<NodeId> ingestNodes(Site site) {
         return topology.site(site.name()).trios().stream()
-                .flatMap(trio -> trio.members().stream())
+                .flatMap(trio -> (trio.guests().isEmpty() ? trio.members() : trio.listed()).stream())
                 .toList();
     }
 

@@ -36,6 +36,8 @@ public enum Prelude {
     /** A site gains a trio, or retires one. The storm breaks as its buckets and seats move. */
     TRIO_ADDED,
     TRIO_RETIRED,
+    /** A member is dead until a spare or a neighbour has its seat. The storm breaks as the seat comes back. */
+    SEAT_LENT,
     /** The first input expires under a short retention, which is then raised again. */
     EXPIRY;
 
@@ -55,6 +57,7 @@ public enum Prelude {
             case 10, 11, 12, 13 -> ORDINARY_DAY;
             case 14, 15, 16 -> TRIO_ADDED;
             case 17, 18, 19 -> TRIO_RETIRED;
+            case 20, 21 -> SEAT_LENT;
             default -> NONE;
         };
     }
@@ -72,6 +75,10 @@ public enum Prelude {
             }
             case TRIO_RETIRED -> {
                 new TrioOperations(client).retire();
+                yield () -> {};
+            }
+            case SEAT_LENT -> {
+                new TrioOperations(client).lendASeat();
                 yield () -> {};
             }
             case EXPIRY -> {

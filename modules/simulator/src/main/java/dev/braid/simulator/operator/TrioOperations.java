@@ -9,6 +9,7 @@ import dev.braid.cluster.Trios;
 import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.simulator.cluster.Violation;
+import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Gives the first site one trio more or fewer, and runs until the move of its buckets is near enough for a storm to hit it. */
+/** Changes the first site's trios, and runs until a move of buckets or seats is near enough for a storm to hit it. */
 final class TrioOperations {
     /** A new trio opens once the queries have gathered their history. */
     private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -48,6 +49,26 @@ final class TrioOperations {
         List<List<NodeId>> groups = groups();
         groups.remove(client.dice.one(groups));
         relist("retire trio", groups);
+    }
+
+    void lendASeat() {
+        Trio trio = site().trios().getFirst();
+        Machine dead = cluster.machine(client.dice.one(trio.members()));
+        dead.losePower();
+        await(() -> !cluster.topology.trio(trio.name()).guests().isEmpty(), "no node takes the seat of " + dead);
+        cluster.census.add("effect", "seat lent");
+        cluster.world.runFor(Duration.ofMillis(client.random.nextLong(3000)));
+        dead.start();
+        // A storm may take a disk, which only a trio with three filled ones must survive.
+        await(() -> isWhole(cluster.topology.trio(trio.name())), "the guest gets no history");
+        cluster.world.runFor(Duration.ofMillis(client.random.nextLong(20_000)));
+    }
+
+    private boolean isWhole(Trio trio) {
+        return trio.members().stream()
+                .allMatch(member -> cluster.running(member) instanceof SimulatedCluster.Running node
+                        && node.member().ingest().trios().stream()
+                                .anyMatch(state -> state.trio().equals(trio.name()) && state.whole()));
     }
 
     private void relist(String operation, List<List<NodeId>> groups) {
