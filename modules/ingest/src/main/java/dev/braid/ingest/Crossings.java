@@ -11,6 +11,7 @@ import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Placeholder;
 import dev.braid.ingest.store.Store;
 import dev.braid.wire.Digest;
+import dev.braid.wire.Windows;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -67,7 +68,10 @@ final class Crossings {
     void save(Offer offer, Consumer<SaveOutcome> reply) {
         switch (offer.kind()) {
             case VOTE -> saver.save(offer, UnaryOperator.identity(), reply);
-            case PLACEHOLDER -> hold(offer, followed(offer, reply));
+            case PLACEHOLDER -> {
+                if (offer.spanMillis() > 0) witness.inheritSpan(offer.source(), offer.spanMillis());
+                hold(offer, followed(offer, reply));
+            }
             case REFERRED_BACK -> takeBack(offer, followed(offer, reply));
             case BATCH -> {
                 if (moves.buckets().isUndivided()) {
@@ -119,11 +123,14 @@ final class Crossings {
         Batch batch = offer.batch();
         boolean goesOn = !batch.last() && !roster.staysBehind(offer.source(), batch.until(), peers.siteMillis());
         long from = Math.max(batch.from(), move.startMillis());
-        carrier.carry(move.newShard(), placeholder(offer, from, batch.until(), goesOn), there -> {
-            if (there instanceof SaveOutcome.Saved)
-                saver.save(offer, Label::asLast, here -> reply.accept(joined(here, there)));
-            else reply.accept(there);
-        });
+        long spanMillis = Math.clamp(
+                batch.until() - batch.from(), roster.expectedSpanMillis(offer.source()), Windows.LENGTH_MILLIS);
+        carrier.carry(
+                move.newShard(), placeholder(offer, from, batch.until(), goesOn).expecting(spanMillis), there -> {
+                    if (there instanceof SaveOutcome.Saved)
+                        saver.save(offer, Label::asLast, here -> reply.accept(joined(here, there)));
+                    else reply.accept(there);
+                });
     }
 
     /**

@@ -10,6 +10,7 @@ import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.store.Content;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
+import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
@@ -110,7 +111,14 @@ final class Forwarding {
         int failoverMillis = in.bounded(Ingest.MOST_FAILOVER_MILLIS);
         Batch.Kin kin = Batch.Kin.read(in);
         shard.accept(
-                new Offer(in.oneOf(KINDS), stream, batch.with(kin), failoverMillis, forwarded, in.bounded(MOST_HOPS)),
+                new Offer(
+                        in.oneOf(KINDS),
+                        stream,
+                        batch.with(kin),
+                        failoverMillis,
+                        forwarded,
+                        in.bounded(MOST_HOPS),
+                        in.bounded((int) Windows.LENGTH_MILLIS)),
                 answer);
     }
 
@@ -351,7 +359,7 @@ final class Forwarding {
             long askedNanos = loop.nanos();
             request.varint((askedNanos - arrivedNanos + contact.transitNanos) / 1_000_000);
             batch.kin().write(request.varint(offer.failoverMillis()));
-            request.u8(offer.kind().ordinal()).varint(offer.hops() + 1);
+            request.u8(offer.kind().ordinal()).varint(offer.hops() + 1).varint(offer.spanMillis());
             calls.call(
                     new Calls.Target(
                             member,

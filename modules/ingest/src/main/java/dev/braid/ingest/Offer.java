@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param forwarded null at the node that its source sent it to
  * @param hops how often it has been passed to another node
+ * @param spanMillis of a placeholder: how long the old shard expects its source's batches to be. Otherwise 0.
  */
 record Offer(
         Kind kind,
@@ -22,7 +23,8 @@ record Offer(
         Batch batch,
         int failoverMillis,
         @Nullable Forwarded forwarded,
-        int hops) {
+        int hops,
+        int spanMillis) {
     /** Sent by ordinal. */
     enum Kind {
         /** From a source, for whichever trio has its bucket. */
@@ -43,20 +45,24 @@ record Offer(
 
     static Offer withNoRows(Kind kind, SourceId source, long from, long until, boolean last, int failoverMillis) {
         Batch batch = Batch.of(source.name(), from, until, last, new Rows(TIMES));
-        return new Offer(kind, source.stream(), batch, failoverMillis, null, 0);
+        return new Offer(kind, source.stream(), batch, failoverMillis, null, 0, 0);
     }
 
     SourceId source() {
         return new SourceId(stream, batch.source());
     }
 
+    Offer expecting(long span) {
+        return new Offer(kind, stream, batch, failoverMillis, forwarded, hops, (int) span);
+    }
+
     Offer referredBack() {
-        return new Offer(Kind.REFERRED_BACK, stream, batch, failoverMillis, forwarded, hops);
+        return new Offer(Kind.REFERRED_BACK, stream, batch, failoverMillis, forwarded, hops, spanMillis);
     }
 
     /** A part of a placeholder. */
     Offer between(long from, long until) {
         Batch part = Batch.of(batch.source(), from, until, batch.last() && until == batch.until(), new Rows(TIMES));
-        return new Offer(kind, stream, part, failoverMillis, forwarded, hops);
+        return new Offer(kind, stream, part, failoverMillis, forwarded, hops, spanMillis);
     }
 }

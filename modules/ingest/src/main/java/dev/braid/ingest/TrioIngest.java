@@ -114,7 +114,7 @@ public final class TrioIngest implements Ingest {
 
     @Override
     public void save(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
-        var offer = new Offer(Offer.Kind.BATCH, stream, batch, failoverMillis, null, 0);
+        var offer = new Offer(Offer.Kind.BATCH, stream, batch, failoverMillis, null, 0, 0);
         if (!(route(site, offer, reply) instanceof LocalShard shard)) return;
         loops.offeredTo(shard.number);
         shard.ask((member, outcome) -> member.take(offer, outcome), reply);
@@ -123,7 +123,7 @@ public final class TrioIngest implements Ingest {
     @Override
     public void saveBacklog(
             String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply, Runnable taken) {
-        var offer = new Offer(Offer.Kind.BATCH, stream, batch, failoverMillis, null, 0);
+        var offer = new Offer(Offer.Kind.BATCH, stream, batch, failoverMillis, null, 0, 0);
         if (route(site, offer, reply) instanceof LocalShard shard)
             shard.askAtLeisure((member, outcome) -> member.take(offer, outcome), reply, taken);
         else taken.run();

@@ -547,6 +547,7 @@ final class TrioMember implements TrioPeer.Handler {
             case ENDORSED -> receipts.receiveEndorsed(peer, in);
             case EVIDENCE -> polls.receiveEvidence(peer, in);
             case JUDGED -> closer.receiveJudged(peer, in);
+            case SPAN -> witness.receiveSpan(in);
             case SOURCE -> witness.receiveSource(in);
             case RELEASE -> releaseHere();
             case RELEASE_GONE -> releaseGoneHere();

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 /**
@@ -83,6 +84,45 @@ class EverydayMovesTest {
         });
     }
 
+    @Test
+    void aProbeThatLosesASecondAtADeadNodeHasNoSlowClockAtItsNewTrio() {
+        var day = new Day(2, "calm");
+        Probe probe = day.site.addProbe(0, false);
+        probe.returnsHome = true;
+        probe.hedgeMillis = 1000;
+        probe.lanes = 8;
+        day.at(-4000, day.site.machine(0)::kill);
+        day.at(40_000, day.site.machine(0)::start);
+        day.site.run(60_000);
+        assertThat(probe.lateWindows()).isEmpty();
+    }
+
+    @Test
+    void aProbeThatDiesJustAfterAMoveGetsOnlyItsGraceAndFailoverTime() {
+        var site = new TestSite(1);
+        var mover = new Mover(site);
+        site.start().addProbes(12, false).forEach(probe -> probe.declare(100));
+        long moveMillis = mover.planAll(Mover.OLD);
+        site.publish();
+        site.run(moveMillis + 900 - site.world.millis()).probes.getFirst().die();
+        TestSite.Sealed window = site.run(4000).sealed.get(Mover.NEW).get(Windows.of(moveMillis));
+        assertThat(window.missing()).isOne();
+        assertThat(window.atMillis() - moveMillis - Windows.LENGTH_MILLIS).isLessThan(650);
+    }
+
+    @Test
+    void aConnectionThatIsStillBackingOffAtAMoveIsWaitedFor() {
+        var site = new TestSite(1);
+        var mover = new Mover(site);
+        site.start().addProbes(12, false).forEach(probe -> probe.returnsHome = true);
+        long moveMillis = mover.planAll(Mover.OLD);
+        site.publish();
+        site.run(moveMillis - 5000 - site.world.millis()).machine(0).pause();
+        site.run(2000).machine(0).resume();
+        site.run(3600).probes.getFirst().fallSilent(3000);
+        assertThat(site.run(8000).probes.getFirst().lateWindows()).isEmpty();
+    }
+
     private static Stream<DynamicTest> seeds(String kind, Consumer<Day> test) {
         long first = Long.getLong("ingest.firstSeed", 1);
         return LongStream.range(first, first + Long.getLong("ingest.seeds", 40))
@@ -128,6 +168,10 @@ class EverydayMovesTest {
         void nearTheMove(long shiftMillis, Runnable event) {
             long offsetMillis = shiftMillis + random.nextLong(-2500, 2000);
             story.append(", at ").append(offsetMillis);
+            at(offsetMillis, event);
+        }
+
+        void at(long offsetMillis, Runnable event) {
             site.world.after(Duration.ofMillis(moveMillis + offsetMillis - site.world.millis()), event);
         }
 

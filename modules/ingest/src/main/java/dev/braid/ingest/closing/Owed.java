@@ -19,7 +19,7 @@ record Owed(long madeFromAt, long dueAt, long waitFromAt, long soundSinceAt) {
         // Whatever was lost before this has been sent again since.
         long horizonAt = nowAt - source.stream.failoverGraceMillis();
         long madeFromAt = Math.max(beganAt, horizonAt);
-        long cameAt = Math.min(source.spans.firstUntil() + offsetMillis, madeFromAt);
+        long cameAt = source.hasAPast ? horizonAt : Math.min(source.spans.firstUntil() + offsetMillis, madeFromAt);
         return new Owed(
                 madeFromAt,
                 dueAt,

@@ -111,6 +111,18 @@ public final class RequestWitness {
         }
     }
 
+    /** Notes how often a source sent at the shard that it comes from, here and at the peers. */
+    public void inheritSpan(SourceId id, int spanMillis) {
+        if (roster.hasRoomFor(id)) roster.source(id).spans.inherit(spanMillis);
+        for (TrioPeer peer : peers) id.write(peer.send(Item.SPAN).varint(spanMillis));
+    }
+
+    public void receiveSpan(WireReader in) {
+        long spanMillis = in.varint();
+        SourceId id = SourceId.read(in);
+        if (roster.hasRoomFor(id)) roster.source(id).spans.inherit(spanMillis);
+    }
+
     public void receiveSource(WireReader in) {
         SourceId id = SourceId.read(in);
         int failoverMillis = in.bounded(Ingest.MOST_FAILOVER_MILLIS);

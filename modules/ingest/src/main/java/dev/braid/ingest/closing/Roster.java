@@ -104,6 +104,11 @@ public final class Roster {
                 && until < arrivalMillis(nowMillis) - definition(id).graceMillis();
     }
 
+    /** The span of a source's next batch, as far as a window waits for that. */
+    public long expectedSpanMillis(SourceId id) {
+        return sources.get(id) instanceof Source source ? source.spans.expectedMillis() : Windows.LENGTH_MILLIS;
+    }
+
     public int awaitedCount() {
         return awaited.size();
     }
@@ -419,6 +424,7 @@ public final class Roster {
             checked = checkedHere = 0;
         }
         source.firstFrom = Math.min(source.firstFrom, batch.from());
+        if (comesOver(batch)) source.cameOver();
         // A later batch may have overtaken the placeholder, and passed for the source's first.
         if (comesOver(batch) && batch.from() < source.since) {
             source.since = batch.from();

@@ -47,6 +47,9 @@ final class Source {
     /** Whether its newest batch is a placeholder, so that it may still be waiting for its old trio's receipt. */
     boolean isComingOver;
 
+    /** Whether it was sending to the site before the first batch that this member knows of. */
+    boolean hasAPast;
+
     boolean awaited;
     boolean wasGivenUpOn;
     long awaitedFromWindow;
@@ -67,6 +70,12 @@ final class Source {
         lag = new ClockLag(availability);
         idle = new IdleTime(availability);
         heardAt = availability.nowAt();
+    }
+
+    /** Another shard has awaited it until now, so it is no newcomer. Its lag may be a failed node's doing, and not its clock's. */
+    void cameOver() {
+        hasAPast = true;
+        lag.presumeRight();
     }
 
     /** The wait of {@link Rule#DECLARED_FAILOVER}. */

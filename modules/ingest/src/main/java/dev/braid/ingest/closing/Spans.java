@@ -19,6 +19,13 @@ final class Spans {
     private long longestBeforeMillis;
     private long lastPauseMillis;
     private long habitualPauseMillis;
+    private boolean isInherited;
+
+    /** Takes the word of the shard that the source comes from. */
+    void inherit(long expectedMillis) {
+        isInherited = true;
+        longestMillis = Math.max(longestMillis, expectedMillis);
+    }
 
     /**
      * Notes the source's newest batch. The first one only announces it, and its span means nothing.
@@ -56,7 +63,7 @@ final class Spans {
 
     /** The span of its next batch, as far as a window waits for that. */
     long expectedMillis() {
-        return newestUntil - firstUntil < NEW_MILLIS
+        return !isInherited && newestUntil - firstUntil < NEW_MILLIS
                 ? Windows.LENGTH_MILLIS
                 : Math.min(longestMillis(), Windows.LENGTH_MILLIS);
     }
