@@ -15,5 +15,5 @@ data: {prefixes: 3000000, zipf: 0.5}
 consoles: {count: 3, sites: 2, queries_each: 2}
 queries: {lanternet: [anomalies, region_health]}
 steps:
-  - {at: 110, do: braid, run: query explain anomalies, prints: 'europe +4/[4-6]', within: 5}
+  - {at: 110, do: braid, run: query explain anomalies, prints: 'europe +8/8', never: 'europe +\d/[1-7]|catching up', within: 5}
 expect: {timed: false, checked_windows: 130}

@@ -359,8 +359,8 @@ public final class ReplicaHost implements Replicas {
     private void standIn(Partition partition, List<NodeId> silent) {
         Query query = usable(partition);
         if (query == null || dataflow == null || !dataflow.isServed(partition)) return;
-        double mostLoad = codeOf(query).isProtected() ? FULL_LOAD : MOST_LOAD_TO_STAND_IN;
-        if (standIns.size() >= MOST_STAND_INS || platform.loop().load() > mostLoad) return;
+        boolean hasRoom = codeOf(query).isProtected() || platform.loop().load() <= MOST_LOAD_TO_STAND_IN;
+        if (standIns.size() >= MOST_STAND_INS || !hasRoom) return;
         standIns.add(partition);
         directories.add(StageReplica.directory(query, partition));
         start(dataflow, query, partition).standInFor(silent);

@@ -22,10 +22,8 @@ final class StandIn {
     /** A round trip to far input, and the way to far consoles. */
     private static final long TRAVEL_NANOS = 700_000_000;
 
-    private static final double MOST_LOAD_TO_HURRY = 0.5;
-
     private final Loop loop;
-    private final double loadWhenCalled;
+
     private List<NodeId> silent;
     private long calledNanos;
     private long askedNanos;
@@ -35,7 +33,7 @@ final class StandIn {
     StandIn(Loop loop, List<NodeId> silent) {
         this.silent = silent;
         this.loop = loop;
-        loadWhenCalled = loop.load();
+
         calledNanos = askedNanos = silentSinceNanos = loop.nanos();
     }
 
@@ -58,10 +56,9 @@ final class StandIn {
         return started || askedNanos - silentSinceNanos >= REVIEW_NANOS;
     }
 
-    /** A replay that would end too late for the deadline doesn't wait for the twins, if it takes only time that is spare. */
+    /** A replay that would end too late for the deadline doesn't wait for the twins. An answer from one still ends it. */
     boolean holdsBack(long replayNanos, long nanosToDeadline) {
-        boolean hasTime = replayNanos + TRAVEL_NANOS < nanosToDeadline;
-        return !started && (hasTime || loadWhenCalled > MOST_LOAD_TO_HURRY);
+        return !started && replayNanos + TRAVEL_NANOS < nanosToDeadline;
     }
 
     boolean hasStarted() {

@@ -1,0 +1,31 @@
+#!/usr/bin/env python3
+"""Runs small.yaml on the checkout in the current directory, and prints the query threads' CPU for each row. It needs no profiler."""
+import pathlib, re, subprocess, sys, tempfile, time
+
+SETTLE, SECONDS = 70, 20
+
+
+def worker_nanos(out):
+    nanos = 0
+    for process in pathlib.Path("/proc").glob("[0-9]*"):
+        try:
+            if "--name" in (process / "cmdline").read_text().split("\0") and (process / "cwd").resolve() == out:
+                nanos += sum(int((task / "schedstat").read_text().split()[0])
+                             for task in process.glob("task/*") if "worker" in (task / "comm").read_text())
+        except OSError:
+            pass
+    return nanos
+
+
+with tempfile.TemporaryDirectory() as directory:
+    out = pathlib.Path(directory, "run").resolve()
+    lab = subprocess.Popen(["bin/braid", "lab", "run", pathlib.Path(__file__).with_name("small.yaml"), "--out", out, "--set", "duration=80",
+                            *sys.argv[1:]], stdout=subprocess.PIPE, text=True)
+    lab.stdout.readline()
+    time.sleep(SETTLE)
+    before = worker_nanos(out)
+    time.sleep(SECONDS)
+    nanos = worker_nanos(out) - before
+    report = lab.communicate()[0]
+    rows = float(re.search(r"Load +([\d,]+)", report)[1].replace(",", "")) * SECONDS
+    print(f"Stages {nanos / rows:.0f} ns a row.", report.splitlines()[-1])
