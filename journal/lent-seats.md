@@ -15,6 +15,7 @@ waits for the second member even if the first comes back. A spare took a dead me
 | No spare, and the trio's epoch in the catalog | 148 | 357 |
 | A spare after ten minutes, as it was | 88 | 401 |
 | That, and the epoch | 87 | 224 |
+| **A node after 60 s**, as from a neighbouring site | 10 | 57 |
 | **A spare after 30 s** | 6 | 34 |
 | That, and the epoch | 6 | 13 |
 
@@ -30,15 +31,40 @@ The price is a copy of the log for each outage over 30 s, and a moment at each o
 
 The table trio keeps its ten minutes. Its members are at three sites, so silence is more often a cut than a death.
 
+## A site with no spare
+
+Most sites have three nodes. By the table, an epoch would leave 148 of their 150 stops, and a borrowed node leaves 10. Trios could already have members at other sites, so the placer now lends the seat to the nearest node of the region. That row was measured with no delay to the borrowed node.
+
+| Danger | Answer |
+| --- | --- |
+| The guest's own site runs out of disk, or its batches expire early | The log may take half of what its disk and `retention_size` leave. A node is a guest in one trio at most. |
+| It runs out of CPU | Its load and a member's must add up to 70% at most. Loads are those of whole machines, so this refused every node of our first real run, which shared one. The dead member's own machine is now exempt. |
+| A sender that names no site is refused by a node that serves two | The catalog marks guests, and the gateway passes over them. |
+| The seat can't come back until the guest has copied a day's log | The leaver need not be whole, since [the other two copy from each other](heirs.md). |
+| A month of raw rows crosses the wide area | The two that stay keep those. |
+
+## The waits that remain
+
+**The first member is back, and a fencer is dead.** Three nodes can't end this alone. Let A go on with C, and then lose its disk while C dies and B returns. To A and B that looks like the restart of both fencers, which a fence exists to allow. Only a
+fourth party can tell the two apart, and then every restart beside a dead member would need it. The wait now takes two deaths within a minute, or a region with no node to lend.
+
+**A restart within 10 s of a death.** The restarted member can't show that its disk has all that it saved with the dead one. An earlier fence would shorten those 10 s, but every pause of that length would then risk the wait above. That price is not paid
+if the member's process is known to be gone, since it must merge from both anyway. So fencing at once when its connection is refused would be a pure gain for crashes, though not for power losses. It is not built.
+
+**Both restart amid overlapping batches.** Each may then have the batch that all three claimed. A batch that lies beyond all that the fencers held when they fenced can't be that one, so a fence that noted its last window would settle most such disputes. It is not built.
+Marking batches as they are stored during a fence looks simpler, and is wrong: two disks that are lost in turn would mark an acknowledged one.
+
 ## Results
 
 `scenarios/second-death.yaml` kills two members of a trio 53 s apart, on real processes at 20,000 rows a second. In its one run every window was right and on time, and the worst took 1.1 s.
 
-A forerunner of `benchmarks/growth` ran 1,000 simulated nodes at 250 sites with a spare each, and kept ten down, for five minutes each. In 390 s, none of 9,975 deliveries of `anomalies` was late. That is one seed, with three probes a site and no CPU charged, and
-too short to meet a double death. By the arithmetic, deaths at that rate still put two into one trio within 30 s about once in six hours, or once a month if a machine stays down for an hour.
+`second-death-no-spare.yaml` does the same with three nodes a site and 83 s between the deaths. In its one run after the change above, every window was right and on time, and the worst took 1.2 s.
+
+[1,000 simulated nodes](growth.md) stayed on time with ten always down, in runs too short to meet a double death. By the arithmetic, machines that stay down for five minutes then put two deaths into one trio within 30 s about once in six hours. If they stay down for an hour, it is once a month.
 
 ## Not done
 
-- A site with no spare still stops as before.
+- A site that is alone in its region, and has no spare, still stops as before.
+- No guest has copied a large log over a narrow link.
 - A [stand-in](stand-ins.md) for two dead replicas still replays the stage's whole history.
 - Nodes of one machine are known only by the host of their addresses. A spare on another machine is preferred, and `check-config` names a trio that shares one needlessly. Nothing refuses it, and twins are not placed by it.

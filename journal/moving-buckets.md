@@ -74,6 +74,16 @@ two were late for 22 windows more, which was to the end of the run, and the othe
 `EverydayMovesTest` then timed every window around a move, with the trios on six nodes or on the same three: calm, through a fault, with a probe's death, and with both. In 4,000 seeds no row was late.
 Two had a late window, since the test had made a probe hedge too slowly to keep up.
 
+Three more runs of the scenario, on a crowded machine, had no row late through the site's fault. Two were 100% on time, with a worst window of 1.2 s. In the third a probe dropped out that had declared 2.5 s, as the client does at a slow site, and a window took 3.3 s.
+
+**The new trio took each source for a newcomer.** Those 4,000 seeds missed it, since their faults were short. Long deaths and timed waits in the simulator found it once shards made moves common.
+
+| It had forgotten | So | Now |
+| --- | --- | --- |
+| That the source's clock is right | One that lost a second at a dead node with every batch passed for a slow clock, and was late | A placeholder vouches for the clock |
+| That the source was there before | A node that had failed just before the move vouched for it, though its connection might still be backing off, and it was late | It counts as having been there for all of `failover_grace` |
+| How often it sends | Its death within 2 s of the move held a window for half a second more | The placeholder brings the span |
+
 A site of two trios that release 0.4 had written was opened, and retired one in 21 s. With that trio's nodes off, all 80 batches got their receipts again and were exported, and the table had every row.
 
 ## Limits
