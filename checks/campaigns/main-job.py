@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Load, faults and a checker that shares no code with Braid. Needs root, nftables, loop devices and cc.
-    main-job.py EPISODE,EPISODE,... [RETENTION]      exits 1 if the record breaks a promise"""
+    main-job.py EPISODE,EPISODE,... [RETENTION]      exits 1 if the record breaks a promise
+With the episode `upgrade`, the nodes run the checkout in RELEASE_0_4 until then."""
 import collections, functools, ipaddress
 from rig import *
 
@@ -133,9 +134,10 @@ def episode(c, kind, dice):
     replicas = c.call(c.nodes[0], "/v1/network")[1]["replicas"]
     one = dice.choice([r for r in replicas if r["query"] in ("anomalies", "hop", "nested", "minute")])
     twins = sorted({r["node"] for r in replicas if all(r[k] == one[k] for k in ("query", "stage", "zone", "slice"))})
-    victims = {"power": [node], "sitepower": c.at[site], "allpower": c.nodes, "twinpower": twins, "twinpause": twins, "sitepause": c.at[site], "sitecut": c.at[site]}.get(kind, [node])
+    victims = {"power": [node], "sitepower": c.at[site], "allpower": c.nodes, "upgrade": c.nodes, "twinpower": twins, "twinpause": twins, "sitepause": c.at[site], "sitecut": c.at[site]}.get(kind, [node])
     say("==", kind, seconds, victims, [one[k] for k in ("query", "stage", "zone")] if "twin" in kind else "")
-    if "power" in kind or kind in ("wipe", "eio", "halfopen"):
+    if "power" in kind or kind in ("wipe", "eio", "halfopen", "upgrade"):
+        if kind == "upgrade": c.home = HOME
         if kind == "eio":
             c.fail_disk(node)
             if not eventually(lambda: c.processes[node].poll() is not None, 10): bad("S18", node, "goes on after a failed sync")
@@ -210,4 +212,5 @@ if __name__ == "__main__":
     own_network()
     RETENTION = int(sys.argv[2]) if sys.argv[2:] else 0
     cluster = Cluster({"ams": 3, "nyc": 3, "tyo": 3}, LANTERNET + SQL, places=PLACES, **({"retention": f"{RETENTION}s"} if RETENTION else {}))
+    if "upgrade" in sys.argv[1]: cluster.home = os.environ["RELEASE_0_4"]
     cluster.real_disks(); cluster.wide_area(); cluster.run(scenario)

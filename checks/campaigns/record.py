@@ -3,7 +3,10 @@
     record.py SITES EPISODE,EPISODE,...      exits 1 if the record breaks a promise. Needs root, nftables, loop devices and cc.
 LARGE=1 adds batches of 0.3 to 2 MB, relays' too. RAW='1 d' or RAW=none gives the stream that retention, and asks about its rows all the time.
 BUSY=1 loads a second stream in waves, so that nodes take on client loops and give them up. MORE_SQL=1 adds LAG, ASOF JOIN and SESSION. NODES=4 gives each site a spare.
-The episodes `grow` and `shrink` give the sites a second trio and retire it, and `move:N` waits until N s before buckets move."""
+The episodes `grow` and `shrink` give the sites a second trio and retire it, and `move:N` waits until N s before buckets move.
+`shard` floods the trios until they divide, which needs four cores for each node. `small` restarts a node with one core and a third of its heap.
+`swap` gives a member's seat to the spare. LONG=1 adds windows that are kept as panes; `+past` then starts more of them in the past.
+`dead` leaves a node down until `back`. The faults between strike its site, or with `guest` before them, the node of another site that has its seat."""
 import asyncio, collections, functools, hashlib, itertools, multiprocessing, re
 from rig import *
 
@@ -21,6 +24,13 @@ MORE = {"lag": "SELECT COUNT(d) AS n, SUM(d * d) AS s FROM (SELECT ts - LAG(ts, 
         "session": """SELECT k, window_start AS a, window_end AS b, COUNT(*) AS n, SUM(v) AS s
             FROM SESSION(TABLE kv, DESCRIPTOR(ts), DESCRIPTOR(k), INTERVAL '2' SECOND, INTERVAL '8' SECOND) GROUP BY k, window_start, window_end"""}
 if os.environ.get("MORE_SQL"): TEXTS |= {kind + "_waits" * bool(late): (kind, late, text) for kind, text in MORE.items() for late in (0, 4)}
+SO_FAR = "SELECT k % 5 AS g, COUNT(*) AS n, SUM(v) AS s, MAX(v) AS most, COUNT(DISTINCT k) AS ks, {} AS tag FROM %s GROUP BY k % 5"
+LONG = {"month": SO_FAR.replace("%s", "HOP(TABLE kv, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '31' DAY)"),
+        "hours": SO_FAR.replace("%s", "HOP(TABLE kv, DESCRIPTOR(ts), INTERVAL '5' SECOND, INTERVAL '2' HOUR)"),
+        "before": SO_FAR.replace("%s", "LAGGED(TABLE kv, DESCRIPTOR(ts), INTERVAL '90' MINUTE)"),
+        "peak": """WITH rates AS (SELECT THIS_SECOND() AS ts, COUNT(*) AS n FROM kv)
+            SELECT MAX(n) AS most, SUM(n * n) AS s, {} AS tag FROM HOP(TABLE rates, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '2' HOUR)"""} if os.environ.get("LONG") else {}
+TEXTS |= {kind + "_waits" * bool(late): (kind, late, text.format(0)) for kind, text in LONG.items() for late in (0, 4)}
 LATER = ("newest", "newest_waits", "keyed", "keyed_waits", "looked_up")
 create = lambda name, late, text, how="": f"CREATE {how} QUERY {name} " + f"WITH (allowed_lateness = '{late} s') " * bool(late) + f"AS {text};\n"
 LARGE, RAW, BUSY = map(os.environ.get, ("LARGE", "RAW", "BUSY"))
@@ -30,10 +40,11 @@ CREATE TABLE rules (k BIGINT PRIMARY KEY, v BIGINT);
 """ + "".join(create(name, *rest[1:]) for name, rest in TEXTS.items())
 if BUSY: SQL += "CREATE STREAM bulk (ts TIMESTAMP NOT NULL); CREATE QUERY bulk_rows AS SELECT COUNT(*) AS n FROM bulk;"
 GROWS = re.search("grow|shrink", sys.argv[2])
+SHARDS = "shard" in sys.argv[2]
 PATH, WRITERS = "/v1/streams/s/batches", 3
 broken, ids, sent, contests, tasks, idle = collections.defaultdict(list), itertools.count(1), [], [], set(), collections.defaultdict(list)
 changes, versions, faults, going = [[] for _ in range(WRITERS)], collections.defaultdict(list), [], [True]
-questions, moves = collections.Counter(), set()
+questions, moves, unstamped = collections.Counter(), set(), []
 bad = lambda promise, *what: broken[promise].append(what)
 rows = lambda a, b, n, keys=400: [{"ts": random.randrange(a, b), "k": random.randrange(keys), "v": next(ids)} for _ in range(n)]
 
@@ -94,7 +105,7 @@ class Socket:
 async def deliver(site, habit, batch, order, patience, headers="", sockets=None, at_once=1):
     """Offers a batch to one node after another until one decides. Every answer is kept."""
     entry, body, done = dict(site=site, habit=habit, batch=batch, answers=[], offers=[]), json.dumps(batch), asyncio.Event()
-    sent.append(entry)
+    (unstamped if habit == "keyed" else sent).append(entry)
 
     async def offer(node):
         entry["offers"].append((node, now()))
@@ -138,6 +149,7 @@ async def odd_senders(site):
             contests.append([task(deliver(site, "rival", span(f"{site}-r{n}", 10 * k), first[k:] + first[:k], 1)) for k in range(random.choice([2, 3]))])
             extra = [{**row, **({"pad": None} if LARGE else {}), "x": random.choice([1, 1, "many"])} for row in rows(begin, until, 3)]
             if n % 3 == 0: task(deliver(site, "one-off", {"source": "once", "rows": extra[:-1] + [{**extra[-1], "x": 2}]}, order(), 1, at_once=3))
+            if n % 3 == 1: task(deliver(site, "keyed", {"source": f"key-{n % 20}", "rows": [{"k": n % 400, "v": next(ids)}]}, order(), 1, f"Idempotency-Key: k{n}\r\n", at_once=2))
         await asyncio.sleep(.2)
 
 
@@ -244,7 +256,7 @@ async def straddlers(site):
         rivals = []
         for begin, until in random.sample([(at - 300, at + 300), (at + random.choice([0, 299]), at + 500)], 2):
             batch = {"source": source, "from": begin, "until": until, "last": True, "rows": rows(begin, until, 3)}
-            rivals.append(task(deliver(site, "rival", batch, random.sample(c.at[site], 6), 1, at_once=random.choice([1, 2]))))
+            rivals.append(task(deliver(site, "rival", batch, random.sample(c.at[site], len(c.at[site])), 1, at_once=random.choice([1, 2]))))
             await asyncio.sleep(random.choice([0, 0, .02, 2]))
         contests.append(rivals)
 
@@ -264,6 +276,32 @@ def change_trios(count):
     for site in c.at: need(c.command("site", "add", site).returncode == 0, "the trios were not changed")
 
 
+def flood_until_sharded(site):
+    bodies = [json.dumps({"source": f"flood-{n}", "from": c.began, "until": c.began + 1, "last": True, "rows": []}) for n in range(600)]
+    requests = ["".join(f"POST {PATH} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {c.token}\r\nContent-Length: {len(b)}\r\n\r\n{b}" for b in bodies[k::6]).encode() for k in range(6)]
+
+    def flood(k):
+        with socket.create_connection(("127.0.0.1", c.ports[c.at[site][k % 3]])) as connection:
+            while not done:
+                connection.sendall(requests[k]); answers = b""
+                while answers.count(b"HTTP/1.1 ") < 100: answers += need(connection.recv(1 << 20), "the flood was hung up on")
+                time.sleep(.04)
+
+    done = False
+    threads = [spawn(flood, k) for k in range(6)]
+    done = need(eventually(lambda: any(t["site"] == site and t["shards"] > 1 for t in c.api("trios")[1]["trios"]), 120, .5), "the trio got no shards")
+    for thread in threads: thread.join(20)
+    say("   sharded", site)
+
+
+def swap_member(site, dice):
+    nodes, k = c.at[site], dice.randrange(3)
+    faults.append((now(), "swap", [nodes[k]]))
+    if not eventually(lambda: c.command("nodes", "replace", nodes[k], "--with", nodes[3]).returncode == 0, 90): return bad("recovers", "no replacement")
+    eventually(lambda: c.post(nodes[3], {"source": "is-seated", "from": now() - 1, "until": now(), "last": True, "rows": []})[0] != 421)
+    nodes[k], nodes[3] = nodes[3], nodes[k]
+
+
 async def writer(key):
     while going[0]:
         number = len(changes[key]) + 1
@@ -279,11 +317,11 @@ async def writer(key):
 
 async def clients():
     for site in c.at:
-        sockets = {node: Socket(node) for node in c.at[site][:3]}
+        sockets = {node: Socket(node) for node in c.at[site][:4]}
         for habit in ("sticky", "turns", "slow", "declares", "socket"):
             for index in range(int(os.environ.get("SOCKETS", 9)) if habit == "socket" else 3): task(probe(site, habit, index, sockets))
         task(odd_senders(site))
-        if GROWS: task(straddlers(site))
+        if GROWS or SHARDS: task(straddlers(site))
         if LARGE: task(large_senders(site))
     for key in range(WRITERS): task(writer(key))
     await asyncio.Event().wait()
@@ -307,7 +345,19 @@ def add_readers():
             c.watch(random.choice(c.nodes), later, first)
 
 
+def start_in_past():
+    for name in random.sample([name for name, (kind, *_) in TEXTS.items() if kind in LONG and not name[-1].isdigit()], 2):
+        later, first = f"{name}_{next(ids)}", c.began // 1000 - 1
+        status, reply = c.api(f"queries?from={first}", create(later, *TEXTS[name][1:]).replace("MAX(v)", random.choice(["MAX(v)", "-MIN(-v)"])), at=c.nodes)
+        if status != 200: say("   refused:", later, status, reply); continue
+        TEXTS[later] = TEXTS[name]
+        c.watch(random.choice(c.nodes), later, first)
+
+
 def replace():
+    for name in [kind + suffix for kind in LONG for suffix in ("", "_waits") if random.random() < .5]:
+        kind, late, _ = TEXTS[name]
+        sql(create(name, late, LONG[kind].format(next(ids)).replace("MAX(v)", random.choice(["MAX(v)", "-MIN(-v)"])), "OR REPLACE"))
     for name in ("hop", "hop_waits"):
         late = random.choice([0, 3, 8]) if name == "hop_waits" else 0
         sql(create(name, late, HOP.format(100 * next(ids) + late), "OR REPLACE"))
@@ -332,39 +382,50 @@ def episode(kind, dice):
     kind, _, seconds = kind.partition(":")
     kind, *also = kind.split("+")
     seconds, site = float(seconds or 4), dice.choice(list(c.at))
-    if GROWS: say("  ", *(f"{t['name']} {t['buckets']} {''.join(m[-1] for m in t['members'])} {t.get('next') or ''}" for t in c.call(c.nodes[0], "/v1/trios")[1]["trios"]), "at", now() // 1000)
+    if GROWS or SHARDS: say("  ", *(f"{t['name']} {t['buckets']} {''.join(m[-1] for m in t['members'])} {t.get('next') or ''}" for t in c.api("trios")[1]["trios"]), "at", now() // 1000)
     if kind in ("grow", "shrink"): return change_trios(1 + (kind == "grow"))
+    if kind == "shard": return [flood_until_sharded(each) for each in c.at]
+    if kind == "swap": return swap_member(site, dice)
     if kind == "move":
         if not (window := eventually(next_move, 360)): c.command("status"); return bad("recovers", "no buckets move")  # A bucket stays for 5 minutes.
         return time.sleep(max(0, window - seconds - time.time()))
-    node = dice.choice([n["name"] for n in c.call(c.nodes[0], "/v1/nodes")[1]["nodes"] if "_tables" in n["trios"]] if dice.random() < .6 else c.nodes)
+    node = dice.choice([n["name"] for n in c.api("nodes")[1]["nodes"] if "_tables" in n["trios"]] if dice.random() < .6 else c.nodes)
+    if dead := [n for n in c.nodes if n not in c.processes]:
+        site = dead[0][:3]; node = dice.choice([n for n in c.at[site] if n not in dead])
     victims = c.at[site][3:] if kind.startswith("second") else c.at[site][:3] if kind.startswith("first") else c.at[site] if kind.startswith("site") else c.nodes if kind.startswith("all") else [node]
+    if kind.startswith("guest"): victims = [m for t in c.api("trios")[1]["trios"] if t["site"] == site for m in t["members"] if m[:3] != site]
+    victims = need([n for n in victims if n not in dead], "no victim for " + kind)
     say("==", kind, also, seconds, victims)
     if kind == "old":
         c.pause(node); shutil.copytree(node + "/data", "old"); c.resume(node); time.sleep(12)
     faults.append((now(), kind, victims))
-    for job in also: threading.Timer(dice.random() * seconds, {"readers": add_readers, "replace": replace, "alter": lambda: sql("ALTER STREAM s ADD COLUMN x BIGINT")}[job]).start()
-    if "power" in kind or kind in ("wipe", "old", "damage"):
+    for job in also: threading.Timer(dice.random() * seconds, {"readers": add_readers, "past": start_in_past, "replace": replace, "alter": lambda: sql("ALTER STREAM s ADD COLUMN x BIGINT")}[job]).start()
+    if "power" in kind or kind in ("wipe", "old", "damage", "small"):
         c.lose_power(victims)
+        if kind == "small": c.environment[node] = {"BRAID_JAVA_OPTS": c.java + " -XX:ActiveProcessorCount=1 -Xmx400m"}
         if kind == "damage": damage(node)
         if kind in ("wipe", "old"): shutil.rmtree(node + "/data")
         if kind == "old": shutil.move("old", node + "/data"); subprocess.run(["sync", "-f", node])
         time.sleep(seconds)
         for n in victims: c.start(n)
+    elif kind == "dead": c.lose_power(victims); time.sleep(seconds)
+    elif kind == "back": c.start(*dead); time.sleep(seconds)
     elif "pause" in kind:
         for n in victims: c.pause(n)
         time.sleep(seconds)
         for n in victims: c.resume(n)
     elif kind == "full":
         subprocess.run(f"fallocate -l 2G {node}/filler; cat /dev/zero >{node}/rest; sleep {seconds}; rm {node}/filler {node}/rest", shell=True, stderr=subprocess.DEVNULL)
+    elif kind in ("unplug", "peers"):
+        c.unplug(victims, http=kind == "unplug"); time.sleep(seconds); c.heal()
     elif kind == "senders":
         c.nft("table ip cut { chain c { type filter hook input priority -400;\n" + f"tcp dport {c.ports[node]} drop\ntcp sport {c.ports[node]} drop\n" + "}\n}\n")
         time.sleep(seconds); c.heal()
-    elif kind in ("cut", "sitecut", "secondcut", "mute", "link"):
+    elif kind in ("cut", "sitecut", "secondcut", "guestcut", "mute", "link"):
         c.cut(victims, [dice.choice([n for n in c.at[node[:3]] if n != node])] if kind == "link" else None, kind != "mute"); time.sleep(seconds); c.heal()
     else: time.sleep(seconds)
     healed = time.time()
-    if not c.ready(*c.nodes, seconds=90): bad("recovers", kind, "not ready")
+    if not c.ready(*c.processes, seconds=90): bad("recovers", kind, "not ready")
     lagging = lambda: {k: v for k, v in c.behind(3).items() if v > (12 if "waits" in k[1] else 3) and k not in c.ends}
     if not eventually(lambda: not lagging(), 60): bad("recovers", kind, lagging()); c.command("status"); c.command("why-stale")
     if kind in ("wipe", "old") and not eventually(whole, 60): bad("recovers", kind, "history"); c.command("status")
@@ -409,6 +470,9 @@ def check_batches(first, last):
             fault = max((f for f in faults if f[0] < good[0][3]), default=(0, "none", []))
             bad("sound probe is late", batch["source"], "span", batch["until"] - batch["from"], fault[1:], "until", batch["until"] - fault[0],
                 [(n, t - batch["until"]) for n, t in entry["offers"][:4]], "receipt", good[0][2], good[0][3] - batch["until"], batch["until"], good[0][1]["late_windows"])
+    for entry in list(unstamped):
+        line = line_of.get(entry["batch"]["rows"][0]["v"])
+        if any(a[0] != 200 or a[1]["late_windows"] or a[3] < last * 1000 and not line for a in entry["answers"]) or line and line["late_windows"]: bad("a keyed one-off counts", entry, line)
     winners = collections.Counter(sum(any(a[0] == 200 for a in t.result()["answers"]) for t in contest) for contest in contests if all(t.done() for t in contest))
     if any(n > 1 for n in winners): bad("one rival at most", winners)
     answered = [e for e in sent if e["answers"]]
@@ -449,7 +513,20 @@ def check_windows(saved, first, last):
                 a, b = b, min(end, b // 8000 * 8000 + 8000)
         return ending
 
+    @functools.cache
+    def so_far(late):
+        groups, sizes, after = {}, [], {}
+        for w in range(first - 1, last + 1):
+            for _, r in counted(w, late):
+                n, total, most, keys = groups.get(r["k"] % 5, (0, 0, 0, 0))
+                groups[r["k"] % 5] = n + 1, total + r["v"], max(most, r["v"]), keys | 1 << r["k"]
+            sizes.append(len(counted(w, late)))
+            after[w] = [dict(g=g, n=n, s=total, most=most, ks=keys.bit_count()) for g, (n, total, most, keys) in sorted(groups.items())], [dict(most=max(sizes), s=sum(n * n for n in sizes))]
+        return after
+
     def expected(kind, late, w, got):
+        if kind == "hours" and (w + 1) % 5: return []
+        if kind in LONG: return [{**row, "tag": got[0]["tag"] if got else 0} for row in so_far(late)[w - (kind == "before")][kind == "peak"]]
         if kind == "count":
             return [dict(site=s, n=len(g), s=sum(g)) for s in sorted(c.at) if (g := [r["v"] for site, r in counted(w, late) if site == s])]
         if kind == "hop":
@@ -483,7 +560,7 @@ def check_windows(saved, first, last):
             w, got = event["window"], event["rows"]
             if w > last - 9: continue
             total += 1
-            if event.get("partial") and w > first + 45: bad("keeps its past", query, w)
+            if event.get("partial") and w > first + 45 and kind not in LONG: bad("keeps its past", query, w)
             if kind != "keyed":
                 if got != (want := expected(kind, late, w, got)): bad("exact " + query, node, w, [r for r in got if r not in want][:2], [r for r in want if r not in got][:2])
                 continue
@@ -538,6 +615,8 @@ own_network()
 c = Cluster({site: {"nodes": 6 if GROWS else int(os.environ.get("NODES", 3)), "streams": ["s"] + ["bulk"] * bool(BUSY)} for site in sys.argv[1].split(",")}, SQL, places=PLACES)
 if GROWS and GROWS[0] == "shrink": list_trios(2)
 if BUSY: c.java = c.java.replace("Count=2", "Count=6").replace("384m", "1g")
+if SHARDS: c.java = "-Xmx1200m -XX:ActiveProcessorCount=4 -XX:TieredStopAtLevel=1"
+c.by_group = True
 c.real_disks()
 if len(c.at) > 1: c.wide_area()
 c.run(scenario)
