@@ -276,24 +276,6 @@ def change_trios(count):
     for site in c.at: need(c.command("site", "add", site).returncode == 0, "the trios were not changed")
 
 
-def flood_until_sharded(site):
-    bodies = [json.dumps({"source": f"flood-{n}", "from": c.began, "until": c.began + 1, "last": True, "rows": []}) for n in range(600)]
-    requests = ["".join(f"POST {PATH} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {c.token}\r\nContent-Length: {len(b)}\r\n\r\n{b}" for b in bodies[k::6]).encode() for k in range(6)]
-
-    def flood(k):
-        with socket.create_connection(("127.0.0.1", c.ports[c.at[site][k % 3]])) as connection:
-            while not done:
-                connection.sendall(requests[k]); answers = b""
-                while answers.count(b"HTTP/1.1 ") < 100: answers += need(connection.recv(1 << 20), "the flood was hung up on")
-                time.sleep(.04)
-
-    done = False
-    threads = [spawn(flood, k) for k in range(6)]
-    done = need(eventually(lambda: any(t["site"] == site and t["shards"] > 1 for t in c.api("trios")[1]["trios"]), 120, .5), "the trio got no shards")
-    for thread in threads: thread.join(20)
-    say("   sharded", site)
-
-
 def swap_member(site, dice):
     nodes, k = c.at[site], dice.randrange(3)
     faults.append((now(), "swap", [nodes[k]]))
@@ -384,7 +366,7 @@ def episode(kind, dice):
     seconds, site = float(seconds or 4), dice.choice(list(c.at))
     if GROWS or SHARDS: say("  ", *(f"{t['name']} {t['buckets']} {''.join(m[-1] for m in t['members'])} {t.get('next') or ''}" for t in c.api("trios")[1]["trios"]), "at", now() // 1000)
     if kind in ("grow", "shrink"): return change_trios(1 + (kind == "grow"))
-    if kind == "shard": return [flood_until_sharded(each) for each in c.at]
+    if kind == "shard": return c.flood_until_sharded()
     if kind == "swap": return swap_member(site, dice)
     if kind == "move":
         if not (window := eventually(next_move, 360)): c.command("status"); return bad("recovers", "no buckets move")  # A bucket stays for 5 minutes.
@@ -615,7 +597,7 @@ own_network()
 c = Cluster({site: {"nodes": 6 if GROWS else int(os.environ.get("NODES", 3)), "streams": ["s"] + ["bulk"] * bool(BUSY)} for site in sys.argv[1].split(",")}, SQL, places=PLACES)
 if GROWS and GROWS[0] == "shrink": list_trios(2)
 if BUSY: c.java = c.java.replace("Count=2", "Count=6").replace("384m", "1g")
-if SHARDS: c.java = "-Xmx1200m -XX:ActiveProcessorCount=4 -XX:TieredStopAtLevel=1"
+if SHARDS: c.java += ROOM_FOR_SHARDS
 c.by_group = True
 c.real_disks()
 if len(c.at) > 1: c.wide_area()

@@ -1,5 +1,5 @@
 """A cluster of real nodes: its file, its processes, and the requests and commands that reach it."""
-import http.client, json, os, random, re, threading, time
+import http.client, json, os, random, re, socket, threading, time
 
 from .clients import Watch, server_events
 from .faults import Faults
@@ -11,6 +11,8 @@ PLACES = {"ams": ("europe", [52, 5]), "fra": ("europe", [50, 9]), "nyc": ("ameri
 LANTERNET = text_of(HOME + "/examples/lanternet.sql")
 NUMBERS = "CREATE STREAM measurements (ts TIMESTAMP NOT NULL, k BIGINT NOT NULL, x BIGINT);\n"
 TOTALS = "CREATE STREAM s (ts TIMESTAMP NOT NULL, v BIGINT, t VARCHAR);\nCREATE QUERY q AS SELECT COUNT(*) AS n, SUM(v) AS total FROM s;\n"
+ROOM_FOR_SHARDS = " -Xmx1200m -XX:ActiveProcessorCount=4"
+ALWAYS_SHARDED = bool(os.environ.get("SHARDED"))
 
 
 class Cluster(Faults):
@@ -19,7 +21,7 @@ class Cluster(Faults):
     A site has consoles, and ingests `streams`, which are all of the script's by default. Sites lie close together in one region, unless
     `places` has them. Nodes start without the optimizing compiler, unless `jit`. A call waits for `patience` seconds."""
 
-    by_group = False
+    by_group = is_sharded = False
 
     def __init__(self, sites, sql, streams=None, places={}, heap="384m", jit=False, patience=30, **settings):
         self.home, self.homes, self.environment, self.places, self.patience = HOME, {}, {}, places, patience
@@ -71,7 +73,7 @@ class Cluster(Faults):
         for node in nodes:
             self.processes[node] = launch(
                 [self.homes.get(node, self.home) + "/bin/braid", "node", "--cluster", "cluster.yaml", "--name", node, "--data", self.data(node)],
-                node + ".log", {"BRAID_JAVA_OPTS": self.java, **self.environment.get(node, {}), **environment},
+                node + ".log", {"BRAID_JAVA_OPTS": self.java + ROOM_FOR_SHARDS * ALWAYS_SHARDED, **self.environment.get(node, {}), **environment},
                 group=self.ports[node] if os.getuid() == 0 and self.by_group else None)
 
     def form(self, *nodes):
@@ -79,7 +81,36 @@ class Cluster(Faults):
         self.start(*nodes)
         need(self.ready(*nodes, seconds=240), "the cluster did not form")
         say("ready:", *nodes)
+        if ALWAYS_SHARDED and not self.is_sharded:
+            self.flood_until_sharded()
+            time.sleep(45)  # Until the shards have their buckets.
         return self
+
+    def flood_until_sharded(self):
+        """Sends the same few empty batches until every site's trios have divided. The machine needs three cores for each node."""
+        began = now()
+
+        def flood(site, node, part, done):
+            bodies = [json.dumps({"source": f"flood-{part}-{n}", "site": site, "from": began, "until": began + 1, "last": True, "rows": []}) for n in range(100)]
+            head = f"POST /v1/streams/{self.site(site)['streams'][0]}/batches HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {self.token}\r\n"
+            requests = "".join(f"{head}Content-Length: {len(body)}\r\n\r\n{body}" for body in bodies).encode()
+            with socket.create_connection(("127.0.0.1", self.ports[node])) as connection:
+                while not done.wait(0.04):
+                    connection.sendall(requests)
+                    answers = b""
+                    while answers.count(b"HTTP/1.1 ") < len(bodies):
+                        answers += need(connection.recv(1 << 20), "a node hung up on the flood")
+
+        trios = lambda: {trio["site"]: trio for trio in self.api("trios")[1]["trios"] if trio["site"] in self.at}
+        for site, trio in trios().items():
+            done = threading.Event()
+            threads = [spawn(flood, site, node, part, done) for part, node in enumerate(2 * trio["members"])]
+            need(eventually(lambda: trios()[site]["shards"] > 1, 120, 0.5), site + " got no shards")
+            done.set()
+            for thread in threads:
+                thread.join(20)
+            say("sharded:", site)
+        self.is_sharded = True
 
     def run(self, scenario):
         return scenario(self.form())
