@@ -21,9 +21,9 @@ def text(name, shape):
     window = f"LAGGED(TABLE t, DESCRIPTOR(ts), {span(shape.size)}, {span(shape.delay)})" if shape.delay else f"HOP(TABLE t, DESCRIPTOR(ts), {span(shape.slide)}, {span(shape.size)})"
     options = ", ".join([f"allowed_lateness = '{shape.lateness} s'"] * bool(shape.lateness) + ["regional_feeds = 'always'"] * shape.feeds)
     kept = f"FROM m WHERE k % {shape.every} = 0" + f" AND site <> '{shape.without}'" * bool(shape.without)
-    rows = f"SELECT THIS_SECOND() AS ts, o, COUNT(*) AS one, SUM(k) AS k {kept} GROUP BY o" if shape.grouped else f"SELECT ts, o, 1 AS one, k {kept}"
+    rows = f"SELECT THIS_SECOND() AS ts, o, COUNT(*) AS weight, SUM(k) AS k {kept} GROUP BY o" if shape.grouped else f"SELECT ts, o, 1 AS weight, k {kept}"
     return f"""CREATE OR REPLACE QUERY {name} {f"WITH ({options})" * bool(options)} AS WITH t AS ({rows})
-        SELECT o, SUM(one) AS n, SUM(k) AS s, {len(versions) - 1} AS version FROM {window} GROUP BY o;\n"""
+        SELECT o, SUM(weight) AS n, SUM(k) AS s, {len(versions) - 1} AS version FROM {window} GROUP BY o;\n"""
 
 
 def send_backlog():
