@@ -5,6 +5,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.Stage;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -95,6 +96,17 @@ public record Catalog(
                 .mapToLong(feed -> Math.min(safeBeforeWindow, feed.heldFromWindow()))
                 .max()
                 .orElse(safeBeforeWindow);
+    }
+
+    /** The oldest window from which all that a plan reads is in raw history, with a margin for its start. {@link Query#OPEN} if some stream has none. */
+    public long oldestHistory(long presentWindow, QueryPlan plan) {
+        long oldest = inputs.stream().mapToLong(TrioInput::firstWindow).min().orElse(0);
+        for (Stage stage : plan.stages()) {
+            if (!(stage.stream() instanceof String name)) continue;
+            if (!(findStream(name) instanceof StreamDefinition stream)) return Query.OPEN;
+            oldest = Math.max(oldest, stream.historyFrom(presentWindow + Math.min(600, stream.retentionWindows() / 2)));
+        }
+        return oldest;
     }
 
     /** The replicas, indexed. */

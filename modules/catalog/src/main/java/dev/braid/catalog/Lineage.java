@@ -8,22 +8,28 @@ package dev.braid.catalog;
  * @param fromWindow earlier windows never existed, or may have expired under an earlier version's retention
  * @param doubtedBefore a version that failed may have given the earlier windows to a console that couldn't be asked, so no other rows may take their place
  * @param tenantsFromWindow earlier windows had no tenant column or another one, so tenants can't ask about them
+ * @param createdWindow when the query was created, if it starts in the past, and otherwise 0. Earlier windows expire as if they were of that one.
  */
-public record Lineage(long firstVersion, long fromWindow, long doubtedBefore, long tenantsFromWindow) {
+public record Lineage(
+        long firstVersion, long fromWindow, long doubtedBefore, long tenantsFromWindow, long createdWindow) {
     public Lineage(long firstVersion, long fromWindow) {
-        this(firstVersion, fromWindow, 0, 0);
+        this(firstVersion, fromWindow, 0, 0, 0);
     }
 
     /** For the next version. */
     Lineage keptFrom(long window) {
-        return new Lineage(firstVersion, Math.max(fromWindow, window), doubtedBefore, tenantsFromWindow);
+        return new Lineage(firstVersion, Math.max(fromWindow, window), doubtedBefore, tenantsFromWindow, createdWindow);
     }
 
     Lineage withTenantsFrom(long window) {
-        return new Lineage(firstVersion, fromWindow, doubtedBefore, window);
+        return new Lineage(firstVersion, fromWindow, doubtedBefore, window, createdWindow);
     }
 
     Lineage withDoubtedBefore(long window) {
-        return new Lineage(firstVersion, fromWindow, window, tenantsFromWindow);
+        return new Lineage(firstVersion, fromWindow, window, tenantsFromWindow, createdWindow);
+    }
+
+    public Lineage createdIn(long window) {
+        return new Lineage(firstVersion, fromWindow, doubtedBefore, tenantsFromWindow, window);
     }
 }

@@ -96,7 +96,7 @@ public final class NetText {
     }
 
     /** Here and for a prefix, no digit may follow the text. */
-    static Net address(byte[] text, int start, int end) {
+    public static Net address(byte[] text, int start, int end) {
         long v4 = parseV4(text, start, end);
         if (v4 >= 0) return new Net(v4 << 32, 0, 32);
         Net v6 = parseV6(text, start, end);
@@ -104,7 +104,7 @@ public final class NetText {
         return v6;
     }
 
-    static Net prefix(byte[] text, int start, int end) {
+    public static Net prefix(byte[] text, int start, int end) {
         int slash = end - 1;
         while (slash >= start && text[slash] != '/') slash--;
         if (slash < start || slash == end - 1 || end - slash > 4)

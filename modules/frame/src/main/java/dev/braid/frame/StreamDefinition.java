@@ -68,6 +68,11 @@ public record StreamDefinition(
                 name, schema, graceMillis, failoverGraceMillis, outageGraceMillis, failoverMillis, windows, fromWindow);
     }
 
+    /** The oldest window of its raw history, or {@link Long#MAX_VALUE} if it has none. */
+    public long historyFrom(long presentWindow) {
+        return retentionWindows == 0 ? Long.MAX_VALUE : Math.max(keptFromWindow, presentWindow - retentionWindows);
+    }
+
     /** As its statements declare it. */
     public StreamDefinition declared() {
         return withRetention(retentionWindows, 0);

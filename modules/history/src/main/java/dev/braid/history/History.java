@@ -14,11 +14,13 @@ import dev.braid.history.keep.Packing;
 import dev.braid.history.keep.PieceExchange;
 import dev.braid.history.link.PeerRequests;
 import dev.braid.history.rows.LiveLogs;
+import dev.braid.history.rows.Replays;
 import dev.braid.history.rows.RowKeeper;
 import dev.braid.history.sites.PartMaker;
 import dev.braid.history.sites.PartServer;
 import dev.braid.history.sites.Sites;
 import dev.braid.history.store.Archives;
+import dev.braid.ingest.ExpiredWindows;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Warning;
 import java.nio.file.Path;
@@ -44,6 +46,7 @@ public final class History implements AutoCloseable {
     private final Chores chores;
     private final Archivist archivist;
     private final RowKeeper rowKeeper;
+    private final Replays replays;
     private final PartServer parts;
     private final Questions questions;
 
@@ -67,6 +70,7 @@ public final class History implements AutoCloseable {
         var packing = new Packing(archives, packers);
         archivist = new Archivist(live, peers, packing, chores, pause);
         rowKeeper = new RowKeeper(logs, peers, packing, chores, pause);
+        replays = new Replays(logs, rowKeeper, archives);
         parts = new PartServer(calls, new PartMaker(logs, rowKeeper, archives, engines, caps));
         questions = new Questions(
                 new Relations(live, archives, tables, archivist::start),
@@ -84,6 +88,10 @@ public final class History implements AutoCloseable {
                         .anyMatch(query -> query.plan().options().retentionWindows() > 0);
         if (keepsResults || foundResults) archivist.start();
         rowKeeper.catalog(catalog);
+    }
+
+    public ExpiredWindows expiredWindows() {
+        return replays;
     }
 
     public Questions questions() {
@@ -106,6 +114,7 @@ public final class History implements AutoCloseable {
         calls.close();
         questions.close();
         parts.close();
+        replays.close();
         chores.close();
     }
 }

@@ -6,6 +6,7 @@ import dev.braid.frame.Net;
 import dev.braid.frame.NetText;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
+import dev.braid.ingest.Absences;
 import dev.braid.ingest.SealedLog;
 import dev.braid.ingest.SealedLog.SealedWindow;
 import java.math.BigDecimal;
@@ -22,7 +23,7 @@ final class TestLog implements SealedLog {
     static final Schema SCHEMA = Schema.parse(
             "ts TIMESTAMP NOT NULL, target INET, n BIGINT, d DOUBLE, price DECIMAL(18, 2), late BOOLEAN, note VARCHAR, net CIDR");
 
-    private static final long LATENESS = 100;
+    static final long LATENESS = 100;
 
     private final TestCluster cluster;
     private final String trio;
@@ -73,7 +74,10 @@ final class TestLog implements SealedLog {
                 window,
                 List.of(batchOf("p" + window / 2 % 3, trio, window / 2 * 2)),
                 window % 10 == 0 ? List.of(late) : List.of(),
-                0));
+                window % 10 == 0 ? 1 : 0,
+                window % 10 == 0
+                        ? new Absences(List.of(slowIn(window)), List.of(slowIn(window - LATENESS)))
+                        : Absences.NONE));
     }
 
     @Override
@@ -89,6 +93,10 @@ final class TestLog implements SealedLog {
     @Override
     public SealedLog delayedBy(long windows) {
         throw new UnsupportedOperationException();
+    }
+
+    private static Absences.Stretch slowIn(long window) {
+        return new Absences.Stretch("slow", window * 1000, window * 1000 + 1000);
     }
 
     private static Batch batchOf(String source, String seed, long window) {
@@ -122,7 +130,7 @@ final class TestLog implements SealedLog {
         return rows;
     }
 
-    private static String csvOf(Rows rows, int row) {
+    static String csvOf(Rows rows, int row) {
         List<Object> values = List.of(
                 Instant.ofEpochMilli(rows.longs(0).get(row)),
                 NetText.formatAddress(rows.nets(1).get(row)),

@@ -130,7 +130,12 @@ final class JoinedLog {
                 arrivals.addAll(part.arrivals());
                 missing += part.missingSources();
             }
-            return new SealedLog.SealedWindow(read.getFirst().window(), batches, arrivals, missing);
+            return new SealedLog.SealedWindow(
+                    read.getFirst().window(),
+                    batches,
+                    arrivals,
+                    missing,
+                    read.stream().map(SealedLog.SealedWindow::absences).reduce(Absences.NONE, Absences::and));
         }
     }
 

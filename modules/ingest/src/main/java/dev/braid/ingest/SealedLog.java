@@ -15,7 +15,12 @@ public interface SealedLog {
      * @param arrivals the late rows that arrived in this window. Each arrives once, after its own window.
      * @param missingSources how many sources were given up on in this window
      */
-    record SealedWindow(long window, List<Batch> batches, List<LateRows> arrivals, int missingSources) {}
+    record SealedWindow(
+            long window, List<Batch> batches, List<LateRows> arrivals, int missingSources, Absences absences) {
+        public SealedWindow(long window, List<Batch> batches, List<LateRows> arrivals, int missingSources) {
+            this(window, batches, arrivals, missingSources, Absences.NONE);
+        }
+    }
 
     /** This member knows the seal of every kept window below this one. */
     long sealedBefore();

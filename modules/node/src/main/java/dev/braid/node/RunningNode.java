@@ -219,6 +219,7 @@ public final class RunningNode implements AutoCloseable {
                 data.resolve("history"), live, logs, tables, member.messenger(), Caps.forThisMachine(), History.PAUSE);
         control.watch(catalog -> started.catalog(control.clusterId(), catalog));
         control.reportHistory(started::warnings, started::isCopyingRows);
+        member.replicas().readHistoryFrom(started.expiredWindows());
         history = started;
         return started;
     }

@@ -9,6 +9,7 @@ import dev.braid.catalog.Table;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
+import dev.braid.ingest.ExpiredWindows;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SealedLog;
 import dev.braid.operators.CompiledQuery;
@@ -21,6 +22,7 @@ import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.FencedStreams;
+import dev.braid.replica.flow.LogWithHistory;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.flow.SharedStreams;
 import dev.braid.replica.flow.StreamName;
@@ -94,6 +96,8 @@ public final class ReplicaHost implements Replicas {
     private final Failures failures;
     private final LoadShedder shedder;
     private Set<String> directories = new HashSet<>(List.of(""));
+    private ExpiredWindows history = ExpiredWindows.NONE;
+    private final ExpiredWindows expired = (read, reply, lacking) -> history.read(read, reply, lacking);
     private @Nullable Dataflow dataflow;
     private List<CrashNote> crashNotes;
     private List<SuspectFunction> suspects;
@@ -147,7 +151,7 @@ public final class ReplicaHost implements Replicas {
                 streams,
                 context.meter(),
                 memory,
-                ingest,
+                this::logOf,
                 () -> platform.loop().defer(this::stopReadersOfLostTables));
         messenger.listen(Messenger.Channel.REPLICA, this::receive);
         streams.serve(this::open);
@@ -203,6 +207,11 @@ public final class ReplicaHost implements Replicas {
         List<NodeId> members = flow.nearestFirst(
                 flow.catalog().topology().trio(Topology.TABLES).members());
         return new WholeFetch(streams, TableName.of(table, 0, Topology.TABLES), window, members, reply)::close;
+    }
+
+    @Override
+    public void readHistoryFrom(ExpiredWindows given) {
+        history = given;
     }
 
     @Override
@@ -372,16 +381,20 @@ public final class ReplicaHost implements Replicas {
         retired.merge(partition, replica.report().nextWindow(), Math::max);
     }
 
+    private @Nullable SealedLog logOf(String trio) {
+        return ingest.sealedLog(trio) instanceof SealedLog log ? new LogWithHistory(log, trio, 0, expired) : null;
+    }
+
     private void followTrios(Dataflow flow) {
         Topology topology = flow.catalog().topology();
         for (Map.Entry<LogView, SiteStages> trio : new LinkedHashMap<>(trios).entrySet()) {
-            boolean member = ingest.sealedLog(trio.getKey().trio()) instanceof SealedLog log
+            boolean member = logOf(trio.getKey().trio()) instanceof SealedLog log
                     && trio.getValue().log().equals(log.delayedBy(trio.getKey().lateness()));
             trio.getValue().keepOnly(partition -> member && usable(partition) != null);
             if (!member) trios.remove(trio.getKey());
         }
         for (Trio trio : topology.trios()) {
-            SealedLog log = trio.members().contains(self) ? ingest.sealedLog(trio.name()) : null;
+            SealedLog log = trio.members().contains(self) ? logOf(trio.name()) : null;
             if (log == null) continue;
             Function<LogView, SiteStages> begin =
                     view -> new SiteStages(context, topology.site(trio.site()), log.delayedBy(view.lateness()));

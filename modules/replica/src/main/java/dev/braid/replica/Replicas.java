@@ -2,6 +2,7 @@ package dev.braid.replica;
 
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Table;
+import dev.braid.ingest.ExpiredWindows;
 import dev.braid.platform.Warning;
 import dev.braid.wire.Digest;
 import java.util.List;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The stage replicas that this node runs. */
 public interface Replicas {
+    /** Lets queries read the rows that have left the logs. Call before the loop runs anything else. */
+    default void readHistoryFrom(ExpiredWindows history) {}
+
     /**
      * How one replica is doing.
      *

@@ -9,6 +9,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.control.Control;
+import dev.braid.ingest.ExpiredWindows;
 import dev.braid.operators.plan.Planner;
 import dev.braid.replica.CrashNote;
 import dev.braid.replica.flow.Dataflow;
@@ -75,9 +76,14 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
         var file = ClusterFile.of(topology, new byte[32], STREAMS + sql);
         cluster = new SimulatedCluster(world, file, planner, 150);
         cluster.cores = cores;
+        cluster.useHistories(this::historyOf);
         world.machines().forEach(Machine::start);
         world.runFor(Duration.ofSeconds(10));
         follow();
+    }
+
+    ExpiredWindows historyOf(NodeId node) {
+        return ExpiredWindows.NONE;
     }
 
     void follow() {

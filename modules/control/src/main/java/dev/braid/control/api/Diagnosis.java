@@ -339,7 +339,7 @@ final class Diagnosis {
             List<NodeId> nodes = replicas.stream().map(Replica::node).toList();
             long live = nodes.stream().filter(node -> !isAway(node)).count();
             // The history that a new version replays was never due.
-            long due = view.present(query.plan()) - query.firstWindow();
+            long due = Lag.replaysHistory(view, state, query) ? 0 : view.present(query.plan()) - query.firstWindow();
             long behind = replicas.stream()
                     .flatMapToLong(replica -> Lag.replicaBehind(view, query, ReplicaId.of(replica)).stream())
                     .map(windows -> Math.min(windows, due))
@@ -374,7 +374,7 @@ final class Diagnosis {
     }
 
     private void consoles(Query query) {
-        if (isExplained(query)) return;
+        if (isExplained(query) || Lag.replaysHistory(view, state, query)) return;
         List<String> late = state.topology().sites().stream()
                 .filter(site ->
                         site.consoles() && Lag.resultsBehind(view, site, query).orElse(0) >= STALE_WINDOWS)

@@ -217,16 +217,11 @@ final class QueryChanges {
         if (!text.matches("-?[0-9]{1,15}"))
             throw new Refusal(400, "`from` must be a window's number, or minus some seconds");
         long from = Long.parseLong(text) + (text.startsWith("-") ? context.window() : 0);
-        if (from < oldestStart())
-            throw new Refusal(422, "the oldest window that a query can start from is " + oldestStart());
+
         if (from > context.window() + MOST_WINDOWS_AHEAD)
             throw new Refusal(
                     422, "a query can start an hour ahead at most; the present window is " + context.window());
         return OptionalLong.of(from);
-    }
-
-    private long oldestStart() {
-        return context.state().oldestInput(context.window());
     }
 
     private boolean isNewStream(Planner.Declaration declaration) {

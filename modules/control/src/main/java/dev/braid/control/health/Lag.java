@@ -2,12 +2,14 @@ package dev.braid.control.health;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
+import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.frame.StreamDefinition;
@@ -118,6 +120,31 @@ public final class Lag {
                                         standing.nextWindow() + query.plan().latenessWindows()));
         }
         return behind.build().min();
+    }
+
+    /** The first window of a version that no console node is known to have. */
+    public static long nextResult(ClusterView view, Topology topology, Query version) {
+        return topology.sites().stream()
+                .filter(Site::consoles)
+                .flatMap(site -> site.nodes().stream())
+                .mapToLong(node -> view.lastReport(node.id()) instanceof NodeReport report
+                                && report.standing(version.id()) instanceof Results.Standing standing
+                        ? standing.nextWindow()
+                        : 0)
+                .reduce(version.firstWindow(), Math::max);
+    }
+
+    /** Whether a query has yet to reach the time of its creation, and raw history has what it needs on the way. */
+    public static boolean replaysHistory(ClusterView view, ClusterState state, Query version) {
+        if (state.catalog().findJob(version.id()) instanceof SharedJob job)
+            return job.members().stream()
+                    .allMatch(id -> state.findQuery(id) instanceof Query member && replaysHistory(view, state, member));
+        long created = version.lineage().createdWindow();
+        if (version.firstWindow() >= created) return false;
+        long next = nextResult(view, state.topology(), version);
+        return next < created
+                && state.catalog().oldestHistory(Windows.of(view.millis()), version.plan())
+                        <= Math.max(next, state.catalog().safeBeforeWindow());
     }
 
     /** How many ended windows a replica has not finished. */

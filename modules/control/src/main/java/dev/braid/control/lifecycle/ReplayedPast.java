@@ -11,10 +11,11 @@ import dev.braid.operators.plan.LookBack;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.StageTable;
 import dev.braid.replica.Replicas;
+import dev.braid.wire.Windows;
 import java.util.List;
 
 /**
- * The past that a new text of a query takes from the logs: all that it looks back on, unless the query is younger or that input has
+ * The past that a new text of a query takes from the logs and raw history: all that it looks back on, unless the query is younger or that input has
  * expired. See journal/replacements.md.
  */
 public final class ReplayedPast {
@@ -35,6 +36,7 @@ public final class ReplayedPast {
         List<String> counted = new Draft(state).triosFor(plan, old.leftOutSites());
         // A site that is cut off keeps only what the last catalog that it heard of asks for.
         long kept = Math.max(state.catalog().inputKeptFrom(plan), Lag.keptFrom(view, state.catalog(), plan, counted));
+        kept = Math.min(kept, state.catalog().oldestHistory(Windows.of(view.millis()), plan));
         return Math.min(firstWindow, Math.max(wanted, Math.max(kept, beginningOf(state, old))));
     }
 

@@ -184,8 +184,15 @@ public final class ScriptEditor {
                 Lag.keptFrom(view, state.catalog(), plan, draft.triosFor(plan)));
         // With an allowed lateness it begins that far back, so that it gives windows at once.
         long first = from.orElse(Math.min(Math.max(view.present(plan), oldest), Windows.of(view.millis())));
-        if (from.isPresent() && first < oldest)
-            throw new Refusal(422, "the oldest window that " + name + " can start from is " + oldest);
+        long inHistory = state.catalog().oldestHistory(Windows.of(view.millis()), plan);
+        if (from.isPresent() && first < Math.min(oldest, inHistory))
+            throw new Refusal(
+                    422,
+                    "the oldest window that " + name + " can start from is " + Math.min(oldest, inHistory)
+                            + (plan.readsKeyedTable() ? ", since a table with a primary key has no longer past" : ""));
+        boolean startsInHistory = from.isPresent() && first < oldest;
+        if (stopped != null && stopped.endWindow() < stopped.lineage().createdWindow())
+            oldest = Math.min(oldest, inHistory);
         // A mended query goes on where it stopped, and one that was dropped must not seem to.
         if (stopped != null && stopped.endWindow() >= oldest) {
             first = stopped.reach();
@@ -210,8 +217,23 @@ public final class ScriptEditor {
         };
 
         Query created = draft.newVersion(name, declared.sql(), start.plan(), first, start.inputFromWindow());
-        if (stopped == null && first < draft.safeBeforeWindow && !start.tables().isEmpty()) checkInputStays(created);
+        if (from.isPresent() && first < view.present(plan))
+            created = created.with(created.lineage().createdIn(view.present(plan)));
+        if (startsInHistory) checkTablesHaveAPast(created.withTables(start.tables()), inHistory);
+        else if (stopped == null
+                && first < draft.safeBeforeWindow
+                && !start.tables().isEmpty()) checkInputStays(created);
         start.add(draft, stopped == null ? created : draft.succeeding(stopped, created));
+    }
+
+    /** Shares are kept only as of the log's windows, so older ones are built again from the table's beginning. */
+    private static void checkTablesHaveAPast(Query query, long historyFrom) {
+        if (query.tables().stream()
+                .anyMatch(use -> use.table().hasShares() && use.table().firstWindow() < historyFrom))
+            throw new Refusal(
+                    422,
+                    query.name()
+                            + " can't start in raw history, since it reads a LATEST table that began before that, and whose rows of the time are no longer known");
     }
 
     /** A version that was dropped before it began is in nobody's way. */

@@ -68,7 +68,9 @@ final class Maintenance {
         Set<Long> apart = new HashSet<>();
         Map<String, Set<Long>> waiting = new HashMap<>();
         for (Query query : state.catalog().queriesAndJobs()) {
-            if (!holdsOnlyItsOwnSites(state, query)) continue;
+            // It may take hours to reach the logs, and history has whatever they let go meanwhile.
+            if (Lag.replaysHistory(view, state, query)) apart.add(query.id());
+            if (apart.contains(query.id()) || !holdsOnlyItsOwnSites(state, query)) continue;
             apart.add(query.id());
             for (String trio : Zones.logs(state.topology(), query.plan()))
                 waiting.computeIfAbsent(trio, _ -> new HashSet<>()).add(query.id());

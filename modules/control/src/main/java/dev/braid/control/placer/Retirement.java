@@ -10,6 +10,7 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Health;
+import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.table.Baselines;
@@ -43,7 +44,7 @@ final class Retirement {
         for (Query query : state.catalog().queries()) {
             if (query.isOpen() || state.findHandover(query.name()) != null) continue;
             if (!running.contains(query)) {
-                if (query.endWindow() < view.present(query.plan()) - draft.keepWindows
+                if (agesFrom(query) < view.present(query.plan()) - draft.keepWindows
                         && !awaitsMend(state, query)
                         && state.catalog().keptCheckpoints().stream()
                                 .noneMatch(kept -> kept.partition().query() == query.id())) draft.queries.remove(query);
@@ -51,13 +52,15 @@ final class Retirement {
                 endWhereItBrokeOff(state, draft, query);
             } else if (isDelivered(state, query) && hasLeftItsTables(state, query)) {
                 long given = nextWindow(state, query);
-                if (given < query.endWindow()
-                        && isDropped(state, query)
-                        && (readsSuspendedSite(state, query) || hasFailed(state, query)))
+                if (given < query.endWindow() && isDropped(state, query) && isFarFromItsEnd(state, query))
                     draft.queries.set(draft.queries.indexOf(query), query.holdingAt(given));
                 else removeReplicas(state, draft, query);
             }
         }
+    }
+
+    private static long agesFrom(Query ended) {
+        return Math.max(ended.endWindow(), ended.lineage().createdWindow());
     }
 
     /** A stopped query stays, with its text and its tables, until it is replaced or dropped. */
@@ -95,8 +98,11 @@ final class Retirement {
     /** Whether a version will give no more windows, though it may not have reached its end. */
     boolean isBrokenOff(ClusterState state, Query query) {
         if (query.stoppedBecause() != null) return true;
-        return isDropped(state, query)
-                && (query.pausedBecause() != null || readsSuspendedSite(state, query) || hasFailed(state, query));
+        return isDropped(state, query) && (query.pausedBecause() != null || isFarFromItsEnd(state, query));
+    }
+
+    private boolean isFarFromItsEnd(ClusterState state, Query query) {
+        return readsSuspendedSite(state, query) || hasFailed(state, query) || Lag.replaysHistory(view, state, query);
     }
 
     /** Nothing stops a version that has been dropped, so the catalog doesn't tell. */
@@ -168,7 +174,7 @@ final class Retirement {
             if (standing == null || standing.nextWindow() < query.endWindow()) return false;
             if (standing.safeBeforeWindow() >= query.endWindow() || query.endWindow() == query.firstWindow()) safe++;
         }
-        long sinceEnd = view.present(query.plan()) - query.endWindow();
+        long sinceEnd = view.present(query.plan()) - agesFrom(query);
         if (gateways == 0) return sinceEnd > 0;
         // Its replicas hold back every log, so they don't wait for a second copy of results that are past their time.
         return safe >= (sinceEnd > state.catalog().keepWindows() ? 1 : Math.min(2, gateways));

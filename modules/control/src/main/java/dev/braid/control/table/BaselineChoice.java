@@ -42,6 +42,7 @@ final class BaselineChoice {
     private final Set<String> regions;
     private final List<Site> leftOut;
     private final long keptFrom;
+    private final long historyFrom;
 
     BaselineChoice(ClusterView view, ClusterState state, @Nullable Query follows, QueryPlan plan, List<String> trios) {
         this.state = state;
@@ -59,6 +60,7 @@ final class BaselineChoice {
                 .map(trio -> topology.site(topology.trio(trio).site()))
                 .distinct()
                 .toList();
+        historyFrom = state.catalog().oldestHistory(Windows.of(view.millis()), plan);
         keptFrom = Math.max(
                 Math.min(
                         state.catalog().inputKeptFrom(plan),
@@ -74,7 +76,7 @@ final class BaselineChoice {
             TableUse use = at(uses, stage, operator);
             if (use.baseline() == null) return window;
             if (choose(use, window) instanceof Offer offer) chosen.put(use, offer);
-            else if (!isKept(use.baseline())) lacking.add(use);
+            else if (!canBeRead(use.baseline())) lacking.add(use);
             return baselineOf(use, chosen).fromWindow();
         });
         if (!lacking.isEmpty())
@@ -164,7 +166,7 @@ final class BaselineChoice {
         return state.catalog().queries().stream()
                 .filter(owner -> owner.hasUnboundedHistory() && state.catalog().keepsTables(owner))
                 .flatMap(owner -> baselinesOf(owner, use.table()).map(baseline -> offer(use, baseline, owner)))
-                .filter(offer -> !offer.baseline().isBeginning() && isKept(offer.baseline()))
+                .filter(offer -> !offer.baseline().isBeginning() && canBeRead(offer.baseline()))
                 .filter(offer -> offer.baseline().regional() || !regional)
                 .filter(offer ->
                         offer.baseline().checkpointsFor(regions).stream().allMatch(holders::canBeFetched));
@@ -180,6 +182,11 @@ final class BaselineChoice {
 
     private boolean isKept(Baseline baseline) {
         return baseline.inputFromWindow() >= keptFrom;
+    }
+
+    /** Raw history can take hours to replay, so it serves only where the logs can't. */
+    private boolean canBeRead(Baseline baseline) {
+        return isKept(baseline) || baseline.inputFromWindow() >= historyFrom;
     }
 
     private boolean isExact(TableUse use, Baseline baseline) {

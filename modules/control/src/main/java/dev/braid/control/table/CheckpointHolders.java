@@ -13,6 +13,7 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.NodeReport;
 import dev.braid.replica.Replicas;
+import dev.braid.wire.Windows;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -35,7 +36,8 @@ public final class CheckpointHolders {
     /** Whether a new replica of a partition could start without those that it has. That fails only if baselines have been lost. */
     public boolean canStartAfresh(Partition partition) {
         if (!(state.findQuery(partition.query()) instanceof Query version)) return true;
-        long kept = state.catalog().safeBeforeWindow(version.trios());
+        long inHistory = state.catalog().oldestHistory(Windows.of(view.millis()), version.plan());
+        long kept = Math.min(state.catalog().safeBeforeWindow(version.trios()), inHistory);
         List<Baseline> baselines = version.tables().stream()
                 .filter(use -> use.stage() == partition.stage())
                 .map(TableUse::baseline)
@@ -43,11 +45,11 @@ public final class CheckpointHolders {
                 .toList();
 
         if (version.inputFromWindow() >= kept && baselines.stream().allMatch(Baseline::replayable)) return true;
+        long readable = Math.min(state.catalog().inputKeptFrom(version.plan()), inHistory);
         return baselines.stream()
-                .allMatch(baseline ->
-                        baseline.inputFromWindow() >= state.catalog().inputKeptFrom(version.plan())
-                                && baseline.checkpointsFor(List.of(partition.zone())).stream()
-                                        .allMatch(this::canBeFetched));
+                .allMatch(baseline -> baseline.inputFromWindow() >= readable
+                        && baseline.checkpointsFor(List.of(partition.zone())).stream()
+                                .allMatch(this::canBeFetched));
     }
 
     /** A query that could not be restarted, mended or resumed whole without this node's checkpoints, if there is one. */

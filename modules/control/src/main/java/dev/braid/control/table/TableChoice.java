@@ -40,7 +40,7 @@ public final class TableChoice {
 
     /**
      * @param plan in which each stage that reads a table with no shares has unbounded history
-     * @param replayFromWindow the oldest input that it will read
+     * @param replayFromWindow the oldest input that it will read from the logs
      */
     public record Start(QueryPlan plan, long inputFromWindow, long replayFromWindow, List<TableUse> tables)
             implements Outcome {
@@ -84,6 +84,17 @@ public final class TableChoice {
 
     /** For a version with this plan and these trios, whose results begin at {@code firstWindow}. Its input may have to begin sooner than wished. */
     public Outcome to(QueryPlan planned, List<String> trios, long firstWindow, long inputFromWindow) {
+        Outcome outcome = choose(planned, trios, firstWindow, inputFromWindow);
+        long now = Windows.of(view.millis());
+        if (!(outcome instanceof Start start)
+                || start.replayFromWindow() < state.catalog().oldestHistory(now, planned)) return outcome;
+        // The logs can't be told to keep what they have let go.
+        long inLogs = Math.min(state.catalog().inputKeptFrom(planned), state.oldestInput(now));
+        return new Start(
+                start.plan(), start.inputFromWindow(), Math.max(start.replayFromWindow(), inLogs), start.tables());
+    }
+
+    private Outcome choose(QueryPlan planned, List<String> trios, long firstWindow, long inputFromWindow) {
         List<TableUse> uses = tablesFor(planned, firstWindow, inputFromWindow);
         if (wouldEmptyATable(planned, uses))
             return new Obstacle(

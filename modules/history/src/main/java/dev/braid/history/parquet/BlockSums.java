@@ -85,7 +85,7 @@ public final class BlockSums {
         return true;
     }
 
-    private static long footerStart(FileChannel file) throws IOException {
+    static long footerStart(FileChannel file) throws IOException {
         long tailAt = file.size() - TAIL_BYTES;
         return tailAt - Integer.toUnsignedLong(read(file, tailAt, file.size()).getInt());
     }
@@ -98,7 +98,7 @@ public final class BlockSums {
         return (int) sum.getValue();
     }
 
-    private static ByteBuffer read(FileChannel file, long from, long to) throws IOException {
+    static ByteBuffer read(FileChannel file, long from, long to) throws IOException {
         return fill(file, ByteBuffer.allocate(Math.toIntExact(to - from)).order(ByteOrder.LITTLE_ENDIAN), from, to);
     }
 

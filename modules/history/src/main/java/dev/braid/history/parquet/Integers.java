@@ -1,5 +1,7 @@
 package dev.braid.history.parquet;
 
+import dev.braid.wire.MalformedException;
+import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.Arrays;
 
@@ -52,6 +54,53 @@ final class Integers {
     /** One repeated run of that hybrid, for a width of up to 8. */
     static void writeRepeated(int value, int count, WireWriter out) {
         out.varint((long) count << 1).u8(value);
+    }
+
+    /** Reads what {@link #writeDeltas} wrote. The array may be longer. */
+    static long[] readDeltas(WireReader in) {
+        if (in.varint() != BLOCK || in.varint() != MINIBLOCKS) throw new MalformedException("unknown blocks of deltas");
+        int count = in.bounded(Integer.MAX_VALUE - BLOCK);
+        var values = new long[count + BLOCK];
+        values[0] = in.signedVarint();
+        for (int start = 1; start < count; start += BLOCK) {
+            int size = Math.min(BLOCK, count - start);
+            long least = in.signedVarint();
+            byte[] widths = in.raw(MINIBLOCKS);
+            for (int mini = 0; mini * MINIBLOCK < size; mini++)
+                unpack(in, values, start + mini * MINIBLOCK, MINIBLOCK, widths[mini]);
+            for (int i = start; i < start + size; i++) values[i] += least + values[i - 1];
+        }
+        return values;
+    }
+
+    /** Reads what {@link #writePacked} or {@link #writeRepeated} wrote. */
+    static long[] readRun(WireReader in, int width) {
+        int header = in.bounded(Integer.MAX_VALUE / 8);
+        boolean isPacked = header % 2 == 1;
+        var values = new long[header / 2 * (isPacked ? 8 : 1)];
+        if (isPacked) unpack(in, values, 0, values.length, width);
+        else Arrays.fill(values, in.u8());
+        return values;
+    }
+
+    private static void unpack(WireReader in, long[] values, int from, int count, int width) {
+        long word = 0;
+        int left = 0;
+        for (int i = from; i < from + count; i++) {
+            long value = 0;
+            for (int filled = 0; filled < width; ) {
+                if (left == 0) {
+                    word = Integer.toUnsignedLong(in.i32());
+                    left = Integer.SIZE;
+                }
+                int taken = Math.min(left, width - filled);
+                value |= (word & ((1L << taken) - 1)) << filled;
+                word >>>= taken;
+                left -= taken;
+                filled += taken;
+            }
+            values[i] = value;
+        }
     }
 
     static int widthOf(long greatest) {

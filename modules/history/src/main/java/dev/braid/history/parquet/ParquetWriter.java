@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.DecimalType;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.MilliSeconds;
 import org.apache.parquet.format.RowGroup;
@@ -42,11 +44,14 @@ import org.apache.parquet.format.Util;
 public final class ParquetWriter implements AutoCloseable {
     private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
 
+    static final String NOTES = "braid";
+
     private final Schema schema;
     private final SortedMap<String, String> constants;
     private final GrowingFile file;
     private final ChunkWriter chunks = new ChunkWriter();
     private final List<RowGroup> groups = new ArrayList<>();
+    private List<KeyValue> notes = List.of();
 
     /** @param constants further columns, each with one value in all rows */
     public ParquetWriter(Path path, Schema schema, Map<String, String> constants) throws IOException {
@@ -70,6 +75,15 @@ public final class ParquetWriter implements AutoCloseable {
                         .mapToLong(chunk -> chunk.getMeta_data().getTotal_uncompressed_size())
                         .sum(),
                 count));
+    }
+
+    public int groups() {
+        return groups.size();
+    }
+
+    /** Puts something into the footer that only {@link ParquetReader#notes} reads. */
+    public void note(byte[] bytes) {
+        notes = List.of(new KeyValue(NOTES).setValue(Base64.getEncoder().encodeToString(bytes)));
     }
 
     public void finish() throws IOException {
@@ -133,6 +147,7 @@ public final class ParquetWriter implements AutoCloseable {
                                 elements,
                                 groups.stream().mapToLong(RowGroup::getNum_rows).sum(),
                                 groups)
+                        .setKey_value_metadata(notes)
                         .setCreated_by("braid version 0.5.0")
                         .setColumn_orders(Collections.nCopies(columns, ColumnOrder.TYPE_ORDER(new TypeDefinedOrder()))),
                 out);

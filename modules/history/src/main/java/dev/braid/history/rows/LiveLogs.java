@@ -68,6 +68,11 @@ public record LiveLogs(
                         && sealed.sealedBefore() < Windows.of(wallMillis.getAsLong())));
     }
 
+    /** Whether this node is a member that is not ready yet. */
+    boolean isStarting(String trio) throws IOException, InterruptedException {
+        return OnLoop.<Boolean>await(loop, reply -> reply.complete(log.apply(trio) != null && !isReady.test(trio)));
+    }
+
     /** Of the trios that are ready here. It waits for the loop. */
     public Map<Shelf, RowPast> pasts() throws IOException, InterruptedException {
         return OnLoop.await(loop, reply -> reply.complete(look()));

@@ -28,7 +28,10 @@ final class OpenPiece implements AutoCloseable {
     private final ParquetWriter file;
     private final long from;
     private final long blockEnd;
+    private final PieceNotes notes = new PieceNotes();
     private RowBuffer buffer;
+    private long bufferedFrom;
+    private Span bufferedLate = Span.NEVER;
     private long next;
     private long earliest;
     private long batchBytes;
@@ -43,6 +46,7 @@ final class OpenPiece implements AutoCloseable {
         buffer = new RowBuffer(schema);
         blockEnd = past.blockStart(from) + past.blockWindows();
         next = from;
+        bufferedFrom = from;
         earliest = from;
     }
 
@@ -71,9 +75,11 @@ final class OpenPiece implements AutoCloseable {
             for (LateRows part : late.parts()) {
                 if (!buffer.hasRoomFor(part.batch())) flush();
                 batchBytes += buffer.add(part, next);
-                for (long own : part.windows()) earliest = Math.min(earliest, own);
+                var own = new Span(part.windows().getFirst(), part.windows().getLast() + 1);
+                earliest = Math.min(earliest, own.from());
+                bufferedLate = bufferedLate.hasWindows() ? bufferedLate.around(own) : own;
             }
-        next++;
+        notes.add(next++, sealed.absences());
     }
 
     /** Writes the rows so far as two files in a directory: the finished groups, and the rest. */
@@ -91,6 +97,7 @@ final class OpenPiece implements AutoCloseable {
     void finishInto(Archive archive) throws IOException {
         if (!span().hasWindows()) return;
         flush();
+        file.note(notes.encode());
         file.finish();
         archive.install(path, piece(Archive.checksumOf(path)), List.of());
     }
@@ -112,6 +119,10 @@ final class OpenPiece implements AutoCloseable {
 
     private void flush() throws IOException {
         buffer.writeTo(file);
+        while (notes.groups.size() < file.groups())
+            notes.groups.add(new PieceNotes.Group(new Span(bufferedFrom, next + 1), bufferedLate));
+        bufferedFrom = next;
+        bufferedLate = Span.NEVER;
         if (buffer.isSwollen()) buffer = new RowBuffer(schema);
         else buffer.clear();
     }

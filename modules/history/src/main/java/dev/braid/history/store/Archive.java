@@ -66,6 +66,15 @@ public final class Archive {
         return List.copyOf(pieces.values());
     }
 
+    /** Those that overlap a span, oldest first. */
+    public synchronized List<Piece> piecesIn(Span span) throws IOException {
+        load();
+        long first = Objects.requireNonNullElse(pieces.floorKey(span.from()), span.from());
+        return pieces.subMap(first, span.to()).values().stream()
+                .filter(piece -> piece.span().overlaps(span))
+                .toList();
+    }
+
     public List<Span> lacking(Span wanted) throws IOException {
         return wanted.without(pieces().stream().map(Piece::span).toList());
     }

@@ -2,6 +2,7 @@ package dev.braid.ingest.serve;
 
 import dev.braid.frame.LateRows;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.ingest.Absences;
 import dev.braid.ingest.SealedLog;
 import dev.braid.ingest.SealedLog.SealedWindow;
 import dev.braid.ingest.arrival.Arrivals;
@@ -16,9 +17,11 @@ import dev.braid.ingest.store.Placeholder;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
 import dev.braid.platform.Loop;
+import dev.braid.wire.Windows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
@@ -150,7 +153,12 @@ public final class SealedWindows {
         Consumer<List<LateRows>> goOn = arrived -> load(
                 read,
                 read.wanted == Wanted.ARRIVALS ? List.of() : entries,
-                new SealedWindow(read.window, List.of(), tooLate(read, arrived), missing));
+                new SealedWindow(
+                        read.window,
+                        List.of(),
+                        tooLate(read, arrived),
+                        missing,
+                        absences(read, seal, entries, arrived)));
         if (read.wanted == Wanted.BATCHES) goOn.accept(List.of());
         else
             arrivals.read(
@@ -171,6 +179,29 @@ public final class SealedWindows {
         return MissingSources.among(
                         givenUpOn, entries.stream().map(Entry::label).toList(), read.window, _ -> true)
                 .size();
+    }
+
+    private static Absences absences(Read read, Seal seal, List<Entry> entries, List<LateRows> arrived) {
+        if (read.wanted != Wanted.BOTH || (seal.missing().isEmpty() && arrived.isEmpty())) return Absences.NONE;
+        var covered = new TreeMap<SourceId, List<Absences.Stretch>>();
+        for (SourceId source : seal.missing())
+            if (source.stream().equals(read.stream)) covered.put(source, new ArrayList<>());
+        for (Entry entry : entries) {
+            Label label = entry.label();
+            if (covered.get(label.source()) instanceof List<Absences.Stretch> its)
+                its.add(Absences.Stretch.ofBatch(label.source().name(), label.from(), label.until(), label.last()));
+        }
+        var gaps = new ArrayList<Absences.Stretch>();
+        covered.forEach((source, its) -> gaps.addAll(
+                new Absences.Stretch(source.name(), Windows.startMillis(read.window), Windows.endMillis(read.window))
+                        .without(its)));
+        return new Absences(
+                gaps,
+                arrived.stream()
+                        .map(LateRows::batch)
+                        .map(batch ->
+                                Absences.Stretch.ofBatch(batch.source(), batch.from(), batch.until(), batch.last()))
+                        .toList());
     }
 
     /** Those of some late rows that their own windows have done without. */
@@ -230,8 +261,8 @@ public final class SealedWindows {
                     if (isOver(read)) return;
                     if (batches == null) start(read);
                     else
-                        read.reply.accept(
-                                new SealedWindow(read.window, batches, sealed.arrivals(), sealed.missingSources()));
+                        read.reply.accept(new SealedWindow(
+                                read.window, batches, sealed.arrivals(), sealed.missingSources(), sealed.absences()));
                 })
                 .start();
     }

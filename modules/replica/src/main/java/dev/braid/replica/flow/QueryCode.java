@@ -23,7 +23,10 @@ public final class QueryCode {
     /** The order in which queries give way: by priority, and then the newest, since the others did fit without it. */
     public static final Comparator<QueryCode> LEAST_IMPORTANT_FIRST = Comparator.comparing(
                     (QueryCode code) -> code.query.priority())
-            .thenComparingLong(code -> -code.query.plan().dueMillis(code.query.inputFromWindow()))
+            .thenComparingLong(code -> -code.query
+                    .plan()
+                    .dueMillis(Math.max(
+                            code.query.inputFromWindow(), code.query.lineage().createdWindow())))
             .thenComparingLong(code -> -code.query.id());
 
     private final Function<QueryPlan, CompiledQuery> compiler;

@@ -1,6 +1,7 @@
 package dev.braid.replica.run;
 
 import dev.braid.catalog.Baseline;
+import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.TableUse;
 import dev.braid.operators.plan.ReplayStart;
@@ -58,8 +59,10 @@ final class StageBaselines {
     /** Whether the kept input alone gives the same tables. */
     boolean mayReplayAll() {
         Query query = assignment.query();
-        return named().values().stream().allMatch(Baseline::replayable)
-                && query.inputFromWindow() >= assignment.dataflow().catalog().safeBeforeWindow(query.trios());
+        Catalog catalog = assignment.dataflow().catalog();
+        long kept = Math.min(
+                catalog.safeBeforeWindow(query.trios()), catalog.oldestHistory(assignment.liveEdge(), query.plan()));
+        return named().values().stream().allMatch(Baseline::replayable) && query.inputFromWindow() >= kept;
     }
 
     void failed(Map<Integer, Baseline> baselines) {

@@ -10,7 +10,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
-import dev.braid.ingest.Ingest;
+import dev.braid.frame.StreamDefinition;
 import dev.braid.ingest.SealedLog;
 import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.plan.QueryPlan;
@@ -46,7 +46,7 @@ public final class TableHost {
     private final FrameStreams streams;
     private final WorkMeter meter;
     private final MemoryBudget memory;
-    private final Ingest ingest;
+    private final Function<String, @Nullable SealedLog> logOfTrio;
     private final Runnable lost;
     private final Map<TableName, TrioTable> tables = new LinkedHashMap<>();
     private final Map<String, SealedLog> logs = new HashMap<>();
@@ -60,14 +60,14 @@ public final class TableHost {
             FrameStreams streams,
             WorkMeter meter,
             MemoryBudget memory,
-            Ingest ingest,
+            Function<String, @Nullable SealedLog> logOfTrio,
             Runnable lost) {
         this.platform = platform;
         this.self = self;
         this.streams = streams;
         this.meter = meter;
         this.memory = memory;
-        this.ingest = ingest;
+        this.logOfTrio = logOfTrio;
         this.lost = lost;
     }
 
@@ -75,7 +75,7 @@ public final class TableHost {
         Catalog catalog = flow.catalog();
         var wanted = new HashMap<TableName, List<Reader>>();
         for (Trio trio : catalog.topology().trios()) {
-            SealedLog log = trio.members().contains(self) ? ingest.sealedLog(trio.name()) : null;
+            SealedLog log = trio.members().contains(self) ? logOfTrio.apply(trio.name()) : null;
             if (log == null) continue;
             if (!log.equals(logs.put(trio.name(), log))) attach(log);
             Site site = catalog.topology().site(trio.site());
@@ -99,7 +99,10 @@ public final class TableHost {
                     long lateness = table.latenessOfShares(query.plan());
                     long first = Math.max(name.firstWindow(), flow.firstSeal(trio.name()) - lateness);
                     var source = new TableSource(table, whole, query.logStreamOf(table.siteStage()), site, first);
-                    tableFor(name, source, log).follow(mates, catalog.keepWindows());
+                    TrioTable kept = tableFor(name, source, log);
+                    kept.follow(mates, catalog.keepWindows());
+                    if (catalog.findStream(source.stream()) instanceof StreamDefinition stream)
+                        kept.followHistory(stream, query.lineage().createdWindow());
                     wanted.computeIfAbsent(name, _ -> new ArrayList<>()).add(new Reader(query, read));
                 }
         }

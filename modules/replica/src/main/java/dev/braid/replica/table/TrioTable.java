@@ -2,6 +2,7 @@ package dev.braid.replica.table;
 
 import dev.braid.catalog.StopReasons;
 import dev.braid.cluster.NodeId;
+import dev.braid.frame.StreamDefinition;
 import dev.braid.ingest.SealedLog;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.platform.Loop;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A trio's share of a table, at one member. It checkpoints the table as the log grows, keeps the log from expiring past a
  * checkpoint, and gives the table as of any window that the log still reaches. With no usable checkpoint, it copies one
- * from a mate.
+ * from a mate. A table that begins before the log does is first built from raw history.
  */
 final class TrioTable {
     private static final Logger LOG = LoggerFactory.getLogger(TrioTable.class);
@@ -36,6 +37,8 @@ final class TrioTable {
     private static final int NEWEST_CHECKPOINTS = 3;
     private static final long COPY_PATIENCE_NANOS = 20_000_000_000L;
     private static final int WAIT_FOR_ROOM_WINDOWS = 10;
+    /** A reader that is further than this from the newest checkpoint waits for the next, if that is under way. */
+    private static final long FAR_WINDOWS = 10 * CHECKPOINT_WINDOWS;
 
     /** A checkpoint is made early once its changes take this part of the queries' room, which is always to be had. */
     private static final int CHANGES_SHARE = 8;
@@ -57,6 +60,12 @@ final class TrioTable {
     private List<NodeId> mates = List.of();
     private List<Long> latenesses = List.of();
     private long keepWindows;
+    private @Nullable StreamDefinition stream;
+    /** A reader that was created in this window starts in the past. */
+    private long replayedUntil;
+    /** Whether this member has found a gap in its raw history. Its mates may fill that, so it looks again after each checkpoint or slow copy. */
+    private boolean lacksHistory;
+
     private @Nullable Compaction compaction;
     private @Nullable Copy copy;
     private TableCheckpoints.@Nullable Writer writer;
@@ -91,6 +100,12 @@ final class TrioTable {
         keepWindows = changedKeepWindows;
     }
 
+    /** {@code createdWindow} is that of a reader's {@link dev.braid.catalog.Lineage}. */
+    void followHistory(StreamDefinition changed, long createdWindow) {
+        stream = changed;
+        replayedUntil = Math.max(replayedUntil, createdWindow);
+    }
+
     /** Its readers run so many windows behind, and need checkpoints there. */
     void readBehind(List<Long> windows) {
         latenesses = windows;
@@ -111,7 +126,7 @@ final class TrioTable {
     long logNeededFrom(long wish) {
         if (failure != null) return wish;
         long base = baseFor(wish);
-        return Math.min(base == NONE ? wish : base, copy == null ? wish : copy.window);
+        return Math.min(base < log.oldestKept() ? wish : base, copy == null ? wish : copy.window);
     }
 
     FrameStreams.Source open(AsOf asOf, FrameStreams.Outlet outlet) {
@@ -122,8 +137,18 @@ final class TrioTable {
 
     /** Call whenever the log has sealed more. */
     void proceed() {
-        for (Reader reader : List.copyOf(readers)) if (reader.compaction != null) reader.compaction.proceed();
-        if (copy != null && loop.nanos() - copy.progressNanos > COPY_PATIENCE_NANOS) copyAnother();
+        writeNext();
+        for (Reader reader : List.copyOf(readers)) {
+            if (reader.compaction != null) reader.compaction.proceed();
+            else reader.startAgain();
+        }
+    }
+
+    private void writeNext() {
+        if (copy != null && loop.nanos() - copy.progressNanos > COPY_PATIENCE_NANOS) {
+            lacksHistory = false;
+            copyAnother();
+        }
         long sealedBefore = log.sealedBefore();
         if (failure != null
                 || writer != null
@@ -152,7 +177,18 @@ final class TrioTable {
     private long baseFor(long window) {
         Long saved = checkpoints.windows().floor(window);
         long base = saved == null ? source.firstWindow() : saved;
-        return base <= window && base >= log.oldestKept() ? base : NONE;
+        return base <= window && base >= oldestReadable() ? base : NONE;
+    }
+
+    private long oldestReadable() {
+        return stream == null || lacksHistory
+                ? log.oldestKept()
+                : Math.min(log.oldestKept(), stream.historyFrom(trioLog.sealedBefore()));
+    }
+
+    /** The oldest window as of which a replica may want the table. */
+    private long oldestWanted() {
+        return log.oldestKept() < replayedUntil ? source.firstWindow() : log.oldestKept();
     }
 
     private long interval() {
@@ -162,7 +198,7 @@ final class TrioTable {
     /** All members put their checkpoints at the same windows, so that one usually has what another asks for. */
     private long nextSpread(long after) {
         // The log's size may keep it far shorter than the retention time.
-        long span = log.sealedBefore() - log.oldestKept();
+        long span = log.sealedBefore() - Math.min(after, oldestWanted());
         for (long lateness : latenesses)
             if (after >= log.sealedBefore() - 2 * lateness) span = Math.min(span, 2 * lateness);
         long gap = Long.highestOneBit(Math.max(1, span / SPREAD_CHECKPOINTS / interval())) * interval();
@@ -175,7 +211,10 @@ final class TrioTable {
             retryFromWindow = log.sealedBefore() + WAIT_FOR_ROOM_WINDOWS;
         });
         var begun = new Compaction(
-                source, checkpoints, log, worker, memory.lend(), base, AsOf.startOf(window), false, this::endWriting);
+                source, checkpoints, log, worker, memory.lend(), base, AsOf.startOf(window), false, () -> {
+                    noteGap(base);
+                    endWriting();
+                });
         compaction = begun;
         begun.endEarlyAt(memory.limitBytes() / CHANGES_SHARE);
         for (int part = 0; part < TableName.PARTS; part++)
@@ -183,6 +222,11 @@ final class TrioTable {
                 if (writer == null) writer = checkpoints.write(begun.window());
                 write(bytes);
             });
+    }
+
+    /** A compaction from this base broke off. If its checkpoint is still there, the input was missing. */
+    private void noteGap(long base) {
+        lacksHistory |= base < log.oldestKept() && base == baseFor(base);
     }
 
     private void write(byte[] part) {
@@ -194,6 +238,7 @@ final class TrioTable {
             if (checkpoints.windows().size() <= before) retryFromWindow = log.sealedBefore() + interval();
             writer = null;
             copiesNewest = false;
+            lacksHistory = false;
             endWriting();
             thin();
             proceed();
@@ -215,7 +260,7 @@ final class TrioTable {
         for (long window : windows.subList(0, Math.max(0, windows.size() - NEWEST_CHECKPOINTS))) {
             boolean read =
                     readers.stream().anyMatch(reader -> reader.compaction != null && reader.compaction.from == window);
-            if (window >= Math.max(keptUpTo, log.oldestKept())) keptUpTo = nextSpread(window);
+            if (window >= Math.max(keptUpTo, oldestWanted())) keptUpTo = nextSpread(window);
             else if (!read) checkpoints.delete(window);
         }
     }
@@ -314,6 +359,7 @@ final class TrioTable {
             if (waiting || !wants.contains(number)) return;
             // Late rows can be of windows before the trio's first.
             long base = failure == null ? baseFor(Math.max(window, source.firstWindow())) : NONE;
+            if (compaction == null && base != NONE && awaitsCheckpoint(base)) return;
             if (compaction == null && base != NONE)
                 compaction = new Compaction(
                         source,
@@ -324,7 +370,10 @@ final class TrioTable {
                         base,
                         asOf,
                         outlet.needed(number),
-                        this::startAgain);
+                        () -> {
+                            noteGap(base);
+                            startAgain();
+                        });
             if (compaction == null) {
                 wants.remove(number);
                 outlet.gone(number);
@@ -333,6 +382,13 @@ final class TrioTable {
             compaction.request((int) (number - window), part -> {
                 if (wants.remove(number)) outlet.offer(number, part);
             });
+        }
+
+        /** Otherwise each reader of a table that is still being built would compact the same input again. */
+        private boolean awaitsCheckpoint(long base) {
+            if (window - base <= FAR_WINDOWS) return false;
+            writeNext();
+            return TrioTable.this.compaction instanceof Compaction next && next.from == base && next.window() <= window;
         }
 
         private void awaitRoom() {

@@ -174,7 +174,7 @@ public final class ResultCheck {
             if (use.baseline() instanceof Baseline baseline
                     && !baseline.isBeginning()
                     && !baseline.checkpoints().isEmpty()
-                    && window < baseline.fromWindow() - 1) {
+                    && window < baseline.fromWindow() - (use.table().isOfPanes() ? 0 : 1)) {
                 var absent = new HashSet<>(query.leftOutSites());
                 keptInTables(query).forEach(absent::remove);
                 Query writer = cluster.asCreated(

@@ -11,6 +11,7 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.gateway.live.WindowSubscriptions;
+import dev.braid.ingest.ExpiredWindows;
 import dev.braid.node.NodeCore;
 import dev.braid.operators.plan.Planner;
 import dev.braid.platform.Hardware;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The shipped members on virtual machines, and a client's way to reach them. */
@@ -75,6 +77,7 @@ public final class SimulatedCluster {
     private final Map<Long, Query> firstSeen = new HashMap<>();
     private @Nullable Catalog newest;
     private final List<BiConsumer<Catalog, Catalog>> listeners = new ArrayList<>();
+    private Function<NodeId, ExpiredWindows> histories = _ -> ExpiredWindows.NONE;
 
     public SimulatedCluster(World world, ClusterFile file, Planner planner, long farthestMillis) {
         this.world = world;
@@ -96,6 +99,11 @@ public final class SimulatedCluster {
                 install(node, grown).start();
     }
 
+    /** Gives the nodes that start from now on a raw history. */
+    public void useHistories(Function<NodeId, ExpiredWindows> given) {
+        histories = given;
+    }
+
     /** Tells of each change of the catalog, with the versions before and after it, when the first node learns of it. */
     public void onChange(BiConsumer<Catalog, Catalog> listener) {
         listeners.add(listener);
@@ -110,6 +118,7 @@ public final class SimulatedCluster {
             var metrics = new WatchedMetrics(census);
             var platform = new Platform(bare.loop(), bare.network(), bare.disk(), metrics, bare.host());
             NodeCore member = NodeCore.start(platform, itsFile, node.id(), planner, cores * heapBytes);
+            member.replicas().readHistoryFrom(histories.apply(node.id()));
             latest.put(
                     node.id(),
                     new Running(

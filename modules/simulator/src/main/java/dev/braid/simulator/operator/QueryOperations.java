@@ -13,6 +13,9 @@ public final class QueryOperations {
             "SELECT site, COUNT(*) AS n, SUM(rtt_us) AS total FROM measurements GROUP BY site",
             "SELECT prefix, COUNT(*) AS n FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '5' SECOND) GROUP BY prefix",
             "SELECT window_start, region, COUNT(*) AS n FROM TUMBLE(TABLE pings, DESCRIPTOR(ts), INTERVAL '20' SECOND) GROUP BY window_start, region",
+            "SELECT prefix, COUNT(*) AS n, MAX(rtt_us) FROM HOP(TABLE pings, DESCRIPTOR(ts), INTERVAL '2' SECOND, INTERVAL '2' HOUR) GROUP BY window_end, prefix",
+            "WITH t AS (SELECT THIS_SECOND() AS ts, site, COUNT(*) AS n FROM pings GROUP BY site)"
+                    + " SELECT site, SUM(n) AS n, MAX(n) FROM LAGGED(TABLE t, DESCRIPTOR(ts), INTERVAL '1' DAY) GROUP BY site",
             "SELECT * FROM degraded WHERE region = 'r0' ORDER BY severity DESC, prefix LIMIT 3");
 
     /** Readers of tables that other queries may keep already, some over fewer sites or with a look back. */

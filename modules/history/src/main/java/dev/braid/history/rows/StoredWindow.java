@@ -1,0 +1,105 @@
+package dev.braid.history.rows;
+
+import dev.braid.frame.Batch;
+import dev.braid.frame.LateRows;
+import dev.braid.frame.Rows;
+import dev.braid.frame.TextColumn;
+import dev.braid.history.rows.PieceCache.Index;
+import dev.braid.history.store.Span;
+import dev.braid.ingest.Absences;
+import dev.braid.ingest.Absences.Stretch;
+import dev.braid.ingest.SealedLog;
+import dev.braid.wire.Windows;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Puts one window together again, from the pieces in which its rows arrived. */
+final class StoredWindow {
+    private final PieceCache cache;
+    private final long window;
+    private final long lastArrival;
+    private final List<Batch> batches = new ArrayList<>();
+    private final List<LateRows> arrivals = new ArrayList<>();
+    private final List<Stretch> gaps = new ArrayList<>();
+    private final List<Stretch> filled = new ArrayList<>();
+
+    StoredWindow(PieceCache cache, long window, long latenessWindows) {
+        this.cache = cache;
+        this.window = window;
+        lastArrival = window + latenessWindows;
+    }
+
+    /** Oldest first. */
+    void add(PieceCache.Opened piece) throws IOException {
+        List<PieceNotes.Group> groups = piece.notes().groups;
+        for (int group = 0; group < groups.size(); group++) {
+            Span arrived = groups.get(group).arrivals();
+            Span late = groups.get(group).late();
+            if (has(arrived, window))
+                batches.addAll(bySource(piece, cache.rows(piece, group, Index.ON_TIME, window), _ -> true));
+            if (has(late, window)
+                    && arrived.from() <= lastArrival
+                    && cache.rows(piece, group, Index.LATE_BY_OWN_WINDOW, window) instanceof Rows rows)
+                batches.addAll(bySource(
+                        piece,
+                        rows,
+                        row -> Windows.of(rows.longs(rows.schema().size() - 1).get(row)) <= lastArrival));
+            if (has(arrived, lastArrival)
+                    && late.before(window).hasWindows()
+                    && cache.rows(piece, group, Index.LATE_BY_ARRIVAL, lastArrival) instanceof Rows rows)
+                addArrivals(piece, rows);
+        }
+
+        NavigableMap<Long, Absences> absences = piece.notes().absences;
+        gaps.addAll(absences.getOrDefault(window, Absences.NONE).gaps());
+        if (gaps.isEmpty()) return;
+        for (Absences later : absences.subMap(window, false, lastArrival, true).values())
+            for (Stretch stretch : later.filled())
+                if (stretch.from() < Windows.endMillis(window) && stretch.until() > Windows.startMillis(window))
+                    filled.add(stretch);
+    }
+
+    SealedLog.SealedWindow sealed() {
+        long missing = gaps.stream()
+                .filter(gap -> !gap.without(filled).isEmpty())
+                .map(Stretch::source)
+                .distinct()
+                .count();
+        return new SealedLog.SealedWindow(window, batches, arrivals, (int) missing);
+    }
+
+    private void addArrivals(PieceCache.Opened piece, Rows rows) {
+        List<Long> windows = Arrays.stream(rows.longs(0).values(), 0, rows.size())
+                .map(Windows::of)
+                .filter(own -> own < window)
+                .distinct()
+                .sorted()
+                .boxed()
+                .toList();
+        for (Batch batch : bySource(piece, rows, row -> Windows.of(rows.longs(0).get(row)) < window))
+            arrivals.add(new LateRows(batch, windows));
+    }
+
+    private static boolean has(Span span, long one) {
+        return span.from() <= one && one < span.to();
+    }
+
+    private static List<Batch> bySource(PieceCache.Opened piece, @Nullable Rows stored, IntPredicate wanted) {
+        if (stored == null) return List.of();
+        TextColumn sources = stored.texts(piece.stream().size());
+        var divided = new LinkedHashMap<String, Rows>();
+        for (int row = 0; row < stored.size(); row++)
+            if (wanted.test(row))
+                divided.computeIfAbsent(sources.get(row), _ -> new Rows(piece.stream()))
+                        .addFrom(stored, row);
+        return divided.entrySet().stream()
+                .map(each -> PieceCache.batchOf(each.getKey(), each.getValue()))
+                .toList();
+    }
+}
