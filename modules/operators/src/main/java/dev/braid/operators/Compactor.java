@@ -1,6 +1,7 @@
 package dev.braid.operators;
 
 import dev.braid.operators.codec.LateFrame;
+import dev.braid.operators.plan.KeyRange;
 import java.util.List;
 
 /** Gathers a table's changes: the newest row of each key, deletions too, or the sums of each pane. One thread at a time. */
@@ -23,6 +24,12 @@ public interface Compactor {
 
     /** The rows as canonical frames, divided by the hash of their keys. */
     List<byte[]> frames(int parts);
+
+    /** The rows of one such frame in each of some ranges of that hash. */
+    List<byte[]> divide(byte[] frame, List<KeyRange> ranges);
+
+    /** About what such a frame's rows take unpacked. The weights of its ranges add up to it. */
+    long weigh(byte[] frame);
 
     /** About the most that it takes, which is while it gives its frames. */
     long heapBytes();

@@ -45,6 +45,13 @@ public final class FrameReader {
         }
     }
 
+    /** See {@link Vector#weight}. */
+    public long weigh(byte[] frame) {
+        long[] weight = {0};
+        read(frame, chunk -> weight[0] += chunk.weight(0, chunk.size()));
+        return weight[0];
+    }
+
     public static boolean hasRows(byte[] frame) {
         return frame.length > FrameWriter.HEADER_BYTES;
     }

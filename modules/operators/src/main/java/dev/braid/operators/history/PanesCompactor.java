@@ -9,7 +9,6 @@ import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.Rollup;
 import dev.braid.operators.plan.SliceKey;
 import java.util.List;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,14 +44,24 @@ public final class PanesCompactor implements Compactor {
 
     @Override
     public List<byte[]> frames(int parts) {
-        SortedMap<Long, byte[]> whole = panes.frames();
-        if (parts == 1) return List.of(PaneSet.encode(whole));
+        byte[] whole = PaneSet.encode(panes.frames());
+        return parts == 1 ? List.of(whole) : divide(whole, KeyRange.ALL.split(parts));
+    }
+
+    @Override
+    public long weigh(byte[] part) {
+        return PaneSet.decode(part).values().stream().mapToLong(reader::weigh).sum();
+    }
+
+    @Override
+    public List<byte[]> divide(byte[] whole, List<KeyRange> ranges) {
+        int parts = ranges.size();
         SliceKey key =
                 SliceKey.values(IntStream.range(0, shape.types().size()).boxed().toList());
         List<TreeMap<Long, byte[]>> divided =
                 Stream.generate(TreeMap<Long, byte[]>::new).limit(parts).toList();
-        whole.forEach((pane, frame) -> {
-            List<byte[]> slices = Slicer.slice(shape, key, frame, KeyRange.ALL.split(parts), Coding.DENSE);
+        PaneSet.decode(whole).forEach((pane, frame) -> {
+            List<byte[]> slices = Slicer.slice(shape, key, frame, ranges, Coding.DENSE);
             for (int part = 0; part < parts; part++) divided.get(part).put(pane, slices.get(part));
         });
         return divided.stream().map(PaneSet::encode).toList();

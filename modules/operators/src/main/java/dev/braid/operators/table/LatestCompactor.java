@@ -41,7 +41,17 @@ public final class LatestCompactor implements Compactor {
     @Override
     public List<byte[]> frames(int parts) {
         byte[] whole = CanonicalFrames.canonical(shape, rows::sendAll);
-        return parts == 1 ? List.of(whole) : Slicer.slice(shape, key, whole, KeyRange.ALL.split(parts), Coding.DENSE);
+        return parts == 1 ? List.of(whole) : divide(whole, KeyRange.ALL.split(parts));
+    }
+
+    @Override
+    public List<byte[]> divide(byte[] frame, List<KeyRange> ranges) {
+        return Slicer.slice(shape, key, frame, ranges, Coding.DENSE);
+    }
+
+    @Override
+    public long weigh(byte[] frame) {
+        return shape.newReader().weigh(frame);
     }
 
     @Override

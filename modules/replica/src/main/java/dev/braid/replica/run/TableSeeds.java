@@ -2,9 +2,9 @@ package dev.braid.replica.run;
 
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.TableBranch;
-import dev.braid.replica.flow.FrameEnvelope;
 import dev.braid.replica.flow.Producer;
 import dev.braid.replica.table.AsOf;
+import dev.braid.replica.table.SharePart;
 import dev.braid.replica.table.TableFetch;
 import dev.braid.replica.table.TableName;
 import java.util.ArrayList;
@@ -79,7 +79,7 @@ final class TableSeeds {
         var seeds = new ArrayList<Computation.Seed>();
         if (baselines.poll() instanceof Computation.Seed seed) seeds.add(seed);
         for (Share share : List.copyOf(shares)) {
-            for (byte[] part = share.fetch().poll();
+            for (SharePart part = share.fetch().poll();
                     part != null;
                     part = share.fetch().poll()) seeds.add(seed(share.table(), part));
             if (!share.fetch().isDone()) continue;
@@ -101,9 +101,8 @@ final class TableSeeds {
         shares.clear();
     }
 
-    private static Computation.Seed seed(TableBranch table, byte[] part) {
-        return new Computation.Seed(
-                table.operator(), true, () -> FrameEnvelope.decode(part).payload());
+    private static Computation.Seed seed(TableBranch table, SharePart part) {
+        return new Computation.Seed(table.operator(), true, part::rows);
     }
 
     private Producer producer(TableBranch table, String trio) {

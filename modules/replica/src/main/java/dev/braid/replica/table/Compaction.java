@@ -4,13 +4,13 @@ import dev.braid.frame.LateRows;
 import dev.braid.ingest.SealedLog;
 import dev.braid.operators.Compactor;
 import dev.braid.operators.SiteRunner;
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.vector.Limits;
-import dev.braid.replica.Coverage;
-import dev.braid.replica.flow.FrameEnvelope;
 import dev.braid.replica.resources.MemoryBudget;
 import dev.braid.replica.resources.Worker;
-import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * gathered in memory, and merged with the checkpoint one part at a time. Every member comes to the same bytes.
  */
 final class Compaction {
-    private record Request(int part, Consumer<byte[]> reply) {}
 
     /** Touched only by worker threads, one at a time. */
     private record Gathering(SiteRunner runner, Compactor changes) {}
@@ -34,7 +33,13 @@ final class Compaction {
     private final MemoryBudget.Loan room;
     private final boolean urgent;
     private final Runnable broken;
-    private final ArrayDeque<Request> requests = new ArrayDeque<>();
+    private final TreeMap<Integer, Consumer<SharePart>> requests = new TreeMap<>();
+    /** By their numbers, those that the last merge settled. */
+    private final TreeMap<Integer, SharePart> made = new TreeMap<>();
+
+    private @Nullable PartMerger merger;
+    private int partsRead;
+    private int partsMade;
     private @Nullable Gathering gathering;
     private @Nullable List<byte[]> changes;
     private AsOf asOf;
@@ -75,8 +80,9 @@ final class Compaction {
         return asOf.window();
     }
 
-    void request(int part, Consumer<byte[]> reply) {
-        requests.add(new Request(part, reply));
+    /** A part that lies past the last gets no reply. */
+    void request(int part, Consumer<SharePart> reply) {
+        requests.put(part, reply);
         proceed();
     }
 
@@ -87,7 +93,7 @@ final class Compaction {
                 || requests.isEmpty()
                 || (next < asOf.arrivedBefore() && next >= log.sealedBefore())) return;
         busy = true;
-        if (changes != null) merge(requests.remove(), changes);
+        if (changes != null) serve(changes);
         else if (!source.takesLateRows() && next < window()) log.read(next, source.stream(), this::gather, this::fail);
         else if (next < window()) log.readWithArrivals(next, source.stream(), this::gather, this::fail);
         else if (next < asOf.arrivedBefore()) log.readArrivals(next, source.stream(), this::gatherAwaited, this::fail);
@@ -119,7 +125,7 @@ final class Compaction {
     }
 
     private List<byte[]> changedParts() {
-        List<byte[]> parts = gathering().changes().frames(TableName.PARTS);
+        List<byte[]> parts = gathering().changes().frames(SharePart.LEAST_PARTS);
         room.resize(bytesOf(parts));
         return parts;
     }
@@ -159,38 +165,40 @@ final class Compaction {
                 });
     }
 
-    private void merge(Request request, List<byte[]> changed) {
-        byte[] newer = changed.get(request.part());
-        Consumer<List<byte[]>> mergeWith =
-                older -> work(() -> merged(older, newer, bytesOf(changed)), part -> answer(request, part));
-        if (from == source.firstWindow()) mergeWith.accept(List.of());
+    private void serve(List<byte[]> changed) {
+        int wanted = requests.firstKey();
+        boolean hasMadeAll = !made.isEmpty() && made.lastEntry().getValue().isLast();
+        if (made.get(wanted) instanceof SharePart part) {
+            Objects.requireNonNull(requests.remove(wanted)).accept(part);
+            resume();
+        } else if (wanted >= partsMade && hasMadeAll) {
+            requests.clear();
+            resume();
+        } else {
+            if (merger == null || wanted < partsMade) {
+                merger = new PartMerger(
+                        source::newCompactor, changed, window(), bytes -> room.resize(bytesOf(changed) + bytes));
+                partsRead = partsMade = 0;
+            }
+            mergeNext(merger);
+        }
+    }
+
+    private void mergeNext(PartMerger with) {
+        int part = partsRead++;
+        if (from == source.firstWindow())
+            work(() -> with.merge(new KeyRange(part, SharePart.LEAST_PARTS), List.of()), this::merged);
         else
             checkpoints.read(
                     from,
-                    request.part(),
-                    older -> {
-                        if (from == asOf.arrivedBefore()) answer(request, older);
-                        else mergeWith.accept(List.of(older));
-                    },
+                    part,
+                    older -> work(() -> with.merge(older.range(), List.of(older.rows())), this::merged),
                     this::fail);
     }
 
-    private byte[] merged(List<byte[]> older, byte[] newer, long changesBytes) {
-        // The part, its payload and its rows each take that much at least.
-        long encodedBytes = changesBytes + 2L * bytesOf(older);
-        room.resize(encodedBytes + bytesOf(older) + newer.length);
-        Compactor compactor = source.newCompactor();
-        for (byte[] part : older) compactor.add(FrameEnvelope.decode(part).payload());
-        compactor.add(newer);
-        compactor.forgetBefore(window());
-        room.resize(encodedBytes + compactor.heapBytes());
-        byte[] part = new FrameEnvelope(Coverage.COMPLETE, compactor.frames(1).getFirst()).encode();
-        room.resize(changesBytes);
-        return part;
-    }
-
-    private void answer(Request request, byte[] part) {
-        if (!worker.isStopped()) request.reply().accept(part);
+    private void merged(List<SharePart> parts) {
+        made.clear();
+        for (SharePart part : parts) made.put(partsMade++, part);
         resume();
     }
 

@@ -1,6 +1,8 @@
 package dev.braid.replica.table;
 
+import dev.braid.operators.plan.KeyRange;
 import dev.braid.platform.Platform;
+import dev.braid.replica.flow.FrameEnvelope;
 import dev.braid.replica.store.WindowStore;
 import java.util.NavigableSet;
 import java.util.TreeMap;
@@ -13,7 +15,11 @@ final class TableCheckpoints {
     static final String DIRECTORY = "tables";
 
     /** Stored after the parts are durable, so a checkpoint that has it was not torn by a crash. */
-    private static final int MARKER = TableName.PARTS;
+    private static final int MARKER = SharePart.LEAST_PARTS + 1;
+
+    private static final int FIRST_PART = MARKER + 1;
+    /** Up to 0.4, a checkpoint had the widest ranges, as envelopes, and then this. */
+    private static final int FORMER_MARKER = SharePart.LEAST_PARTS;
 
     private final Platform platform;
     private final String directory;
@@ -28,7 +34,7 @@ final class TableCheckpoints {
         for (long window : windows) {
             WindowStore store = open(window);
             stores.put(window, store);
-            if (store.has(MARKER)) store.sync(() -> {});
+            if (store.has(MARKER) || store.has(FORMER_MARKER)) store.sync(() -> {});
             else delete(window);
         }
     }
@@ -42,17 +48,22 @@ final class TableCheckpoints {
     }
 
     /** Calls {@code lost} instead if the checkpoint has been deleted, or is found damaged and deleted now. */
-    void read(long window, int part, Consumer<byte[]> reply, Runnable lost) {
+    void read(long window, int part, Consumer<SharePart> reply, Runnable lost) {
         WindowStore store = stores.get(window);
         if (store == null) {
             platform.loop().defer(lost);
             return;
         }
-        store.read(part, 1, values -> {
+        boolean isFormer = store.has(FORMER_MARKER);
+        store.read(isFormer ? part : FIRST_PART + part, 1, values -> {
             if (values.isEmpty()) {
                 if (store.equals(stores.get(window))) delete(window);
                 lost.run();
-            } else reply.accept(values.getFirst());
+            } else if (isFormer)
+                reply.accept(new SharePart(
+                        new KeyRange(part, SharePart.LEAST_PARTS),
+                        FrameEnvelope.decode(values.getFirst()).payload()));
+            else reply.accept(SharePart.decode(values.getFirst()));
         });
     }
 
@@ -87,12 +98,8 @@ final class TableCheckpoints {
             store = open(window);
         }
 
-        int parts() {
-            return parts;
-        }
-
-        void add(byte[] part) {
-            store.put(parts++, part);
+        void add(SharePart part) {
+            store.put((long) FIRST_PART + parts++, part.encode());
             store.flush();
         }
 
@@ -100,7 +107,8 @@ final class TableCheckpoints {
         void commit(Runnable done) {
             store.sync(() -> {
                 if (abandoned) return;
-                if (IntStream.range(0, TableName.PARTS).allMatch(store::has)) store.put(MARKER, new byte[1]);
+                if (IntStream.range(FIRST_PART, FIRST_PART + parts).allMatch(store::has))
+                    store.put(MARKER, new byte[1]);
                 store.sync(() -> {
                     if (abandoned) return;
                     if (store.has(MARKER)) stores.put(window, store);

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** Receives a trio's share of a table, as it stood when a window began, from any of the trio's members. */
 public final class TableFetch implements FrameStreams.Sink {
     private static final int FIRST_PARTS = 4;
-    private static final int AHEAD_BYTES = 1 << 20;
+    private static final int AHEAD_BYTES = 2 << 20;
+    private static final int MOST_PARTS_AHEAD = 16;
 
     /** Hears what the members say. */
     public interface Listener {
@@ -25,7 +26,8 @@ public final class TableFetch implements FrameStreams.Sink {
     private final long window;
     private final Listener listener;
     private final FrameStreams.Subscription subscription;
-    private final ArrayDeque<byte[]> parts = new ArrayDeque<>();
+    private final ArrayDeque<SharePart> parts = new ArrayDeque<>();
+    private boolean done;
     private int taken;
     private int allowed = FIRST_PARTS;
 
@@ -46,17 +48,18 @@ public final class TableFetch implements FrameStreams.Sink {
     }
 
     /** The next part, if it has come. */
-    public byte @Nullable [] poll() {
-        byte[] part = parts.poll();
+    public @Nullable SharePart poll() {
+        SharePart part = parts.poll();
         if (part == null) return null;
         taken++;
-        allowed = Math.clamp(taken + 1L + AHEAD_BYTES / part.length, allowed, TableName.PARTS);
-        subscription.allowBefore(window + allowed);
+        done = part.isLast();
+        allowed = Math.max(allowed, taken + 1 + Math.min(MOST_PARTS_AHEAD, AHEAD_BYTES / part.rows().length));
+        if (!done) subscription.allowBefore(window + allowed);
         return part;
     }
 
     public boolean isDone() {
-        return taken == TableName.PARTS;
+        return done;
     }
 
     public void close() {
@@ -65,7 +68,7 @@ public final class TableFetch implements FrameStreams.Sink {
 
     @Override
     public void frame(long number, byte[] part) {
-        parts.add(part);
+        parts.add(SharePart.decode(part));
         listener.partArrived();
     }
 

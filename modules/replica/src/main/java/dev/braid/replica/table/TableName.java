@@ -7,8 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One trio's share of a table. It names no query, so every version that reads the table finds the same rows. */
 public record TableName(String id, long firstWindow, String trio) {
-    /** A table is stored and sent in this many parts, by the hash of its keys. */
-    static final int PARTS = 8;
 
     private static final String KEY_PREFIX = "table/";
 

@@ -217,11 +217,15 @@ final class TrioTable {
                 });
         compaction = begun;
         begun.endEarlyAt(memory.limitBytes() / CHANGES_SHARE);
-        for (int part = 0; part < TableName.PARTS; part++)
-            begun.request(part, bytes -> {
-                if (writer == null) writer = checkpoints.write(begun.window());
-                write(bytes);
-            });
+        requestPart(begun, 0);
+    }
+
+    private void requestPart(Compaction from, int number) {
+        from.request(number, part -> {
+            if (writer == null) writer = checkpoints.write(from.window());
+            write(part);
+            if (!part.isLast()) requestPart(from, number + 1);
+        });
     }
 
     /** A compaction from this base broke off. If its checkpoint is still there, the input was missing. */
@@ -229,10 +233,10 @@ final class TrioTable {
         lacksHistory |= base < log.oldestKept() && base == baseFor(base);
     }
 
-    private void write(byte[] part) {
+    private void write(SharePart part) {
         TableCheckpoints.Writer writing = Objects.requireNonNull(writer);
         writing.add(part);
-        if (writing.parts() < TableName.PARTS) return;
+        if (!part.isLast()) return;
         int before = checkpoints.windows().size();
         writing.commit(() -> {
             if (checkpoints.windows().size() <= before) retryFromWindow = log.sealedBefore() + interval();
@@ -339,7 +343,7 @@ final class TrioTable {
 
         @Override
         public void want(long number) {
-            if (number >= window && number < window + TableName.PARTS && wants.add(number))
+            if (number >= window && number < window + Integer.MAX_VALUE && wants.add(number))
                 loop.defer(() -> serve(number));
         }
 
@@ -380,7 +384,7 @@ final class TrioTable {
                 return;
             }
             compaction.request((int) (number - window), part -> {
-                if (wants.remove(number)) outlet.offer(number, part);
+                if (wants.remove(number)) outlet.offer(number, part.encode());
             });
         }
 

@@ -2,7 +2,6 @@ package dev.braid.replica.table;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.FrameStreams;
-import dev.braid.replica.flow.FrameEnvelope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -35,7 +34,7 @@ public final class WholeFetch implements TableFetch.Listener {
 
     @Override
     public void partArrived() {
-        frames.add(FrameEnvelope.decode(Objects.requireNonNull(fetch.poll())).payload());
+        frames.add(Objects.requireNonNull(fetch.poll()).rows());
         if (fetch.isDone()) end(frames);
     }
 
