@@ -59,9 +59,8 @@ final class OpenPiece implements AutoCloseable {
         return new Span(next, batchBytes < MOST_BATCH_BYTES ? blockEnd : next);
     }
 
-    boolean hasColumnsOf(RowPast past) {
-        return schema.equals(past.stream().schema());
-    }
+    /** The stream may have gained a column, or a shorter retention may have shortened the blocks. */
+boolean canGoOnWith(RowPast past, long window) { return window == next && schema.equals(past.stream().schema()) && past.blockStart(window) <= from; }
 
     void add(SealedLog.SealedWindow sealed) throws IOException {
         if (sealed.window() != next)

@@ -69,7 +69,7 @@ public final class ShelfWriter {
                 return Outcome.NO_ROOM;
             }
             Span gap = missing.getLast();
-            if (open != null && (open.span().to() != gap.from() || !open.hasColumnsOf(past))) finish();
+            if (open != null && !open.canGoOnWith(past, gap.from())) finish();
             if (open == null) open = new OpenPiece(past, gap.from(), archives.newScratch());
             OpenPiece piece = open;
             List<SealedLog.SealedWindow> windows = read(past, gap.within(piece.room()));
