@@ -60,7 +60,9 @@ final class OpenPiece implements AutoCloseable {
     }
 
     /** The stream may have gained a column, or a shorter retention may have shortened the blocks. */
-boolean canGoOnWith(RowPast past, long window) { return window == next && schema.equals(past.stream().schema()) && past.blockStart(window) <= from; }
+    boolean canGoOnWith(RowPast past, long window) {
+        return window == next && schema.equals(past.stream().schema()) && past.blockStart(window) <= from;
+    }
 
     void add(SealedLog.SealedWindow sealed) throws IOException {
         if (sealed.window() != next)
