@@ -8,7 +8,7 @@ c.java += ROOM_FOR_SHARDS
 c.form()
 if not CONTROL: c.flood_until_sharded()
 probes = [Probe(c, c.nodes, f"probe-{n:02}", lambda: [{"v": 1}], stream="s") for n in range(21)]
-console, dice = c.watch("ams-1", "q"), random.Random(1)
+console = c.watch("ams-1", "q")
 time.sleep(15 if CONTROL else 50)
 
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One member's Parquet file is damaged in one way after another. Each answer must be right or 503, and the last must be right."""
+"""One member's Parquet file is damaged in one way after another. Each answer must be right or 503, and the last must be right. --control: it is never emptied."""
 from rig import *
 
 own_network()
@@ -12,6 +12,7 @@ DAMAGES = {"the footer": lambda d: flipped(d, (footer(d) + len(d)) // 2), "the f
            "the body's length": lambda d: flipped(d, footer(d) - 2), "a checksum": lambda d: flipped(d, footer(d) - 40),
            "a page's header": lambda d: flipped(d, 7), "zeros": lambda d: bytes(len(d)), "zeros but for the footer": lambda d: bytes(footer(d)) + d[footer(d):],
            "half": lambda d: d[:len(d) // 2], "empty": lambda d: b"", "deleted": lambda d: None}
+if CONTROL: del DAMAGES["empty"]
 
 c = Cluster({"ams": 3}, "CREATE STREAM s (ts TIMESTAMP NOT NULL, v BIGINT, t VARCHAR) WITH (retention = '1 d');").form()
 need(c.post("ams-1", {"source": "p", "rows": [{"v": random.getrandbits(62), "t": f"name-{n % 50}"} for n in range(50_000)]})[0] == 200, "not saved")
