@@ -59,6 +59,7 @@ A function that calls `System.exit` notes its window as it dies, so that is know
 `RandomMendsTest` reads every node in every life through random stops, mends, suspensions, restarts and cuts. With the doubt switched off, consoles disagreed in 12 of its first 60 seeds.
 Of its first 1,000 seeds with the doubt on, one failed, through an older fault that suspensions shared. Reports that a cut had held up set the placer's time 1.8 s back, so nodes seemed to have started before a window that they had forgotten.
 The proofs now go by the foremost trio's clock, since a delay can only make a clock look slow.
+Counting the gaps by cause showed two needless kinds, now gone: a version that ended inside the doubt passed for a rerun, and a suspended site was given up though it was sound.
 On real nodes, `results/mend-changes-given-windows` had a window that a console got and no disk kept, and the rerun gave the same rows.
 
 **When both can't be had.** The old text may be unable to run: its table, jar or site is gone, it fills the heap again, or it crashes the JVM. Take two histories. In one, a node showed window W and then lost its disk. In the other it lost the disk first.

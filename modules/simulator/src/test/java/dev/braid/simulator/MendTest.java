@@ -136,7 +136,7 @@ public class MendTest extends TableScenario {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 5, 8, 10, 12})
+    @ValueSource(ints = {0, 2, 3, 5, 8, 10, 12})
     void soItDoesIfAReplacementWasWaiting(int seconds) {
         start("measurements");
         feed("s0");
@@ -179,6 +179,17 @@ public class MendTest extends TableScenario {
         }
         console = new Console(cluster, site("s0"), 0, "q", first, deliveries);
         keysAfter(10);
+    }
+
+    @Test
+    void aRerunReadsASoundSiteThatHasBeenSuspendedSince() {
+        start("measurements");
+        feed("s2");
+        long shown = endEveryNode();
+        Requests.ok(cluster, ASKED, "POST sites/s2/suspend", "");
+        assertThat(mend().leftOutSites()).containsExactly("s2");
+        console = new Console(cluster, site("s0"), 0, "q", shown - 15, deliveries);
+        keysAfter(20);
     }
 
     @Test

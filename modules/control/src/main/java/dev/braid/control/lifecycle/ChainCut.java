@@ -7,6 +7,7 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Handover;
 import dev.braid.control.health.ClusterView;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,7 +68,8 @@ final class ChainCut {
         List<Query> later = cutChain(doubted, failed, end, reason);
         if (!laterMayHaveBegun && successors.areNone()) return;
         var reruns = new Reruns(view, doubted, draft);
-        boolean worthTrying = !failed.isRerun() && !StopReasons.isCrashingFunction(reason);
+        boolean wasRerun = Objects.requireNonNull(state.findQuery(failed.id())).isRerun();
+        boolean worthTrying = !wasRerun && !StopReasons.isCrashingFunction(reason);
         reruns.bridge(failed.endingAt(end, reason), Math.min(doubtedBefore, failed.endWindow()), worthTrying);
         // Readers take the order of ids for that of windows, so the later versions are issued again behind the rerun.
         if (laterMayHaveBegun)

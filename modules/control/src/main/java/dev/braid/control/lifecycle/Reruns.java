@@ -2,6 +2,7 @@ package dev.braid.control.lifecycle;
 
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
+import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.health.ClusterView;
@@ -50,13 +51,20 @@ final class Reruns {
     /** Whether its tables, sites and input are all still there. */
     private boolean canRunOn(Query stopped) {
         if (StopReasons.isStateLost(stopped.stoppedBecause())) return false;
-        if (!draft.triosFor(stopped.plan()).containsAll(stopped.trios())) return false;
+        if (!stopped.trios().stream().allMatch(this::canBeRead)) return false;
         // A copy would read a stream that some site has gained since.
         if (QuerySites.missesAStream(state, stopped, stopped.trios())) return false;
         long kept = Math.max(
                 state.catalog().inputKeptFrom(stopped.plan()),
                 Lag.keptFrom(view, state.catalog(), stopped.plan(), stopped.trios()));
         return inputNeeded(stopped, stopped.endWindow()) >= kept;
+    }
+
+    /** An operator has said not to wait for a suspended site, but a sound one costs no wait. */
+    private boolean canBeRead(String name) {
+        if (!draft.isOpened(name)) return false;
+        Trio trio = draft.topology.trio(name);
+        return !draft.suspendedSites.contains(trio.site()) || Lag.sealsOnTime(view, trio);
     }
 
     private static long inputNeeded(Query version, long firstWindow) {
