@@ -20,6 +20,7 @@ import dev.braid.history.keep.LiveResults;
 import dev.braid.history.postgres.PostgresServer;
 import dev.braid.history.rows.LiveLogs;
 import dev.braid.node.shell.DataDirectory;
+import dev.braid.node.shell.HeapToucher;
 import dev.braid.node.shell.HostPort;
 import dev.braid.node.shell.NettyLoop;
 import dev.braid.node.shell.Niceness;
@@ -150,7 +151,11 @@ public final class RunningNode implements AutoCloseable {
         var gateway = new Gateway(backend, cluster.secrets(), quotas, metrics, past.questions(), server.moves());
         server.serveWith(gateway);
         var clients = new ClientLoops(loop, server, gateway.clientGateways(), metrics);
-        loop.afterEachSample(clients::review);
+        var heap = new HeapToucher();
+        loop.afterEachSample(() -> {
+            clients.review();
+            heap.review();
+        });
         clientLoops = clients;
         if (postgres != null) postgres.serve(gateway.admission(), certificate == null ? null : certificate::context);
         warmUp.start(loop);
