@@ -29,6 +29,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [ingest-log](ingest-log.md) | The log: full disks, a quick start, and work off the loop |
 | [site-path](site-path.md) | TCP or datagrams inside a site; false stalls; why not TLS |
 | [batch-cost](batch-cost.md), [idle-cost](idle-cost.md) | What a batch and an idle node cost |
+| [round-cost](round-cost.md) | A tick's length from what rounds and hedges cost; code that the JVM threw away; the heap's first touch |
 | [whole-nodes](whole-nodes.md) | Where a whole node's CPU goes under the main job, and what the JVM can be made to save |
 | [wakings](wakings.md) | What wakes a node, and the fewest packets that it needs |
 | [busy-site](busy-site.md) | Where a restarted core goes, and why a busy site is given longer and refuses later |

@@ -110,6 +110,8 @@ One whole run of `everyday`, with no run of 0.4 beside it, passed on 6.71 cores 
 
 ## Next
 
+[What came of these](round-cost.md).
+
 1. **Hedges.** `crowded` had 4.5 million replies for 3.4 million batches, and `everyday` 2.8 for 2.2, warm-up included. A tick's length allows for this member's lateness and sync, but not for its peers', nor for
    the probe's own delay. It should follow the share of requests that are repeats, which is the real price. We estimate a tenth of the CPU.
 2. **Datagrams.** A light node now syncs 8.8 times a second, which is the floor for its bursts. But datagrams begin 53 of its 143 passes, which take a third of the loop. Only [fewer pairs](room-ahead.md#not-built-a-bounded-fan-in) help.

@@ -2,7 +2,7 @@ package dev.braid.ingest;
 
 /**
  * How long a batch waits for company. A longer tick saves rounds of syncs and messages, and a slow receipt may cost a second
- * request. So each round moves the length towards where the two cost least together. See journal/ticks.md.
+ * request. So each round moves the length towards where the two cost least together. See journal/round-cost.md.
  */
 final class TickLength {
     private static final long MILLI_NANOS = 1_000_000, SECOND_NANOS = 1_000_000_000;

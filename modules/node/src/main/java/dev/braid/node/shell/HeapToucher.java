@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has the kernel supply the heap's new pages on a thread of little priority. A virtual machine may take 5 ms for each MiB, which
- * would otherwise fall into a collection or a request. The JVM's own option does it in a pause. See journal/whole-nodes.md.
+ * would otherwise fall into a collection or a request. The JVM's own option does it in a pause. See journal/round-cost.md.
  */
 public final class HeapToucher {
     record Range(long from, long until) {}
