@@ -36,6 +36,18 @@ class ShardsTest {
     }
 
     @Test
+    void theDeathsOfHalfOfOneShardsSourcesAreNoQueue() {
+        startWithTwoShards();
+        addProbes(FIRST, 12, false);
+        List<Probe> dying = addProbes(SECOND, 9, false).subList(0, 5);
+        long first = site.run(15_000).window();
+        dying.forEach(Probe::die);
+        site.run(15_000);
+
+        assertThat(site.worstDelayMillis(first)).isLessThan(750);
+    }
+
+    @Test
     void anOutageIsWaitedOutInAShardThatItHardlyTouches() {
         startWithTwoShards();
         var cutOff = new ArrayList<>(addProbes(FIRST, 9, false));

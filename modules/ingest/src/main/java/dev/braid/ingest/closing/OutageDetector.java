@@ -2,7 +2,6 @@ package dev.braid.ingest.closing;
 
 import dev.braid.ingest.store.Page;
 import dev.braid.wire.Windows;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -71,49 +70,36 @@ public final class OutageDetector {
     void survey(long window, long nowMillis, Runnable done) {
         long at = availability.readThrough.at();
         long throughMillis = nowMillis - (availability.nowAt() - at);
-        availability.measuredQueue(queueMillis(window, at, nowMillis));
+        long countedAt = availability.nowAt();
         var tally = new Tally();
-        tally.add(tally(window, at, throughMillis));
-        siblings.ask(sibling -> sibling.recentTally(window, at, throughMillis), others -> {
+        tally.add(tally(window, at, throughMillis, nowMillis));
+        siblings.ask(sibling -> sibling.recentTally(window, at, throughMillis, nowMillis), others -> {
             others.forEach(tally::add);
+            long queueMillis = tally.delayOfHalf(LEAST_QUEUE);
+            availability.measuredQueue(queueMillis == 0 ? 0 : queueMillis + availability.nowAt() - countedAt);
             judge(tally, at);
             done.run();
         });
     }
 
-    /** The delay that half of the sources have at least. */
-    private long queueMillis(long window, long at, long nowMillis) {
-        long admittedUntil = admittedUntil(window);
-        var delays = new LongArrayList();
-        int all = 0;
-        for (Source source : roster.awaited()) {
-            if (isGone(source, at)) continue;
-            all++;
-            long delayMillis = source.newestUntil > admittedUntil ? 0 : delayMillis(source, nowMillis);
-            if (delayMillis > 0) delays.add(delayMillis);
-        }
-        int enough = Math.max(LEAST_QUEUE, (all + 1) / 2);
-        if (delays.size() < enough) return 0;
-        delays.unstableSort(null);
-        return delays.getLong(delays.size() - enough);
-    }
-
-    private Tally recentTally(long window, long at, long throughMillis) {
+    private Tally recentTally(long window, long at, long throughMillis, long nowMillis) {
         return last != null && last.window == window && at - last.at <= SAME_LOOK_MILLIS
                 ? last.tally
-                : tally(window, at, throughMillis);
+                : tally(window, at, throughMillis, nowMillis);
     }
 
-    private Tally tally(long window, long at, long throughMillis) {
+    private Tally tally(long window, long at, long throughMillis, long nowMillis) {
         long admittedUntil = admittedUntil(window);
         var tally = new Tally();
         for (Source source : roster.awaited()) {
+            boolean isGone = isGone(source, at);
+            if (!isGone) tally.addDelay(source.newestUntil > admittedUntil ? 0 : delayMillis(source, nowMillis));
             if (!source.isRunning()) {
                 tally.addFinished(source);
                 continue;
             }
             if (source.overdueMillis(at) > 0) tally.addOverdue(source);
-            if (isGone(source, at)) continue;
+            if (isGone) continue;
             tally.running++;
             if (source.newestUntil > admittedUntil) continue;
             switch (stateOf(source, window, at, throughMillis)) {

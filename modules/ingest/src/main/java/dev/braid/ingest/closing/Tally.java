@@ -1,5 +1,7 @@
 package dev.braid.ingest.closing;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+
 /**
  * How a shard's awaited sources stand at one moment. Those of a trio's shards add up, so an outage is the same however it is divided.
  * The counts are of {@link OutageDetector}'s states.
@@ -11,6 +13,8 @@ public final class Tally {
     int cutOff;
     int silent;
 
+    private final Long2IntOpenHashMap byDelayMillis = new Long2IntOpenHashMap();
+    private int timed;
     private int finished;
     private long finishedAt = ReadThrough.NEVER;
     /** A source that finished before then shows nothing about the last one to fall silent. */
@@ -19,6 +23,22 @@ public final class Tally {
     private long lastExplainedAt = ReadThrough.NEVER;
 
     private long nextToLastExplainedAt = ReadThrough.NEVER;
+
+    void addDelay(long millis) {
+        timed++;
+        if (millis > 0) byDelayMillis.addTo(millis, 1);
+    }
+
+    /** The delay that half of the sources have at least, and no fewer than so many. */
+    long delayOfHalf(int leastSources) {
+        int wanted = Math.max(leastSources, (timed + 1) / 2);
+        long[] delays = byDelayMillis.keySet().longStream().sorted().toArray();
+        for (int i = delays.length - 1; i >= 0; i--) {
+            wanted -= byDelayMillis.get(delays[i]);
+            if (wanted <= 0) return delays[i];
+        }
+        return 0;
+    }
 
     void addFinished(Source source) {
         finished++;
@@ -37,6 +57,8 @@ public final class Tally {
         heldUp += other.heldUp;
         cutOff += other.cutOff;
         silent += other.silent;
+        timed += other.timed;
+        other.byDelayMillis.forEach(byDelayMillis::addTo);
         finished += other.finished;
         finishedAt = Math.max(finishedAt, other.finishedAt);
         outlastedAt = Math.max(outlastedAt, other.outlastedAt);
