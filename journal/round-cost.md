@@ -72,7 +72,10 @@ The training now also lasts until rows leave a sliding window, and has the quick
 ## Smaller steps
 
 - **Clients were read about nine times in the 25 ms after each window's end.** The first reading now comes at three quarters of the time that the last batch usually takes. That is three readings in a test. We did not measure its CPU alone.
+- **The clients' gate was opened and shut again within most ticks' last pass,** for about 1% of a busy node. The kernel now hears only what holds at the next wait.
 - **A batch and its two copies read the clocks some 35 times,** which was 5% of a node on shared connections. The clocks now stand still while a batch is saved, as they always have in the simulator. At light loads the gain was lost in the noise.
+
+With all of this but the gate, a trio with 260 probes took 80.7 against 91.1, and its receipts' p99 was 40 ms against 58. Its warm-up took 9.6 CPU-seconds against 6.5.
 
 ## What gained nothing
 

@@ -49,6 +49,7 @@ final class ClientGate implements IoHandler {
     private @Nullable IoRegistration gate;
     private volatile int clientsPort;
     private boolean open = true;
+    private boolean openInKernel = true;
     private boolean behind;
     private @Nullable QueueMarker marker;
 
@@ -63,10 +64,9 @@ final class ClientGate implements IoHandler {
         clientsPort = port;
     }
 
+    /** The kernel hears of it before the next wait, since one hold mostly ends in the pass in which the next begins. */
     void setOpen(boolean now) {
-        if (gate == null || open == now) return;
         open = now;
-        gate.submit(open ? EpollIoOps.EPOLLIN : EpollIoOps.EPOLLERR);
     }
 
     /** Serves the clients that are ready, whether or not it is open. */
@@ -100,6 +100,10 @@ final class ClientGate implements IoHandler {
 
     @Override
     public int run(IoHandlerContext context) {
+        if (gate != null && open != openInKernel) {
+            gate.submit(open ? EpollIoOps.EPOLLIN : EpollIoOps.EPOLLERR);
+            openInKernel = open;
+        }
         return all.run(context);
     }
 
