@@ -58,7 +58,7 @@ We kept the second row. A busy node gains only 0 to 6%, since its code soon grow
 The training now also lasts until rows leave a sliding window, and has the quick compiler take what runs once a second. A build without the latter had two to three times the late compilations, and so had one without
 [named lambdas](whole-nodes.md#lambdas), though both were trained on a starved machine. Maven now names them before the tests, which therefore run what is shipped.
 
-**The price is the warm-up: 10 to 12 CPU-seconds on a busy machine, where it was 8, against a target of 5.** We put the running cost first. A tenth of it is the compilers searching their own queues.
+**The price is the warm-up: 10 to 15 CPU-seconds on a busy machine, where it was 6.5 to 10, against a target of 5.** We put the running cost first. A tenth of it is the compilers searching their own queues.
 
 ## The heap
 
@@ -76,6 +76,7 @@ The training now also lasts until rows leave a sliding window, and has the quick
 - **A batch and its two copies read the clocks some 35 times,** which was 5% of a node on shared connections. The clocks now stand still while a batch is saved, as they always have in the simulator. At light loads the gain was lost in the noise.
 
 With all of this but the gate, a trio with 260 probes took 80.7 against 91.1, and its receipts' p99 was 40 ms against 58. Its warm-up took 9.6 CPU-seconds against 6.5.
+With batches of 2,000 rows and 300,000 keys it took 95 against 99, and one node's longest pause was 80 ms against 726.
 
 ## What gained nothing
 
