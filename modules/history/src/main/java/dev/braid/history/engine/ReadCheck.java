@@ -20,12 +20,17 @@ final class ReadCheck {
     private static final Pattern READ = Pattern.compile(
             "\"path\":\"(.*\\.parquet)\",\"op\":\"READ\",\"bytes\":\"(\\d+)\",\"pos\":\"(\\d+)\"", Pattern.DOTALL);
 
+    /** A file that is too short is refused before any read. */
+    private static final Pattern OPEN = Pattern.compile("\"path\":\"(.*\\.parquet)\",\"op\":\"OPEN\"", Pattern.DOTALL);
+
     private ReadCheck() {}
 
     /** Throws {@link Damaged} unless all that a database has read is sound. Its last statement may have failed. */
     static void verify(Database database, int threads) {
         var files = new LinkedHashMap<Path, BlockSums>();
         forEachEntry(database, entry -> {
+            Matcher open = OPEN.matcher(entry);
+            if (open.find()) files.computeIfAbsent(Path.of(open.group(1)), BlockSums::new);
             Matcher read = READ.matcher(entry);
             if (read.find())
                 files.computeIfAbsent(Path.of(read.group(1)), BlockSums::new)

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +42,11 @@ class ReadCheckTest {
             }
             assertThat(outcomes).containsOnly(right, DAMAGE);
             assertThat(Collections.frequency(outcomes, right)).isGreaterThan(bytes.length / 997 / 2);
+
+            for (int length : new int[] {0, 11, 12, bytes.length - 1}) {
+                Files.write(file, Arrays.copyOf(bytes, length));
+                assertThat(outcome(database, question)).isEqualTo(DAMAGE);
+            }
         }
     }
 
