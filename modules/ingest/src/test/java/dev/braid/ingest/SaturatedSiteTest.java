@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * No sound probe is late at a site beyond its capacity, although requests then also queue where no node sees them. Dead probes
@@ -53,11 +55,13 @@ class SaturatedSiteTest {
         assertThat(site.run(5000).probes.getFirst().lateWindows()).isEmpty();
     }
 
-    @Test
-    void aDeadProbeBesideAPausedNodeCostsItsDeclaredWaitAndTheQueue() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aDeadProbeBesideAPausedNodeCostsItsDeclaredWaitAndTheQueue(int shards) {
         for (long queueMillis : new long[] {300, 400, 600}) {
-            TestSite site = new TestSite(queueMillis).start();
-            for (Probe probe : site.addProbes(30, false)) {
+            var site = new TestSite(queueMillis);
+            site.shards = shards;
+            for (Probe probe : site.start().addProbes(30, false)) {
                 probe.failoverMillis = 500;
                 probe.batchMillis = 125;
                 probe.lanes = 7;

@@ -77,7 +77,7 @@ public final class OutageDetector {
             others.forEach(tally::add);
             long queueMillis = tally.delayOfHalf(LEAST_QUEUE);
             availability.measuredQueue(queueMillis == 0 ? 0 : queueMillis + availability.nowAt() - countedAt);
-            judge(tally, at);
+            judge(tally, window, at);
             done.run();
         });
     }
@@ -114,7 +114,7 @@ public final class OutageDetector {
         return tally;
     }
 
-    private void judge(Tally tally, long at) {
+    private void judge(Tally tally, long window, long at) {
         int all = tally.running,
                 behind = tally.behind,
                 heldUp = tally.heldUp,
@@ -122,14 +122,21 @@ public final class OutageDetector {
                 silent = tally.silent;
         if (halfOrMore(behind + heldUp + cutOff + silent, all)) all += tally.finishedWitnesses();
         halfMissing = halfOrMore(behind + cutOff + silent, all);
-        if (halfOrMore(cutOff + silent, all)) tellEveryShard(shard -> shard.shutOut(at - SURVEY_MILLIS, at));
-        else if (halfMissing || halfOrMore(heldUp + cutOff, all - silent)) tellEveryShard(shard -> shard.doubt(at));
+        if (halfOrMore(cutOff + silent, all))
+            tellEveryShard(shard -> shard.availability.shutOut(at - SURVEY_MILLIS, at));
+        else if (halfOrMore(heldUp + cutOff, all - silent)) tellEveryShard(shard -> shard.availability.doubt(at));
+        else if (halfMissing) tellEveryShard(shard -> shard.halfAreBehind(window, at));
+    }
+
+    /** That says nothing of an earlier window, whose wait would otherwise start again at the end of every later one. */
+    private void halfAreBehind(long window, long at) {
+        if (roster.judgedBefore() >= window) availability.doubt(at);
     }
 
     /** One whose window is not waiting doesn't look for itself, yet its sources may be backing off too. */
-    private void tellEveryShard(Consumer<Availability> finding) {
-        finding.accept(availability);
-        siblings.tell(sibling -> finding.accept(sibling.availability));
+    private void tellEveryShard(Consumer<OutageDetector> finding) {
+        finding.accept(this);
+        siblings.tell(finding);
     }
 
     /** Sources that are far ahead may be silent because the wait for this window keeps their batches out. */

@@ -109,6 +109,10 @@ public final class Roster {
         return sources.get(id) instanceof Source source ? source.spans.expectedMillis() : Windows.LENGTH_MILLIS;
     }
 
+    long judgedBefore() {
+        return ledger.judgedBefore();
+    }
+
     public int awaitedCount() {
         return awaited.size();
     }
