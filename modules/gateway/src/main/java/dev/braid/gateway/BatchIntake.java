@@ -115,7 +115,9 @@ final class BatchIntake {
     private void enqueue(Upload upload) {
         byte[] head = upload.body.head();
         long window = BodyPreview.firstWindow(head, upload.binary);
-        boolean isOld = window != BodyPreview.UNKNOWN_WINDOW && window < Windows.of(loop.wallMillis()) - 1;
+        long liveFrom =
+                Math.min(Windows.of(loop.wallMillis()) - 1, inlet.condition().oldestOpenWindow());
+        boolean isOld = window != BodyPreview.UNKNOWN_WINDOW && window < liveFrom;
         if (isOld && BodyPreview.source(head, upload.binary) instanceof String source)
             inlet.<Boolean>ask(
                     (ingest, answer) -> ingest.isCatchingUp(upload.stream.name(), source, window, answer),

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * would make every source send every batch twice. This way most receipts stay quick, and only the rest are hedged. A
  * window that is overdue is hedged in any order, so it is taken in turn, which refuses fewer requests.
  *
- * <p>The backlog of a source that was given up on gets only what is left. No window waits for it, in the queue either.
+ * <p>The backlog of a source that was given up on gets what is left, and a turn now and then. No window waits for it, in the queue either.
  */
 final class BatchQueue {
     /** Some 500 rows of JSON, which take about as long as two thread hand-offs. */
@@ -45,6 +45,9 @@ final class BatchQueue {
 
     /** An old batch can make the trio's three members read an index. Each of them then rests so many times as long. */
     private static final int BACKLOG_REST_FACTOR = 5;
+
+    /** So a source that drops out at an overloaded site gets back to the open windows, and isn't late until the overload ends. */
+    private static final int LIVE_TURNS_PER_BACKLOG_TURN = 16;
 
     private static final long WATCH_NANOS = BacklogPacer.PERIOD_NANOS;
 
@@ -109,6 +112,7 @@ final class BatchQueue {
     private long backlogBytes;
     private boolean parsingBacklog;
     private long backlogRestsUntilNanos;
+    private long liveTurnsInARow;
     private long added;
     private int refusedSinceSweep;
     private boolean draining;
@@ -187,6 +191,7 @@ final class BatchQueue {
         // As long as the rest of the pass took, or a slow node would spend it all on requests that it then refuses.
         long sliceNanos = Math.clamp(startNanos - deferredNanos, LEAST_SLICE_NANOS, MOST_SLICE_NANOS);
         refuseOld(startNanos);
+        if (liveTurnsInARow >= LIVE_TURNS_PER_BACKLOG_TURN) drainBacklog();
         if (!held.getAsBoolean())
             for (SizeClass sizeClass : classes)
                 while (startNext(sizeClass)) if (loop.nanos() - startNanos >= sliceNanos) break;
@@ -196,11 +201,11 @@ final class BatchQueue {
         watch();
     }
 
-    /** Parses one body at a time, while no live one is waiting. True if it has only run out of time. */
+    /** Parses one body at a time, while it is their turn. True if it has only run out of time. */
     private boolean drainBacklog() {
         long startNanos = loop.nanos();
         if (backlog.isEmpty() || startNanos - backlogRestsUntilNanos < 0) return false;
-        while (!backlog.isEmpty() && !parsingBacklog && !held.getAsBoolean() && !hasLiveBodies()) {
+        while (!backlog.isEmpty() && !parsingBacklog && !held.getAsBoolean() && isBacklogsTurn()) {
             long spentNanos = loop.nanos() - startNanos;
             if (spentNanos >= MOST_SLICE_NANOS / 2) {
                 backlogRestsUntilNanos = loop.nanos() + BACKLOG_REST_FACTOR * spentNanos;
@@ -212,6 +217,7 @@ final class BatchQueue {
             Job job = takeBacklog();
             sizeClass.freePlaces--;
             parsingBacklog = true;
+            liveTurnsInARow = 0;
             job.run(sizeClass != small, () -> {
                 sizeClass.freePlaces++;
                 parsingBacklog = false;
@@ -219,6 +225,10 @@ final class BatchQueue {
             });
         }
         return false;
+    }
+
+    private boolean isBacklogsTurn() {
+        return !hasLiveBodies() || liveTurnsInARow >= LIVE_TURNS_PER_BACKLOG_TURN;
     }
 
     private Job takeBacklog() {
@@ -259,6 +269,7 @@ final class BatchQueue {
         Job job = next.job;
         if (job == null) return true;
         next.job = null;
+        liveTurnsInARow++;
         sizeClass.freePlaces--;
         job.run(sizeClass != small, () -> {
             sizeClass.freePlaces++;

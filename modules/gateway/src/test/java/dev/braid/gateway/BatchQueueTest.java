@@ -201,6 +201,14 @@ class BatchQueueTest {
     }
 
     @Test
+    void itGetsAFewTurnsThoughLiveBodiesNeverRunOut() {
+        add(400, 1000, 8);
+        for (int i = 0; i < 100; i++) queue.addBacklog(1000, job(1));
+        while (windows.size() < 200) loop.pass();
+        assertThat(windows).filteredOn(window -> window == 1).hasSizeBetween(9, 12);
+    }
+
+    @Test
     void aBacklogLeavesMostOfTheMemoryForBodiesToLiveOnes() {
         for (int i = 0; i < 20; i++) queue.addBacklog(1 << 20, job(1));
         assertThat(refused).isEqualTo(8);
