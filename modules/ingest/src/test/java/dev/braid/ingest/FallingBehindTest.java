@@ -183,6 +183,19 @@ class FallingBehindTest {
     }
 
     @Test
+    void norIfItsLagHasJustShrunk() {
+        TestSite site = steady(1).run(12_000);
+        Probe slow = oneAtATime(site);
+        slow.clockMillis = -90_000;
+        slow.hedgeMillis = 1;
+        site.run(300).probes.getLast().fallSilent(20_000);
+        slow.queueMillis = 120;
+        long window = site.run(25_000).window();
+        site.machine(2).kill();
+        assertThat(site.run(15_000).worstDelayMillis(window)).isLessThan(500);
+    }
+
+    @Test
     void norWhenANodesQueueCouldExplainTheirLag() {
         TestSite site = steady(1);
         site.addProbe(0, true).clockMillis = -700;

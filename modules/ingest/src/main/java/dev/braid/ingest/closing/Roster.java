@@ -161,8 +161,9 @@ public final class Roster {
         Source source = source(batch.source());
         long awaitedFrom = batch.marks().awaitedFrom();
         // A taker that has restarted may have taken it for a new source's first.
-        boolean isBacklog =
-                source.wasGivenUpOn && source.isRunning() && batch.until() < openMillis() - Windows.DEADLINE_MILLIS;
+        boolean isBacklog = !source.mayBeAnnounced()
+                && source.isRunning()
+                && batch.until() < openMillis() - Windows.DEADLINE_MILLIS;
         boolean joins = !source.awaited
                 && !isBacklog
                 && awaitedFrom != Marks.NEVER

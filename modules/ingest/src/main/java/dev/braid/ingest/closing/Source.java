@@ -107,9 +107,10 @@ final class Source {
         return since >= from && newestUntil == until;
     }
 
-    /** Whether an old batch may make it awaited, which a slow clock, or one that was given up on, has to earn by catching up. */
+    /** Whether an old batch may make it awaited, which any but a new source has to earn by catching up. */
     boolean mayBeAnnounced() {
-        return !awaited && !wasGivenUpOn && !lag.isSlow() && isRunning();
+        boolean hasJustBegun = newestUntil - Math.max(firstFrom, spans.firstUntil()) < Spans.NEW_MILLIS;
+        return hasJustBegun && !awaited && !wasGivenUpOn && !lag.isSlow() && isRunning();
     }
 
     boolean isRunning() {

@@ -5,7 +5,7 @@ import dev.braid.wire.Windows;
 /** The spans of a source's recent batches, which say when its next one is due. */
 final class Spans {
     /** A new source is taken to send once a second, until its batches have covered so long. */
-    private static final long NEW_MILLIS = 2000;
+    static final long NEW_MILLIS = 2000;
 
     /** A span is remembered for one to two such periods of the source's own time. */
     private static final long PERIOD_MILLIS = 10_000;
