@@ -99,7 +99,7 @@ of the shared machine. On separate one-core machines it might win, and it was no
 
 ## After ticks: where a storm queues
 
-`experiments/overload/freeze.json` stops the busy site for 2 s, with its three nodes on two cores. We logged, each second and at each node, how many requests were answered, how long they had been in ingest, and how many of their clients had left.
+`benchmarks/storm/freeze.json` stops the busy site for 2 s, with its three nodes on two cores. We logged, each second and at each node, how many requests were answered, how long they had been in ingest, and how many of their clients had left.
 
 - **The queue was not where we had been ordering it.** Up to 8,000 requests were inside ingest, for 0.5 to 1.3 s each. One pass read every ready socket and the next answered them all, so passes took hundreds of milliseconds.
   Statuses came late, and members took each other for silent and answered 503.

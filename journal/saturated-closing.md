@@ -32,7 +32,7 @@ forgives it for just 3 s. Awaiting it sooner is what used to let [backlogs stop 
 
 ## Slow clocks
 
-`experiments/overload/islet.json` is `island`'s busiest site by itself. On one core, its nine slow clocks held it for 37 s. A window gave up on them only if each had been idle for a `grace` at the same moment,
+`benchmarks/storm/islet.json` is `island`'s busiest site by itself. On one core, its nine slow clocks held it for 37 s. A window gave up on them only if each had been idle for a `grace` at the same moment,
 and uneven receipts kept starting one or another's count again. Three patches in `IdleTime` had only made that rarer.
 
 `ClockLag` replaces them. It finds each clock slow by itself, and the finding stands until the source gains. A source that has never been near the present is slow once it is back at its least lag,
