@@ -137,3 +137,47 @@ On a quiet machine, side by side, one run each. The load is about half of what t
 | Statuses | Late | On time |
 
 So this is no regression, and **a restart at peak still misses its 20 s.** In its first 10 s the compilers take 40% of a node.
+
+## Two more ways that lost
+
+`benchmarks/storm/run` plays the checker's probes for a third of a core, so the nodes are what runs out. With a trio on two cores, a batch cost about 90 µs when calm, and 170 in a first storm. About 40 of those were for connections, and 30 for the compilers.
+So a site at 70% of its calm capacity can't leave a storm at all.
+
+**Receipts that leave together** (`experiments/overload/receipt-barrier.patch`). A probe drops a connection only if its two answers are over 50 ms apart. So members held their receipts until all three had read their sockets. Their releases mostly began within 30 ms of each other,
+but 14,000 replies take much longer to write and to read. There were still 0.85 new connections for each batch, and no more was saved.
+
+**New connections that yield to open ones** (`experiments/overload/accept-queue.patch`). They waited unregistered, and those that were abandoned meanwhile were closed without being set up. We tried a delay of twice the node's lag, a fixed rate of 100 to 700 a second, and 16
+for each time that the node had read its sockets. Single seconds reached 290,000 rows where they had reached 190,000, and we took that for a gain. It was only the lucky probes catching up first: a window needs the last probe, which waited up to 2 s for each connection.
+Runs that were minutes apart also differed by a third with the same code. Side by side, with each trio on one core:
+
+| | Without | 16 at a time |
+| --- | --- | --- |
+| 600 probes, three pauses of 2 s: late windows | 10 | 20 |
+| 750 probes, which neither recovers from: thousands of rows saved a second | About 75 | About 78 |
+
+## Backlogs set storms off
+
+Backlogs yielded to live bodies in the queue, but took all the CPU that those left. Live receipts then passed 50 ms, and the storm outlasted the backlogs, at a site that had been 40% busy.
+
+`BacklogPacer` lets a loop take a sixteenth more of them every 50 ms while its slowest live receipt is as quick as usual, and half as many otherwise, but at least 200 a second. The machine's load would have been a simpler signal. But on a machine that others keep 85% busy,
+it would hold backlogs at that floor for minutes. A third of 500 probes returned after 30 s, with each trio on one core, side by side:
+
+| | Late windows | Worst | The backlogs took |
+| --- | --- | --- | --- |
+| Unpaced | 13 | 4.9 s | 19 s |
+| **Paced** | 0 | 1.3 s | Over 21 s |
+
+The opposite fault was there too. At twice capacity the queue is never empty, so a probe that had dropped out for seconds stayed late for a minute. Backlogs now get one turn in 17, and a batch for an open window is never a backlog.
+With the same seed, that probe's unexcused late windows went from 60 to none.
+
+## Where the targets stand
+
+| Target | Result |
+| --- | --- |
+| On time within 5 s of a pause of 2 s, at 70% of capacity | **Missed.** At about 45% of a core when calm, the late windows end within 4 s, or 7 s in a node's first storm. At about 55%, recovery takes from 10 s to never. |
+| Within 20 s after the site is off for 2 s | **Missed.** On two cores nothing is saved for 10 to 13 s, of which the compilers take 45%, and reading old pages of the index 4%. `pause-at-peak.yaml` was still 22 s behind 30 s later. |
+| 90% of capacity saved at twice capacity | With the trio on one core, 2.38 million rows a second were offered for 20 s. Two runs saved 1.02 and 1.12 million, which is more than the calm load extrapolates to, and 73 to 80% of an earlier estimate of 1.4. We ran no ramp to settle that. |
+| Recovery in 1.5 times the arithmetic | The first of those was on time after 49 s. At the rate that it had saved, the arithmetic gives 44. |
+
+**Why the last windows don't come after a collapse.** We traced one, in which a starved site was two minutes behind. Its probes stop for good when the run's time is up, with batches unsent and no `last`. All are then silent, which is an outage, and the site waits 5 minutes for them, as it must.
+`pause-at-peak.yaml` likewise ended with 8,804 batches that had no receipt. We did not trace the ramps themselves.

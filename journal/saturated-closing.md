@@ -1,5 +1,7 @@
 # Closing at a saturated site
 
+[A queue lengthens the waits](#a-queue-lengthens-the-waits) has since replaced the rule under "Late rows": no site is called saturated any more.
+
 ## The problem
 
 Two faults pulled in opposite directions. Beyond its capacity, a site gave up on sound probes. Just below it, a site did not give up on slow clocks, and stayed 4 s behind: that is
@@ -72,7 +74,7 @@ One run each, on 32 cores. *Withheld* is the time for which the machine waited f
 | | After it, and with longer ticks | R6, R7: one node gave no status for 1.4 s, once, as the cut healed | 100%; p99 726 ms | 9.4 | 96 |
 | `backlog-returns` | The same | None | 100%; p99 759 ms | 1.3 | 10 |
 
-## What remains
+## What remained
 
 - **`rough-day.json` fails its deadline.** With 800 probes on three cores of a machine that was 95% busy, 41% of windows were on time, and nothing else broke. A restart amid returning backlogs saturates the site, and one silent probe then held a window for 22 s:
   the long wait starts again at failures. We have not measured how much of that is the new rule's price. Backlogs yield only to their own node's queue, and should yield to a busy machine too.
@@ -83,3 +85,46 @@ One run each, on 32 cores. *Withheld* is the time for which the machine waited f
   A valid run (seed 816688591) was 80% on time, with nothing wrong or lost. The machine was 77 to 92% busy during the 12 s pause, and one window waited 19 s, until 10 s after the pause's end. That looks like the long wait for a dead probe,
   though the site kept saving all its load. Another (seed 565476210) was all on time, with a p99 of 1,181 ms under faults. It reported lost batches, but its nodes' data had been deleted by mistake while they were read back. On an idle machine that seed passed, at 1,186 ms.
 - The package has grown to 3,080 lines, with the buckets' moves.
+
+## A queue lengthens the waits
+
+We logged each member's evidence while a window waited, with `busy-site-faults` on starved cores. That run collapsed, so it was not the same 19 s, but it showed two ways to the long wait.
+
+- **Saturation was a switch.** With half of the probes 250 ms behind, no short wait ran. In virtual time, a queue of 300 ms beside a paused node made a dead probe cost 10.1 s.
+- **A pass that accepted 1,024 connections counted as a refusal of any source,** though the kernel holds 4,096. In a storm that happened every second or two. Each one stopped the long wait, which so began only as the storm ended. That fits "10 s after the pause's end".
+  Now only a whole backlog's worth counts, and connections that are left for the next pass hold the read-through time back.
+
+The switch became a number. The clock of every wait runs behind by the delay that half of the sources have. A dead probe behind that queue of 300 ms now costs under 1.65 s, and `failover_grace` is no longer the limit for a probe that is queuing.
+
+| Tried | Outcome |
+| --- | --- |
+| The delay, unbounded | A site that is 95 s behind would wait that long for each dead probe, though its probes are heard five times a second |
+| Up to `failover_grace` | 2 of 500 seeds with late rows at under a tenth of the needed capacity, where a pool's timeouts make a lottery |
+| **Up to that, and 20 times the source's silence** | 0 of 600, and 0 of 600 with the earlier loads |
+| Measured from the read-through time | That time can leap between two surveys, and the clock leapt with it. One real run had 154 late batches, which we put down to this without a trace. It is measured from the present. |
+| By gapless coverage, not by the newest batch | Safer in queues with no order, but a site's only source that had left a gap held every window |
+| The longest delay of the last second, in place of starting the short waits again | Would have deleted a case, but 1 of 500 ordinary days waited too long |
+| Without "any batch is a sign of life" | 20 of 200 seeds late in queues with no order, against 3 |
+
+Pools that pick at random still make a probe late in 9 of 300 seeds, and did in 8 under the old rule. One request loses the draw for a second while most probes are punctual, and to the nodes that is its own silence.
+
+## Clear cuts
+
+The argument above about cuts at one node after another holds for a few senders only. If eight requests fail to come to one node, while most sources are heard elsewhere, that was a cut. It now starts that node's count of `failover_grace` again, twice at most, as a crash does.
+It leaves the short waits alone, since probes that herd away from a node look the same, and a dead probe would then cost 6 s beside a dead node. The simulator's sites are too small for a clear cut. Its pardon now also needs the request that got through to have left that late, or met a cut.
+
+## Slow clocks in a rolling restart
+
+`rough-day.json` was now 76 to 81% on time. We had blamed saturation. The trace showed one window in each run waiting 9 to 15 s for sources that should not have been awaited at all.
+
+| They came back because | Now |
+| --- | --- |
+| A restarted member presumed every clock right, for good | Only while the source stays awaited |
+| It took a backlog for a new source's first batch, and its peers followed its mark | A peer that knows better doesn't follow |
+| A clock that was 90 s slow had been held up, gained, and so was no longer known to be slow. Its next hedge passed for a first batch. | Only a source's first 2 s of batches can announce it |
+
+The three tests of undeclared slow clocks still fail. We found no rule that ends them and keeps the promise to a sound probe that loses time at a failed node with every batch.
+
+## Full disks that stayed full
+
+`RoomTest` hung with ticks of 4, 5, 6 and 16 ms, but not with 3 or 10. Ticks only moved the moment at which the disks filled. The first member to find itself stuck had a window closed, and that started the other two members' five minutes again. They now lend their headroom on its word.
