@@ -91,6 +91,17 @@ More inlining is worth 7 to 10% of the loop after some minutes, and 2% of a node
 
 Within the noise were also: writing a pass's replies together at its end, prefetching further ahead of allocation, compiling the loop's outermost method, shorter vectors, and loops that are not unrolled.
 
+## At full size
+
+Single runs of the checker on the quiet machine, with the JVM's new thresholds, and before the smaller steps and the longer training. Both passed.
+
+| | Seed | Cores | p99, ms | Receipts' p99, ms |
+| --- | --- | --- | --- | --- |
+| `everyday` for 70 s, with one cut and one kill | 627859255 | **6.57**, where about 6.1 is the target | 1,217 under faults | 80 |
+| `healthy` for 45 s, with the old rule for ticks | 276499071 | 1.33 | 204, which is **58** above the floor | 41 |
+
+`healthy`'s tenth slowest window was 46 ms above the floor, of which the way through a region's replica has 23. `dead-detour` and the flood of large batches held on a busy machine.
+
 ## What is left
 
 At full size, a node of `crowded` takes about 42 µs for each further batch, of which the kernel has 17. So its loop's 71 ms/s are roughly 37 for batches, 16 for rounds, and 18 for datagrams, seals and upkeep.
@@ -105,3 +116,4 @@ No method has over 2% of that. The roofline's 1.5 to 1.8 cores leave out the las
 | Two syncs in flight, for disks that take over 15 ms | Most of their hedges |
 
 An idle node takes 12.3 ms/s in its second minute, of which the compilers have 1.9. `lab cost` gave 445,000 rows per CPU-second for JSON, and 641,000 on shared connections, before the change to the clocks.
+A later run met a full machine, on which the lab fell behind early. It gave 361,000 and 505,000.
