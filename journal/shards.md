@@ -1,7 +1,7 @@
 # A node that uses more of its cores
 
-The target was that four cores a node hold three times what one does. **It is missed: they hold 1.6 to 2.2 times as much.** Everything but ingest's own bookkeeping now
-divides, and this entry says why that doesn't yet, and how it should.
+The target was that four cores a node hold three times what one does. **They hold 2.8 to 3.2 times as much small JSON, and 3.1 times as many binary rows,** by one run each on four cores.
+That took two steps. Client loops and divided site stages gave 1.6 to 2.2 times, and [shards](#shards) the rest.
 
 ## The problem
 
@@ -14,10 +14,10 @@ A trio held 0.92, 1.33 and 1.11 million rows/s of small JSON on one, two and fou
 | A shard is a whole `TrioMember`, with a fixed number of them | Everything | Outages judged across rosters; a fence, a merge and a seal for each shard; a migration | A sync and two messages a tick for each shard |
 | The same, with a number that follows the load | Everything | That, and a hand-over of sources between shards | Nothing |
 | Shard the half of `TrioMember` that works on batches, with one seal | Nine tenths of the loop | Seals made of parts; sessions for each shard; the same hand-over; a migration | Nothing |
-| **Client loops and divided site stages, around one `TrioMember` (built)** | All but the filing of batches | Nothing | Nothing |
+| **Client loops and divided site stages, around one `TrioMember` (built first)** | All but the filing of batches | Nothing | Nothing |
 
 The first two were proposed in one entry and the third in another. Both need a trio-wide map from sources to shards, since members must agree where rivals meet. A fixed map makes 180 light nodes dearer, and a map that changes
-needs the hand-over that moves buckets between trios, which did not exist yet. All three also need what the fourth builds, so that came first. It stores and sends nothing new. So members may have any numbers of cores, and another after a restart.
+needs the hand-over that moves buckets between trios, which did not exist then. All three also need what the fourth builds, so that came first. It stores and sends nothing new. So members may have any numbers of cores, and another after a restart.
 
 We then hoped that the fourth would reach the target once filing was cheaper. It doesn't. Filing went from about 10 µs a batch to 7, and the target needs under 4.
 
@@ -31,10 +31,10 @@ at which every window was on time, in millions of rows a second. Answers of that
 | One core, before | 0.86 | Under 0.79 | 4.5 |
 | Four cores, before | 0.99 | Under 1.19 | Not finished |
 | Four, with client loops and divided stages alone | 1.19 | 1.29 | Not finished |
-| One core, now, with [cheaper filing](pieces.md) and sets | 0.85 | 1.38 | 6.8 |
-| Two cores, now | 1.25 | 1.96 | 7.9 |
-| Four cores, now | 1.70 | 2.26 | 14.8 |
-| Four, now, without client loops | Under 1.09 | 1.70 | |
+| One core, after, with [cheaper filing](pieces.md) and sets | 0.85 | 1.38 | 6.8 |
+| Two cores, after | 1.25 | 1.96 | 7.9 |
+| Four cores, after | 1.70 | 2.26 | 14.8 |
+| Four, after, without client loops | Under 1.09 | 1.70 | |
 
 The first three rows had a shorter warm-up, and their binary logs were on the one disk, where the later ones were in memory. The binary runs ended in a stall on [fresh pages](#the-logs-zeros), and so did one without divided stages, which therefore says nothing.
 On a busier machine whose memory had all been used, four cores held 18.4 million, which was that run's last step.
@@ -91,18 +91,65 @@ We also tried the compiler's default limits on inlining at one member of three, 
 A new segment began with 64 KiB of zeros, so the loop wrote those of its first commits. At 150 MB/s that is twice a second. Where pages are slow to touch, commits then grow, and the loop ends up writing nearly all zeros: it went from 48% to 89% in one step.
 A log of over about 20 MB/s now has its next segment filled ahead, on another thread. At 4 million rows/s, the loop then spent none of its time on zeros, against 5% before.
 We have not seen that raise the capacity. The one later run, on a busy machine, held 14.8 million and fell behind at 17 with its loop at 39% and its sync threads' time doubled.
-In that run and in one with JSON, a connection between two members was ended as stalled, so that their copies went by the dearer overlay. We don't know whether that was cause or effect.
+In that run and in one with JSON, a connection between two members was ended as stalled, so that their copies went by the dearer overlay. That was probably [a false stall](site-path.md#when-a-connection-stalls).
 
-## What is left, and the next step
+## Shards
 
-The loop's profile is flat, and mostly waits for memory. With 17,000 probes: peers' copies 26%, its own batches 21%, receipts and answers 10%, closing and reading a window 15%. Sockets and encryption between members are 6% there, and 22% with binary batches.
-No further piece is worth moving alone.
+The loop's profile was then flat, and mostly waited for memory. With 17,000 probes: peers' copies 26%, its own batches 21%, receipts and answers 10%, closing and reading a window 15%. No further piece was worth moving alone,
+so whole members had to run on loops of their own. [Moving buckets](moving-buckets.md) now gave the hand-over.
 
-The rest needs whole members on loops of their own, and the cheapest form is **more trios on the same three nodes**. Buckets that move between trios then give the hand-over, and there is nothing new to model or migrate.
+| | Hand-over | Cost to the rest of the system |
+| --- | --- | --- |
+| More trios on the same three nodes, as we had planned | Moves | Each new one renews every query, and adds a frame to every stage, a share to every table and a raw history. Their seats would have to move together. |
+| **Shards inside a trio, joined at each node (built)** | The same moves | None. `Seat` and `JoinedLog` present one log and one state. |
 
-1. Run each further `TrioMember` on its own loop, with its own `Platform`. The node's loop can relay its messages through a `Mailbox`. `SealedLog` and exports already answer by callback; warnings and `TrioState` need copies.
-2. Have an `Inlet` for each pair of loops, and route by bucket on the client loop.
-3. Keep one `ReadThrough` and `Hearing` for the node, and judge an outage over the rosters that share it.
-4. Have the placer add such a trio when its members' loops pass 40% and they have idle cores, and take it away again.
+| Question | Chosen | Rejected, on paper |
+| --- | --- | --- |
+| When? | All at once, at a tenth of a core of load, which is about a twentieth of what one loop holds | From the start: a light node would sync for each. At 40% of a loop: a move takes 18 s, and the load can double in one. |
+| For how long? | For good | Taking them away at night. They would be missing in the morning, and their logs answer resends for a day anyway. |
+| How many? | Three for four cores | One for two. Filing was two fifths of a profile, so those loops would be full before the machine. |
+| How does a batch get there? | Through the node's loop | From each client loop to each shard. That saves a hop of about 5% of the CPU, but hearing, refusals and the marker would each need a copy for every pair. |
+| Connections | Each loop's own. The first byte names the loop, and the socket moves there. | A port for each, which operators would have to open |
 
-Each adds a sync a tick, and a frame for every stage unless the members of one node feed one site stage.
+The first shard runs on the node's loop, by plain calls, so a light node has no further thread, timer or file. That loop also relays, so its shard gets fewer buckets, and none from eight shards up.
+A new shard needs all three members to start. So it counts for nothing until a move to it is planned, and that waits until all three have sealed with it.
+
+**What stays whole.** There is one `Hearing`. A marker passes every shard's loop, and a body keeps its place in the gateway's queue until its shard has it, so one loop that stands still is a node that does.
+Each look for an outage adds up a `Tally` from every shard.
+
+### What they gave
+
+`benchmarks/cores/compare`, on a quiet 32-core virtual machine, with the load and the checks of [the first table](#what-each-step-gave). The logs were in memory, and 60 GB of that had been touched beforehand. Steps are 15% apart, in millions of rows a second.
+
+| | JSON of 25 | Binary, 1,000 |
+| --- | --- | --- |
+| One core | 0.90 and 1.04 | 5.5 |
+| Four cores, the same code with shards turned off | 1.89 | The run outlasted its time limit |
+| Four cores, three shards | 2.88 | 17.2 |
+
+One core had held 6.8 million binary rows in the first table, and four 14.8. Against those, the ratio is 2.5, and shards gain binary batches a sixth. We don't know what ended that run.
+JSON ended for lack of cores. At 2.88 million a node used 2.8: client loops 1.38, two shards 0.78, its own loop 0.29 and workers 0.21. A row then takes 13 to 28% more CPU than on one core.
+More than four cores a node were not measured. By the profile, the relay would fill the node's loop at about 16.
+
+### What the tests found
+
+`-Dingest.shards=3` runs any of ingest's tests on a sharded trio, and every fourth seed of the simulator has shards. All four faults were in the joints.
+
+- **A window without a shard's rows.** We had argued that no node can overlook a shard, since a member that has lost a move with its disk learns no seal until it knows that again. But a flipped bit takes a node back to the older copy of its catalog,
+  with its log intact. Until it has merged, it now counts every shard that is on its disk.
+- **Two waits added up across a move,** to 17 s. A source that died just after crossing was excused for as long as the old shard waited for another. That was as true between trios, but those seldom move buckets.
+- **Five deaths of 21 passed for a queue,** being half of one shard's sources. We had thought that each shard could take its own median.
+- **A declared wait of 1 s took 10.** Behind a queue, sources are behind at every window's end. Shards that had gone on told that to the one that waited, each second. A trio with one roster never looks at a later window.
+
+### Limits
+
+- A trio that goes from idle to more than one loop's load at once is overloaded until its shards are filled, which takes about 40 s and all three members.
+- One-offs stay at the first shard.
+- Limits such as the late bytes in a window are each shard's.
+
+## Nodes that share a machine
+
+A node reports a hash of its kernel's boot id. Addresses can't tell, since containers on one host have their own. Nodes with one id divide that machine's cores, so 180 nodes on one test machine get no shards.
+Machines that were restored from one snapshot of memory would also pass for one.
+
+A default trio is formed before any node runs, so that goes by the hosts in the addresses. We don't move a member by ourselves when the reports say otherwise, since its sources know it by its address. `status` names the trio instead, if its site has another machine.
