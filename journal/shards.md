@@ -131,6 +131,8 @@ One core had held 6.8 million binary rows in the first table, and four 14.8. Aga
 JSON ended for lack of cores. At 2.88 million a node used 2.8: client loops 1.38, two shards 0.78, its own loop 0.29 and workers 0.21. A row then takes 13 to 28% more CPU than on one core.
 More than four cores a node were not measured. By the profile, the relay would fill the node's loop at about 16.
 
+They are dearest just past the threshold. At 5,000 batches a second, three nodes used 1.57 cores with six shards each, and 0.83 with one. That is one run each on a busy machine, soon after the moves.
+
 ### What the tests found
 
 `-Dingest.shards=3` runs any of ingest's tests on a sharded trio, and every fourth seed of the simulator has shards. All four faults were in the joints.

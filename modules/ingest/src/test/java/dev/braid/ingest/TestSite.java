@@ -177,7 +177,7 @@ final class TestSite {
                         Duration.ofSeconds(30));
         hasStarted = true;
         publish();
-        return run(10);
+        return run(5).runToPhase(300);
     }
 
     TestSite run(long millis) {
