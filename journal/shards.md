@@ -135,13 +135,14 @@ They are dearest just past the threshold. At 5,000 batches a second, three nodes
 
 ### What the tests found
 
-`-Dingest.shards=3` runs any of ingest's tests on a sharded trio, and every fourth seed of the simulator has shards. All four faults were in the joints.
+`-Dingest.shards=3` runs any of ingest's tests on a sharded trio, and every fourth seed of the simulator has shards. All five faults were in the joints.
 
 - **A window without a shard's rows.** We had argued that no node can overlook a shard, since a member that has lost a move with its disk learns no seal until it knows that again. But a flipped bit takes a node back to the older copy of its catalog,
   with its log intact. Until it has merged, it now counts every shard that is on its disk.
 - **Two waits added up across a move,** to 17 s. A source that died just after crossing was excused for as long as the old shard waited for another. That was as true between trios, but those seldom move buckets.
 - **Five deaths of 21 passed for a queue,** being half of one shard's sources. We had thought that each shard could take its own median.
 - **A declared wait of 1 s took 10.** Behind a queue, sources are behind at every window's end. Shards that had gone on told that to the one that waited, each second. A trio with one roster never looks at a later window.
+- **A relayed line of an export counted twice when it was posted back.** It went to its own source's shard, and its batch was at the relay's. Such a line now asks every shard first, which also mends sites with several trios.
 
 ### Limits
 

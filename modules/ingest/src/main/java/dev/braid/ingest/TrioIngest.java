@@ -141,6 +141,10 @@ public final class TrioIngest implements Ingest {
             reply.accept(new SaveOutcome.Unavailable(UNKNOWN));
             return null;
         }
+        if (PostedBack.mayBeElsewhere(found.buckets(), offer.batch())) {
+            PostedBack.save(offer, found.buckets(), openTrios(site), this::carry, reply);
+            return null;
+        }
         LocalShard shard = routeTo(Ingest.shardOf(found.buckets(), offer.batch()), offer, reply);
         if (shard == null)
             hearing.expectAnother(offer.batch().until() - offer.batch().from());

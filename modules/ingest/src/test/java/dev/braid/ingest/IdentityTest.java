@@ -163,6 +163,24 @@ class IdentityTest {
         assertThat(exported()).hasSize(2);
     }
 
+    @ParameterizedTest
+    @MethodSource("requests")
+    void theyCountOnceWhicheverShardHasTheirRelay(Kind kind, String rows) {
+        site.shards = 3;
+        anExportsLinesThatArePostedBackCountOnce(kind, rows);
+    }
+
+    @Test
+    void aLineFromAnotherSitesExportIsSavedAtAShardedOne() {
+        site.shards = 3;
+        start(BEFORE);
+        Batch relayed =
+                parse(BEFORE, Kind.SPAN, "{TS'v':1,'source':'other'}").parts().getFirst();
+        for (int node = 0; node < 2; node++)
+            SavingTest.late(site.save(node, request(BEFORE, lineOf(relayed, BEFORE), null)));
+        assertThat(exported()).hasSize(1);
+    }
+
     @Test
     void aStampedLineThatRelease04ExportedCountsOnce() {
         start(BEFORE);
