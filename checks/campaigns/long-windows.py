@@ -113,7 +113,7 @@ c.must(f"queries?from={first}", script("_again"))
 again = {name: c.watch("nyc-2", name + "_again", first) for name in QUERIES}
 need(eventually(lambda: again["hops"].last() > first + 1200 * HOURS, 60 + 30 * HOURS, 0.05), f"no replay: {c.behind()} {c.ends}")
 say(f"{(again['hops'].last() - first) / (time.time() - began):.0f} windows a second from history")
-c.command("query", "list")
+need("catching up" in c.command("status").stdout, "status shows no progress")
 power_loss()
 recovers("a power loss amid the replay")
 

@@ -44,7 +44,7 @@ public final class QueryCommand extends CommandGroup {
             for (JsonNode query : answer.path("queries"))
                 Screen.print(query.path("name").asText() + " runs from window " + query.path("first_window") + " ("
                         + start(query) + ").");
-            if (from != null) Screen.print("`braid query list` shows how far each query has caught up.");
+            if (from != null) Screen.print("`braid status` shows how far each query has caught up.");
         });
         return 0;
     }
@@ -127,19 +127,7 @@ public final class QueryCommand extends CommandGroup {
             return "stopped: " + query.path("stopped_because").asText();
         if (query.hasNonNull("paused_because"))
             return "paused: " + query.path("paused_because").asText();
-        JsonNode progress = query.path("catching_up");
-        if (progress.isObject())
-            return "catching up: " + progress.path("percent") + "%, at "
-                    + Screen.time(1000 * progress.path("next_window").asLong())
-                    + (progress.hasNonNull("seconds_left")
-                            ? ", about "
-                                    + Screen.count(
-                                            Math.ceilDiv(
-                                                    progress.path("seconds_left")
-                                                            .asLong(),
-                                                    60),
-                                            "minute") + " left"
-                            : "");
+
         return query.path("state").asText();
     }
 

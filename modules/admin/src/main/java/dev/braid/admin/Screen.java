@@ -79,12 +79,20 @@ final class Screen {
     static void queryProgress(JsonNode page) {
         table(page.path("queries"), "QUERY,STATE,NOTE", query -> {
             var notes = new ArrayList<String>();
-            if (!query.path("stale_at").isEmpty())
+            if (query.has("catching_up")) notes.add(catchingUp(query.path("catching_up")));
+            else if (!query.path("stale_at").isEmpty())
                 notes.add(count(query.path("windows_behind").asLong(), "window") + " behind at "
                         + join(query.path("stale_at")));
             if (!query.path("left_out_sites").isEmpty()) notes.add("leaves out " + join(query.path("left_out_sites")));
             return List.of(query.path("name").asText(), query.path("state").asText(), String.join("; ", notes));
         });
+    }
+
+    private static String catchingUp(JsonNode progress) {
+        JsonNode left = progress.path("seconds_left");
+        return "catching up: " + progress.path("percent") + "%, at "
+                + time(1000 * progress.path("next_window").asLong())
+                + (left.isNumber() ? ", about " + age(1000 * left.asLong()) + " left" : "");
     }
 
     static String time(long epochMillis) {

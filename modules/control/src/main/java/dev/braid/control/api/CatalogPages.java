@@ -13,7 +13,6 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Definitions;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.catalog.SliceOrder;
-import dev.braid.control.health.Lag;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
@@ -81,28 +80,10 @@ final class CatalogPages {
     /** A query's text, and the reasons why it stopped, may name other tenants. */
     private ObjectNode describeFor(Call call, Query query) {
         ObjectNode page = describe(context.state(), query);
-        if (query.isOpen())
-            putProgress(page, context.state().chain(query.name()).getFirst());
+
         return call.caller().tenant() == null
                 ? page
                 : page.retain("name", "state", "first_window", "columns", "tenant_column");
-    }
-
-    /** For a query that is on its way from a start in the past, to the time of its creation. */
-    private void putProgress(ObjectNode page, Query oldest) {
-        long next = Lag.nextResult(context.view(), context.state().topology(), oldest);
-        long present = context.view().present(oldest.plan());
-        long from = Math.min(oldest.firstWindow(), oldest.lineage().fromWindow());
-        if (next >= oldest.lineage().createdWindow()) return;
-        ObjectNode progress = page.putObject("catching_up")
-                .put("next_window", next)
-                .put("percent", (next - from) * 100 / Math.max(1, present - from));
-        long spent = present - oldest.lineage().createdWindow();
-        long gained = next - from - spent;
-        ApiJson.putOptional(
-                progress,
-                "seconds_left",
-                gained > 0 ? OptionalLong.of((present - next) * spent / gained) : OptionalLong.empty());
     }
 
     void revocations(Call call) {

@@ -177,9 +177,28 @@ final class StatusPages {
                 "state",
                 !newest.isOpen() ? "stopped" : worst.isEmpty() ? "unknown" : staleAt.isEmpty() ? "live" : "stale");
         ApiJson.putOptional(line, "windows_behind", worst);
+        if (newest.isOpen() && context.placer().isInCharge())
+            putCatchingUp(line, state.chain(newest.name()).getFirst());
         ApiJson.putTexts(line, "stale_at", staleAt);
         ApiJson.putTexts(line, "left_out_sites", newest.leftOutSites());
         return line;
+    }
+
+    /** For a query that is on its way from a start in the past, to the time of its creation. */
+    private void putCatchingUp(ObjectNode page, Query oldest) {
+        long next = Lag.nextResult(context.view(), context.state().topology(), oldest);
+        long present = context.view().present(oldest.plan());
+        long from = Math.min(oldest.firstWindow(), oldest.lineage().fromWindow());
+        if (next >= oldest.lineage().createdWindow()) return;
+        ObjectNode progress = page.putObject("catching_up")
+                .put("next_window", next)
+                .put("percent", (next - from) * 100 / Math.max(1, present - from));
+        long spent = present - oldest.lineage().createdWindow();
+        long gained = next - from - spent;
+        ApiJson.putOptional(
+                progress,
+                "seconds_left",
+                gained > 0 ? OptionalLong.of((present - next) * spent / gained) : OptionalLong.empty());
     }
 
     private static void putProblems(ObjectNode page, List<Diagnosis.Problem> problems) {

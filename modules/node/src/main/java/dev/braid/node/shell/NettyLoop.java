@@ -190,6 +190,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
         if (offloaded++ == 0 && isNodesOwn) tickScheduler();
         scheduler.execute(priority, reporting(work, result -> {
             if (--offloaded == 0 && schedulerTick != null) schedulerTick.cancel();
+            if (priority == Priority.BACKGROUND) pacer.startAfresh();
             done.accept(result);
         }));
     }

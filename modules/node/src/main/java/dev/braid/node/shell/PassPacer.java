@@ -22,6 +22,11 @@ final class PassPacer {
         lastPassNanos = nowNanos;
     }
 
+    /** For a step of a replay, each of which waits for the one before. Rests would hold it to 160 windows a second. */
+    void startAfresh() {
+        aheadNanos = 0;
+    }
+
     /** Call at the end of each pass. */
     long restNanos(long nowNanos) {
         aheadNanos = Math.clamp(aheadNanos + CYCLE_NANOS - (nowNanos - lastPassNanos), 0, ONSET_PASSES * CYCLE_NANOS);
