@@ -96,6 +96,8 @@ try:
     first = int(time.time()) + 5
     senders = [threading.Thread(target=collect, args=(n, first, script)) for n in range(BURST_ROWS // BATCH_ROWS)] + [threading.Thread(target=probe, args=(first, targets))]
     for sender in senders: sender.start()
+    time.sleep(first + [phase for phase, _ in phases].index('burst') - 1 - time.time())
+    print('ms of work in a window with no change:', [replica.get('work_ms') for replica in json.load(call(0, 'GET', '/v1/queries/loss_by_origin/explain'))['stages'][2]['replicas']])
     time.sleep(first + len(phases) - 3 - time.time())
     print(braid('query', 'explain', 'loss_by_origin').stdout, braid('status').stdout, sep='\n')
     for sender in senders: sender.join()
