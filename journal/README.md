@@ -49,6 +49,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [stage-cost](stage-cost.md) | What the stages cost in a cluster, and their roofline |
 | [rank-first](rank-first.md) | Three plans for a global ranking |
 | [latest-tables](latest-tables.md) | Tables that outlive their queries |
+| [long-windows](long-windows.md) | Panes as tables; replays from raw history; shares in bounded parts |
 | [one-table](one-table.md) | One table for one definition; baselines in place of succession and custody; why no query writes to a log |
 | [keyed-tables](keyed-tables.md) | Where tables with a primary key live, and how their changes are ordered |
 | [table-indexes](table-indexes.md) | Tables that cost only their changes, divided by address |

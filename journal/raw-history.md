@@ -91,6 +91,3 @@ PyArrow 25 and Polars 1.44 read a node's 50 million raw rows with the same sums 
 
 - **Sums through joins and `WITH`.** They run at the sites only in the `SELECT` whose `FROM` is just the stream. A small table could be sent along with the part.
 - **Without a retention, a question about yesterday copies the log up to the present,** to find the late rows. The log's mentions could say which windows have any.
-- **A query that starts before its log.** Replaying a month through the stages needs a `SealedLog` over these files, which lack `missing_sources` and the batches' bounds, and results that outlive the consoles' retention
-  as they are made. Until then a one-off question gives the same sums.
-- **Windows of up to 31 days** need panes in the operators and their checkpoints, and nothing of history. Until then, sum a query's kept results.

@@ -56,14 +56,16 @@ public final class Pauses {
             long lost = paused ? behind - leastBehind.merge(query.id(), behind, Math::min) : 0;
             if (paused != (query.pausedBecause() != null))
                 draft.changeVersion(query.id(), version -> version.pausedBecause(paused ? reason : null));
-            else if (reason != null
-                    && query.priority() != Priority.PROTECTED
-                    && lost
-                            > Math.min(
-                                    query.isRerun() ? LONGEST_RERUN_PAUSE_WINDOWS : LONGEST_PAUSE_WINDOWS,
-                                    draft.keepWindows / 4))
+            else if (reason != null && query.priority() != Priority.PROTECTED && lost > longestPause(state, query))
                 Stops.note(state, draft, query.id(), "it was paused for too long, since " + reason);
         }
+    }
+
+    private long longestPause(ClusterState state, Query query) {
+        long longest = query.isRerun() ? LONGEST_RERUN_PAUSE_WINDOWS : LONGEST_PAUSE_WINDOWS;
+        return Lag.replaysHistory(view, state, query)
+                ? longest
+                : Math.min(longest, state.catalog().keepWindows() / 4);
     }
 
     private Map<Long, String> reported(ClusterState state) {

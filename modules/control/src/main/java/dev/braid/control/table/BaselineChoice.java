@@ -82,6 +82,7 @@ final class BaselineChoice {
         if (!lacking.isEmpty())
             return new TableChoice.Obstacle("no checkpoint of a LATEST table from before window " + firstWindow
                     + " can be reached with the input since, so the table would lose rows;"
+                    + (plan.latenessWindows() > 0 ? " allow less lateness, keep input for longer," : "")
                     + " wait for its replicas, or drop the queries that read it first");
 
         long inputFrom = wishedInputFrom;
