@@ -28,7 +28,7 @@ def described():
             **{key: backup.get(key) for key in ("slices", "retention_s", "priorities")}}
 
 
-order("queries", "CREATE QUERY gone AS SELECT COUNT(*) AS n FROM m; CREATE QUERY odd WITH (leave_out_after = '2 min') AS SELECT 'Zürich 東京 😀' AS t, COUNT(*) AS n FROM m;")
+order("queries", "CREATE QUERY gone AS SELECT COUNT(*) AS n FROM m; CREATE QUERY odd WITH (leave_out_after = '2 min') AS SELECT 'Zürich 東京 😀' AS t, COUNT(*) AS n FROM m;".encode())
 order("revocations", {"token": revoked})
 order("priorities/odd", {"priority": "low"}, "PUT")
 order("slices/reg", {"stage": 1, "slices": 2}, "PUT")
