@@ -106,7 +106,7 @@ def scenario(c):
             a, node, began = max(since[site], min(exported[site] + 1, now() // 1000 - 3) - random.randrange(2 if HEAVY else 25)), random.choice(trio[site]), now()
             b = min(now() // 1000 - 2, exported[site] + 40)
             if b < a: continue
-            status, text = c.call(node, f"{PATH}?from={a}&to={b}&sealed=true&site={site}", timeout=15)
+            status, text = c.call(node, f"{PATH}?from={a}&to={b}&sealed=true&arrivals=true&site={site}", timeout=15)
             if status == 410:
                 if text["oldest_window"] > exported[site] + 1: say("export expired", site, exported[site], text); problems["unexported"].append((site, exported[site], text))
                 since[site] = text["oldest_window"] + 2; exported[site] = max(exported[site], text["oldest_window"])
@@ -245,7 +245,7 @@ def scenario(c):
 
     # The checker.
     horizon = min(exported.values())
-    counted, lateness = {}, collections.defaultdict(set)
+    counted, arrived, lateness = {}, {}, collections.defaultdict(set)
     index = collections.defaultdict(list)
     for site, node, a, b, began, lines in list(exports):
         have = collections.Counter()
@@ -254,6 +254,7 @@ def scenario(c):
                 late = r["ts"] // 1000 in l["late_windows"]
                 have[r["x"], r["ts"]] += 1; lateness[r["x"], r["ts"]].add(late)
                 if not late: counted[r["x"], r["ts"]] = (site, r["k"])
+                elif "arrived" in l: arrived[r["x"], r["ts"]] = (site, r["k"], l["arrived"])
         if have and max(have.values()) > 1: problems["twice in an export"].append((node, a - first, b - first, have.most_common(1)))
         index[site].append((node, a, b, began, have))
     stamps, copies = collections.defaultdict(list), collections.defaultdict(list)
@@ -286,7 +287,8 @@ def scenario(c):
                 if a <= ts // 1000 <= z and began > got and not have[r["x"], ts]: problems["export lacks"].append((node, a - first, z - first, e))
     by_window = collections.defaultdict(list)
     for (x, ts), (site, k) in counted.items(): by_window[ts // 1000].append((site, ts, k, x))
-    memo = {}
+    memo, by_arrival = {}, collections.defaultdict(list)
+    for (x, ts), (site, k, w) in arrived.items(): by_arrival[w].append((site, ts, k, x))
     def table(q, used, w):
         """The LATEST tables before each window."""
         if (q, used) not in memo:
@@ -295,12 +297,13 @@ def scenario(c):
                 if "join" in q: memo[q, used][v] = group((k, t[k, ""][1]) for s, _, k, _ in by_window[v] if s in used and (k, "") in t)
                 else: memo[q, used][v] = group((k, x) for (k, _), (_, x) in t.items())
                 fresh = collections.Counter()
-                for site, ts, k, x in by_window[v]:
+                for site, ts, k, x in by_window[v] + by_arrival[v]:
                     if site not in used: continue
                     k = (k, PLACES[site][0] if q == "ckreg" else "")
-                    if q.startswith("ck"): fresh[k] += x
+                    if q.startswith("ck"): fresh[k, ts // 1000] += x
                     elif k not in t or (ts, -x) > (t[k][0], -t[k][1]): t[k] = (ts, x)
-                for k, x in fresh.items(): t[k] = (v, x)
+                for (k, second), x in fresh.items():
+                    if k not in t or second > t[k][0]: t[k] = (second, x)
         return memo[q, used].get(w)
     def group(pairs):
         g = {}

@@ -12,7 +12,7 @@ REGIONS, BACK, LATENESS = {"ams": "europe", "nyc": "america", "tyo": "asia"}, 35
 Shape = collections.namedtuple("Shape", "size slide delay lateness every feeds grouped without", defaults=(1, 0, 0, 1, False, False, ""))
 SHAPES = {"sliding": Shape(3720), "steps": Shape(3720, slide=10), "earlier": Shape(120, delay=3660), "whole_month": Shape(31 * 86400, feeds=True),
           "waits": Shape(3780, lateness=LATENESS), "of_sums": Shape(3720, grouped=True)}
-versions, backlogs, suspended = [], [], set()
+versions, backlogs, suspended, inputs_from = [], [], set(), {}
 
 
 def text(name, shape):
@@ -44,16 +44,16 @@ def bounds(shape, w):
 
 
 def check():
-    own, wrong, shown, total = counted(sources), [], {}, 0
+    last, own, wrong, shown, total = this_window() - 5, counted(sources), [], {}, 0
     for x in consoles:
         name, _, region = x.query.partition(".")
-        windows = [w for w in x.windows if w["window"] < this_window() - 4]
+        windows = [w for w in x.windows if w["window"] <= last]
         wrong += [(x.query, x.node, "gap", a["window"]) for a, b in zip(windows, windows[1:]) if b["window"] != a["window"] + 1]
         for w in windows:
             if shown.setdefault((x.query, w["window"]), w["rows"]) != w["rows"]: wrong.append((x.query, x.node, "consoles differ", w))
             total += 1
             shapes = [versions[w["rows"][0]["version"]][1]] if w["rows"] else [shape for query, shape in versions if query == name]
-            faults = [differences(w, shape, region, own) for shape in shapes]
+            faults = [differences(w, shape, region, own, inputs_from.get(name, 0)) for shape in shapes]
             if all(faults): wrong.append((x.query, x.node, faults[0], w))
     for _, group in itertools.groupby(wrong, lambda w: w[:2]):
         group = list(group)
@@ -62,8 +62,9 @@ def check():
     return wrong
 
 
-def differences(w, shape, region, own):
+def differences(w, shape, region, own, input_from):
     start, end = bounds(shape, w["window"])
+    if w.get("partial"): start = max(start, input_from)
     got, found = {r["o"]: (r["n"], r["s"]) for r in w["rows"]}, []
     for site in set(REGIONS) - {*w.get("kept_in_tables", ()), *w.get("tables_lack_sites", ())}:
         is_read = site not in (*w.get("left_out_sites", ()), shape.without) and region in ("", REGIONS[site])
@@ -119,7 +120,9 @@ while time.time() < end:
     if step == "site" and order(f"sites/{site}/" + ("resume" if site in suspended else "suspend"), ""): suspended ^= {site}
     if step == "same": order("queries", text(name, SHAPES[name]))
     if step == "other": order("queries", text(name, SHAPES[name]._replace(**change)))
-    if step == "copy" and order("queries", text(copy := f"{name}_{next(ids)}", SHAPES[name])): consoles.append(Console(c, "ams-2", copy))
+    if step == "copy" and order("queries", text(copy := f"{name}_{next(ids)}", SHAPES[name])):
+        inputs_from[copy] = eventually(lambda: c.api("queries/" + copy)[1].get("tables_from_window"))
+        consoles.append(Console(c, "ams-2", copy))
     if step == "slice": order("slices/" + name, {"stage": draw.choice([1, 2]), "slices": draw.choice([1, 2, 3])}, "PUT")
     if step in ("restart", "empty") and eventually(lambda: may_stop(node), 25, 2):
         c.kill(node); c.wipe(*[node] * (step == "empty")); c.form(node)

@@ -3,6 +3,7 @@
     record.py SITES EPISODE,EPISODE,...      exits 1 if the record breaks a promise. Needs root, nftables, loop devices and cc.
 LARGE=1 adds batches of 0.3 to 2 MB, relays' too. RAW='1 d' or RAW=none gives the stream that retention, and asks about its rows all the time.
 BUSY=1 loads a second stream in waves, so that nodes take on client loops and give them up. MORE_SQL=1 adds LAG, ASOF JOIN and SESSION. NODES=4 gives each site a spare.
+TRIOS=9 puts so many trios on each site's three nodes. With over 16 in all, their frames are combined.
 The episodes `grow` and `shrink` give the sites a second trio and retire it, and `move:N` waits until N s before buckets move.
 `shard` floods the trios until they divide, which needs four cores for each node. `small` restarts a node with one core and a third of its heap.
 `swap` gives a member's seat to the spare. LONG=1 adds windows that are kept as panes; `+past` then starts more of them in the past.
@@ -44,7 +45,7 @@ SHARDS = "shard" in sys.argv[2]
 PATH, WRITERS = "/v1/streams/s/batches", 3
 broken, ids, sent, contests, tasks, idle = collections.defaultdict(list), itertools.count(1), [], [], set(), collections.defaultdict(list)
 changes, versions, faults, going = [[] for _ in range(WRITERS)], collections.defaultdict(list), [], [True]
-questions, moves, unstamped = collections.Counter(), set(), []
+questions, moves, swapped, unstamped = collections.Counter(), set(), set(), []
 bad = lambda promise, *what: broken[promise].append(what)
 rows = lambda a, b, n, keys=400: [{"ts": random.randrange(a, b), "k": random.randrange(keys), "v": next(ids)} for _ in range(n)]
 
@@ -110,7 +111,7 @@ async def deliver(site, habit, batch, order, patience, headers="", sockets=None,
     async def offer(node):
         entry["offers"].append((node, now()))
         status, reply = await (sockets[node].send(body) if sockets else post(node, PATH, body, headers))
-        if status not in (0, 429, 503) and (status != 421 or node in c.at[site][:3]): entry["answers"].append((status, reply, node, now())); done.set()
+        if status not in (0, 429, 503) and (status != 421 or node in c.at[site][:3] and node not in swapped): entry["answers"].append((status, reply, node, now())); done.set()
 
     for turn, node in enumerate(itertools.cycle(order)):
         task(offer(node))
@@ -279,7 +280,9 @@ def change_trios(count):
 def swap_member(site, dice):
     nodes, k = c.at[site], dice.randrange(3)
     faults.append((now(), "swap", [nodes[k]]))
-    if not eventually(lambda: c.command("nodes", "replace", nodes[k], "--with", nodes[3]).returncode == 0, 90): return bad("recovers", "no replacement")
+    c.api(f"nodes/{nodes[3]}/undrain", "")
+    swapped.update((nodes[k], nodes[3]))
+    if not eventually(lambda: c.api(f"nodes/{nodes[k]}/replace", {"with": nodes[3]})[0] == 200, 90): return bad("recovers", "no replacement")
     eventually(lambda: c.post(nodes[3], {"source": "is-seated", "from": now() - 1, "until": now(), "last": True, "rows": []})[0] != 421)
     nodes[k], nodes[3] = nodes[3], nodes[k]
 
@@ -596,6 +599,8 @@ def scenario(c):
 own_network()
 c = Cluster({site: {"nodes": 6 if GROWS else int(os.environ.get("NODES", 3)), "streams": ["s"] + ["bulk"] * bool(BUSY)} for site in sys.argv[1].split(",")}, SQL, places=PLACES)
 if GROWS and GROWS[0] == "shrink": list_trios(2)
+if trios := int(os.environ.get("TRIOS", 0)):
+    for site in c.file["sites"]: site["ingest"] = [c.at[site["name"]][:3]] * trios
 if BUSY: c.java = c.java.replace("Count=2", "Count=6").replace("384m", "1g")
 if SHARDS: c.java += ROOM_FOR_SHARDS
 c.by_group = True

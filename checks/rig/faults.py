@@ -1,7 +1,7 @@
 """What can go wrong with a cluster's machines. Cuts need own_network(), and disks need root too."""
 import fcntl, glob, os, shutil, signal, struct, subprocess
 
-from .script import WORK, need
+from .script import WORK, eventually, need
 
 
 class Faults:
@@ -45,7 +45,9 @@ class Faults:
         os.close(disk)
 
     def remount(self, node):
-        subprocess.run(f"umount {node} && mount -o loop {node}.img {node}", shell=True, check=True)
+        # A node's SQL engines outlive it for a moment.
+        need(eventually(lambda: subprocess.run(["umount", node], capture_output=True).returncode == 0, 30), f"the disk of {node} stays in use")
+        subprocess.run(f"mount -o loop {node}.img {node}", shell=True, check=True)
 
     def lose_power(self, nodes):
         for node in nodes:
