@@ -3,6 +3,7 @@ package dev.braid.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.IntSummaryStatistics;
+import java.util.Random;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -14,18 +15,27 @@ class BacklogPacerTest {
     void backlogsTakeAboutWhatLeavesLiveReceiptsAsQuickAsUsual() {
         for (int usualMillis : new int[] {30, 300}) {
             run(400, 0, _ -> usualMillis);
-            IntUnaryOperator receiptMillis = taken -> taken > 200 ? 2 * usualMillis : usualMillis;
+            IntUnaryOperator receiptMillis = taken -> taken > 200 ? 5 * usualMillis : usualMillis;
             run(100, 10_000, receiptMillis);
             IntSummaryStatistics taken = run(200, 10_000, receiptMillis);
             assertThat(taken.getMin()).isGreaterThanOrEqualTo(100);
-            assertThat(taken.getMax()).isBetween(201, 220);
+            assertThat(taken.getMax()).isBetween(201, 250);
         }
     }
 
     @Test
-    void theyNeverStopAltogether() {
+    void theyCatchUpInTheEndHoweverSlowLiveReceiptsStay() {
         run(100, 0, _ -> 30);
-        assertThat(run(100, 10_000, _ -> 900).getAverage()).isEqualTo(BacklogPacer.LEAST_PER_PERIOD);
+        IntSummaryStatistics taken = run(1200, 10_000, _ -> 900);
+        assertThat(taken.getMin()).isEqualTo(BacklogPacer.LEAST_PER_PERIOD);
+        assertThat(taken.getMax()).isBetween(150, 160);
+    }
+
+    @Test
+    void aBusyMachinesJitterDoesNotHoldThemBack() {
+        var random = new Random(1);
+        run(100, 0, _ -> 30 + random.nextInt(80));
+        assertThat(run(40, 1000, _ -> 30 + random.nextInt(80)).getMax()).isEqualTo(1000);
     }
 
     @Test
