@@ -143,15 +143,18 @@ public record PartMaker(LiveLogs logs, RowKeeper keeper, Archives archives, Engi
 
     private Path run(EngineProcess engine, Job.Part job, Effort effort) throws IOException, InterruptedException {
         long mostBytes = Math.clamp(archives.spareBytes(), LEAST_BYTES, MOST_BYTES);
+        Unanswered excess = mostBytes < MOST_BYTES
+                ? new Unanswered(Cause.UNAVAILABLE, "its disk has no room for those rows")
+                : tooLarge(mostBytes);
         double before = effort.progress();
         Path result = Path.of(job.target());
         effort.on(
                 engine,
                 () -> engine.run(job, caps.time(), share -> {
                     effort.reached(before + (1 - before) * share);
-                    if (result.toFile().length() > mostBytes) engine.kill(tooLarge(mostBytes));
+                    if (result.toFile().length() > mostBytes) engine.kill(excess);
                 }));
-        if (Files.size(result) > mostBytes) throw tooLarge(mostBytes);
+        if (Files.size(result) > mostBytes) throw excess;
         return result;
     }
 

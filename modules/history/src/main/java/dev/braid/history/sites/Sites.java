@@ -150,7 +150,7 @@ public final class Sites {
             try {
                 long size = awaitSize(member, order);
                 if (gathering.bytes.addAndGet(size) > gathering.mostBytes)
-                    throw PartMaker.tooLarge(gathering.mostBytes);
+                    throw gathering.mostBytes < MOST_BYTES ? noRoom() : PartMaker.tooLarge(MOST_BYTES);
                 download(member, order, size);
                 note(1);
             } finally {
@@ -190,6 +190,11 @@ public final class Sites {
                     .average()
                     .orElseThrow());
         }
+    }
+
+    private static Unanswered noRoom() {
+        return new Unanswered(
+                Cause.UNAVAILABLE, "the disk of the node that you asked has no room for its rows; ask another node");
     }
 
     private static Unanswered silent() {
