@@ -159,7 +159,9 @@ public final class QueryCommand extends CommandGroup {
                                     : replica.path("zone").asText(),
                             (replica.path("slice").asInt() + 1) + "/" + replica.path("slices"),
                             replica.path("node").asText() + standing(replica),
-                            replica.has("work_ms") ? replica.path("work_ms") + " ms" : "-",
+                            replica.has("work_ms")
+                                    ? replica.path("work_ms").decimalValue().toPlainString() + " ms"
+                                    : "-",
                             Screen.bytes(replica.path("state_bytes")),
                             Screen.bytes(replica.path("input_bytes_per_s")),
                             Screen.bytes(replica.path("output_bytes_per_s"))));
