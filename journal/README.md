@@ -64,6 +64,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [replica-recovery](replica-recovery.md) | Getting a replica level again |
 | [room-ahead](room-ahead.md), [key-ranges](key-ranges.md) | Splitting one key range at a time, by copying its state |
 | [retained-frames](retained-frames.md) | Splits and repairs that don't read the log again |
+| [fan-in](fan-in.md) | Merging neighbouring trios' frames on the way |
 | [stand-ins](stand-ins.md) | When both replicas of a stage die |
 | [replacements](replacements.md) | A new text's past, `partial`, and what a regional feed lacks |
 | [suspension](suspension.md) | Changing which sites feed a query |

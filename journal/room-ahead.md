@@ -21,7 +21,7 @@ A slice was already a range of a hash, named by its place among so many equal on
 - **A split that gained nothing isn't repeated,** now also for size. A table that every slice holds whole used to be split until the nodes ran out.
 - **A trio encodes only the ranges that are read.** A retained range can be divided further. One that spans several is computed again from the log, which only a merge needs, when there is little to do.
 
-Two reactive rules stay, against the plan. A slice that needs half a second a window, or has outgrown its heap, is still split at once. No room covers a tenfold surge, and without them it would never catch up.
+Two reactive rules stayed [at first](#one-rule-for-splits), against the plan. A slice that needs half a second a window, or has outgrown its heap, is still split at once. No room covers a tenfold surge, and without them it would never catch up.
 
 ## What went wrong on the way
 
@@ -53,7 +53,41 @@ The floor is about 1.05, for the hash. The rest is a copy of the sorted rows, wh
 
 **These runs don't show a gain from the new rules.** Neither placer began a split or a move, and the old code held too, by a millisecond. We did not measure the six nodes' capacity. The scenario at its full twelve nodes, on a quiet machine, is still to be run.
 
-## Not built: a bounded fan-in
+## One rule for splits
+
+The two reactive rules are gone, but not by deletion alone: a protected query that had outgrown its heap would have stayed paused. An overloaded slice is now only a hot one, and one that has given up is a full one with a heat of four.
+They lost their own thresholds, their unlimited budget and their choice of nodes, and the placer no longer remembers its last urgent split. An overloaded slice is split after 10 s, where it took 5. Three things had to become general:
+
+- A split whose old replicas have given up doesn't wait for its joiners, since they have nobody to catch up with.
+- A slice may go to a node that would still be clearly less busy than the old one's, though it is over 65%.
+- Twins that are equally slow are level with each other, and so looked as if they waited for input. One that works for half of the time doesn't count as waiting.
+
+We also let hot slices split while many nodes stall, and `PacingTest` refused that. So **an overloaded slice now waits** for the end of such a spell, and for its trios to seal on time.
+
+### The scenarios again
+
+No checked answer was wrong in any run. All but the quiet runs were on a machine with a load of 50 to 130.
+
+| Scenario | Outcome |
+| --- | --- |
+| `split`, `split-at-peak` | Held. The worst windows took 1,154 and 1,227 ms. |
+| `surge` | Went on in 8 slices, with a worst window of 5.4 s. It expected 4 to 6, from when a slice could take a quarter of the heap, and now expects 8. |
+| `large-state` | Held on a quiet machine, at 677 ms. On the busy one it failed at 2.6 s, before its split. |
+| `merge` | Failed three times. We blamed its calm load, and that was indeed too high for today's threshold. But a merge also waited for a node under 65% busy, counting other programs. It now takes one that is no busier than the old slices'. MERGE |
+
+`doubling` at its full twelve one-core nodes, on a machine that ran only two other clusters on other cores. The load went from 1.57 to 3.16 million rows/s. Two runs each:
+
+| Code | Cores, before and after | Median window of `q1` after it, ms | Worst |
+| --- | --- | --- | --- |
+| 8a5bbcf3 | 4.0, 7.7; 3.8, 7.9 | 1,642; 1,572 | **2,655; 2,495** |
+| 2ca7e378 | 3.0, 6.7; 3.5, 6.5 | 858; 816 | 1,481; **2,361** |
+
+**So the target is not shown:** one window of the ten queries by prefix was late in one run. The worst came about 20 s after the doubling in all three runs that failed, and their logs were not kept.
+Nor do we know that this load is 35% of capacity, since `doubling-ceiling.yaml` was stopped before its report. The two commits also differ in much else.
+
+## The first plan for a bounded fan-in
+
+[Another design](fan-in.md) was built.
 
 A slice still subscribes to every trio of its region. With T trios, S slices, two senders and two replicas, an edge has 4 T S flows: 3,456 at 54 trios and 16 slices. A slice's node has 2 T of them, and a trio's member 2 S.
 

@@ -1,6 +1,6 @@
 # Where the stages' microseconds go
 
-The target was 1.5 µs a row for all stages and copies of the lab's 50 queries. **It is missed: they still take 2.3.** This is where the time is, for the next try.
+The target was 1.5 µs a row for all stages and copies of the lab's 50 queries. **It is missed: they take [1.9 to 2.3](#a-tenth-from-the-inner-loops).** This is where the time is, for the next try.
 
 ## Alone and in a cluster
 
@@ -49,3 +49,22 @@ That is 240 against 490, so 1.5 µs is within reach, but no single loop gives ov
 - **Leaving frames unsorted.** A site's order could be made the same at both members without a sort, which saves about 15 ns a group. It adds about 3 bytes to each, and sending those four times costs more.
 
 A sliced site stage did get cheaper, as it [encodes each range once](room-ahead.md#what-it-gained). None was sliced in these runs.
+
+## A tenth from the inner loops
+
+A fresh profile put decoding and filtering at 12% of the engine, and a member runs only four of the six scans, so sharing them is worth about 6%. One table by prefix for three jobs is worth about 13%, but only if the same two members
+run all three while the third rests, which lowers the busiest site's limit. So site stages are **still not fused**. These changes keep every frame's bytes. Each was timed against the one before by `Versus`, once:
+
+| Change | All stages |
+| --- | --- |
+| A branch for a new key in the hash table. The branchless loop made each key's number wait for the slot of the one before. | -6% |
+| Coding a lane visits only the lengths that occur, and short numbers have their own loop | -4% |
+| Tallies with one text or one value a group, and distinct counts without boxing | -1% |
+| One vector pass for the extreme of a single group, for a lane's descents, and over zero counts | -5% |
+| Decoding two numbers to a read (`two-to-a-read.patch`) | +1%: dropped |
+
+Together they gave less than their sum: 9, 12 and 10% in three runs, 8% for 50 drawn queries, and 6% for `anomalies` alone on few or many prefixes.
+Two guesses were wrong: the node's limits on inlining cost these loops 0 to 7%, and unrolling the scattered sums by hand made them slower.
+
+`benchmarks/shared-stages/workers.py` on nine real nodes, beside two other clusters, gave 2,536 and 2,362 ns a row at 8a5bbcf3, and 2,266, 1,875 and 2,184 at 2ca7e378. A third run of the old code gave 956, probably because the script
+then lost the time of threads that had ended; the 1,875 may be too low for the same reason. `profile.py` once gave 1,712 for the old loops, so what shares the caches matters more than all of these changes.

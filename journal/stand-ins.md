@@ -59,3 +59,39 @@ Here a wrong guess costs little, since the stand-in checks for itself. So the co
 On real processes the gain is not shown. The one later run of `pause` that seems to have frozen both replicas had a window of 2,799 ms, and its logs were not kept.
 
 What is left is the 400 ms until a consumer first looks, and the round trips that fetch the history.
+
+## A stage that takes some work
+
+With 20 ms a window and a minute's history, the replay alone takes 1.2 s, and it came after the waits and after the round trips to far route feeds.
+
+| Option | Verdict |
+| --- | --- |
+| A warm third replica | Still not built, for its cost. It is the only one that suits a stage of any size. |
+| Several stand-ins, each for some keys | Not built. The trios would have to divide every retained frame first. It is the next step for large slices. |
+| A site mate that polls the replica each second | Not built. It helps only if the fault comes at the right moment of the second. |
+| **Replay each input by itself, and begin during the wait** | Chosen |
+
+- **Each input goes on by itself** if all of a stage's state is in slides that follow from one input each. Measurements are then worked through while the route feeds' handshake is under way. They go back 30 windows, not the stage's 59,
+  and pass no join or ranking. Only a replay that somebody waits for does this; the others keep their inputs in step, which suits a narrow link. A stage with a table replays as before.
+- **A stand-in stops holding back when the deadline needs that,** by what its first five windows took. So a cheap stage still costs five windows in a false alarm.
+- **A consumer looks again when its patience ends,** and not up to 200 ms later. The site mate gets 25 ms, not 50; with 50 the scripted case took 2,019 ms. The stand-in's own wait grew to 700 ms, so that it ends when it did.
+
+Two faults showed on the way, and either may explain the 2,799 ms above. An answer counted as a sign of life for 1.5 s, and where probes die, some window is always late enough to have been asked about. Now only the newest question counts.
+And a node declined when *other programs* kept its processors busy, so that the same replay came 4 s later as a repair. It now always stands in for a protected query.
+
+`scenarios/stand-in.yaml`, twelve real nodes. The worst window in ms, in three freezes and a double death:
+
+| Stage's work | Machine | Code | Freezes | Deaths |
+| --- | --- | --- | --- | --- |
+| 4 ms | Load of 40 to 60 | All but the last change | 2,541; 2,455; 1,768 | 4,727 |
+| 4 ms | Load of 50 to 80 | Now | 1,150; 1,528; 1,436 | 1,587 |
+| 39 ms, 92 MB | Load of 100; receipts took 1.3 s | Now | **5,635; 3,581; 3,929** | **7,695** |
+| 43 to 49 ms, 92 MB | Quiet; two runs | 8a5bbcf3 | 2,415 to 3,053 | 3,519; 7,047 |
+| 42 to 44 ms, 92 MB | The same | Now | 1,795 to **2,951** | **2,225; 4,065** |
+
+So a stage of 40 ms is still late five times in eight. The scripted cases hold 20 ms when a consumer is near and 10 when all are far, with every window costing its full work.
+
+## Beside a drained site
+
+A final replica may not read a producer at its own site. With one of three sites drained, the other twin and the other final replica can be on one node, and its crash held windows until the repair.
+Such a consumer now calls a stand-in when the replicas that it *may* read are silent, at another site if the dead one had no mate. We first let that stand-in compute. It began where its living twin stood, a window too late. It now only passes that twin's frames on.

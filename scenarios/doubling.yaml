@@ -1,5 +1,5 @@
 about: >
-  All 50 queries on twelve nodes with one core each. The load doubles within a second, from about 35% of what they hold.
+  All 50 queries on twelve nodes with one core each. The load doubles within a second, from one that takes over a quarter of their cores.
   No window may be late, whatever the placer does about it.
 warm_up: 50
 duration: 50
@@ -7,7 +7,7 @@ seed: 1
 cluster: {cities: [ams, lon, fra, mad], cores_per_node: 1, java_options: -Xms1g -Xmx3g}
 probes:
   count: 200
-  rows_per_second: 1250000
+  rows_per_second: 1600000
   surges: [{at: 10, lasting: 40, factor: 2}]
   site_skew: 0
   binary: true

@@ -6,12 +6,13 @@ SETTLE, SECONDS = 70, 20
 
 
 def worker_nanos(out):
-    nanos = 0
+    """By thread, since threads come and go."""
+    nanos = {}
     for process in pathlib.Path("/proc").glob("[0-9]*"):
         try:
             if "--name" in (process / "cmdline").read_text().split("\0") and (process / "cwd").resolve() == out:
-                nanos += sum(int((task / "schedstat").read_text().split()[0])
-                             for task in process.glob("task/*") if "worker" in (task / "comm").read_text())
+                nanos |= {task: int((task / "schedstat").read_text().split()[0])
+                          for task in process.glob("task/*") if "worker" in (task / "comm").read_text()}
         except OSError:
             pass
     return nanos
@@ -24,8 +25,12 @@ with tempfile.TemporaryDirectory() as directory:
     lab.stdout.readline()
     time.sleep(SETTLE)
     before = worker_nanos(out)
-    time.sleep(SECONDS)
-    nanos = worker_nanos(out) - before
+    after = dict(before)
+    end = time.time() + SECONDS
+    while (left := end - time.time()) > 0:
+        time.sleep(min(1, left))
+        after |= worker_nanos(out)
+    nanos = sum(after.values()) - sum(before.values())
     report = lab.communicate()[0]
     rows = float(re.search(r"Load +([\d,]+)", report)[1].replace(",", "")) * SECONDS
     print(f"Stages {nanos / rows:.0f} ns a row.", report.splitlines()[-1])

@@ -183,6 +183,15 @@ class LivenessTest {
     }
 
     @Test
+    void coolSlicesAreMergedThoughOtherProgramsKeepEveryMachineBusy() {
+        rig.ok("PUT", "slices/anomalies", "{\"stage\": 1, \"zone\": \"europe\", \"slices\": 2}");
+        rig.await("a split", 60, () -> slices("europe") == 2);
+        rig.ok("PUT", "slices/anomalies", "{\"stage\": 1, \"zone\": \"europe\", \"slices\": 1}");
+        for (Machine machine : rig.world.machines()) machine.load = 0.95;
+        rig.await("a merge", 400, () -> slices("europe") == 1);
+    }
+
+    @Test
     void aBusyNodeIsNotCalledLimpingAndShedsItsStageWhileAnotherRegionKeepsFailing() {
         keepFailing("asia");
         NodeId busy = rig.serving(EUROPE).getFirst();

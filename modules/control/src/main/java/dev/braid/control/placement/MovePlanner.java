@@ -33,6 +33,8 @@ public final class MovePlanner {
         WITH_ROOM,
         /** However busy, and if possible with heap to spare and one slice each. */
         WITH_HEAP,
+        /** With room, or else no busier than those of the old slices. */
+        NO_BUSIER,
         ANY
     }
 
@@ -232,16 +234,16 @@ public final class MovePlanner {
                 .toList();
         var joiners = new ArrayList<ReplicaId>();
         var placed = new ArrayList<Slot>();
+        List<NodeId> oldNodes =
+                olds.stream().flatMap(old -> layout.nodesOf(old).stream()).toList();
         for (KeyRange range : keys.range().split(parts)) {
             Partition partition = keys.with(range);
             layout.loads().expect(partition, olds);
             Slot slot = layout.slotsOf(query, partition).getFirst();
             var chooser = new NodeChooser(layout, slot, List.of());
             List<NodeId> chosen = (switch (hosts) {
-                        case WITH_ROOM ->
-                            chooser.chooseToRelieve(olds.stream()
-                                    .flatMap(old -> layout.nodesOf(old).stream())
-                                    .toList());
+                        case WITH_ROOM -> chooser.chooseToRelieve(oldNodes);
+                        case NO_BUSIER -> chooser.chooseInPlaceOf(List.of(), oldNodes);
                         case WITH_HEAP -> chooser.chooseWithHeap();
                         case ANY -> chooser.choose(List.of());
                     })

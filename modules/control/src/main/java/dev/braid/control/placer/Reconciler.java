@@ -186,7 +186,8 @@ final class Reconciler {
             MovePlanner.Hosts hosts = switch (resize.motive()) {
                 case FULL -> MovePlanner.Hosts.WITH_HEAP;
                 case ORDERED -> MovePlanner.Hosts.ANY;
-                case HOT, COOL -> MovePlanner.Hosts.WITH_ROOM;
+                case HOT -> MovePlanner.Hosts.WITH_ROOM;
+                case COOL -> MovePlanner.Hosts.NO_BUSIER;
             };
             if (planner.reslice(resize.query(), resize.keys(), resize.parts(), resize.reason(), hosts)
                     instanceof Move move) resizes.add(new Needed(move, needOf(resize)));
