@@ -52,6 +52,8 @@ The third form is still worth building for plain aggregates if forced suspension
   That costs sites that nobody reads yet the compaction. It isn't done for tables with baselines, whose other regions nobody would compute.
 - **A query that starts before its table did** gets an older table. Sharing the young one would make a backfill empty, and keeping both would disagree for good. So the young one's readers move to the older once it is on time. The same merges the duplicates that 0.4 left.
 - **A joiner asked the dead replica first** for its baseline, and waited 10 s. It now passes over a holder that is silent for 1.5 s, and prefers a twin's snapshot.
+- **A region that is left out whole** kept the baseline's checkpoint, from a minute or more before the cut, so a late resume lost rows that had been shown. Replicas now checkpoint as their version ends, and stay until the next version's baseline
+  has passed that window and taken those. Any sooner, a quick resume would add the same windows to panes twice. A region that is cut off can't give them, and keeps the older ones.
 
 ## Stored tables
 

@@ -34,7 +34,7 @@ def probe(site, number):
             time.sleep(0.25)
         begin, until = until, min(now() - slow, until + 60_000)
         send(site, f"{site}-{number}", begin, until, math.ceil(RATE * (until - begin) / 1000))
-        if number == 2 and random.random() < 0.02 and now() - slow < until + 1000:
+        if number == 2 and random.random() < 0.05 and now() - slow < until + 1000:
             time.sleep(4)
 
 
@@ -66,7 +66,7 @@ def power_loss():
 
 
 own_network()
-c = Cluster({"ams": 3, "nyc": 3}, NUMBERS + "ALTER STREAM measurements SET (retention = '40 d');\n", places=PLACES, jit=True, retention="40d")
+c = Cluster({"ams": 3, "nyc": 3}, NUMBERS + "ALTER STREAM measurements SET (retention = '40 d', failover = '500 ms');\n", places=PLACES, jit=True, retention="40d")
 c.real_disks()
 for node in c.nodes:
     c.clock(node, -HOURS * 3600)
@@ -83,15 +83,15 @@ c.form()
 live = {name: c.watch("ams-1", name, first) for name in QUERIES}
 recovers(f"the backlog of {HOURS} h")
 
-time.sleep(35)
+time.sleep(75)
 exported = this_window() - 40
 with open("export.jsonl", "w") as file:
     for site in c.at:
         for begin in range(first, exported + 35, 3600):
             file.writelines(json.dumps({**line, "site": site, "region": PLACES[site][0]}) + "\n" for line in c.export(site + "-1", begin, min(begin + 3599, exported + 35), "measurements")[1])
-c.must("retention", {"retention_s": 120}, "PUT")
+c.must("retention", {"retention_s": 60}, "PUT")
 for site in c.at:
-    c.await_expiry(site, "measurements", exported - 100)
+    c.await_expiry(site, "measurements", exported)
 # A query that cold nodes pause for a quarter of the retention is stopped. What has expired stays so.
 c.must("retention", {"retention_s": 86_400}, "PUT")
 
@@ -120,6 +120,7 @@ power_loss()
 recovers("a power loss amid the replay")
 
 open("run.sql", "w").write(NUMBERS + script(""))
+need(any(event["missing_sources"] for event in live["hops"].windows[:exported - first]), "history has no late row")
 faults = []
 essence = lambda event: (event["window"], event["rows"], event.get("partial", False))
 for name in QUERIES:

@@ -9,6 +9,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.frame.Batch;
 import dev.braid.frame.BatchParser;
 import dev.braid.results.ResultWindow;
+import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
@@ -423,6 +424,24 @@ class TableCustodyTest extends TableScenario {
         var window = deliveries.of("q").lastEntry().getValue();
         assertThat(window.leftOutSites()).isEmpty();
         assertThat(window.tablesLackSites()).containsExactly("s1");
+    }
+
+    @Test
+    void aRegionalTableKeepsAllThatItShowedBeforeASuspension() {
+        start(REGIONAL_TABLE);
+        long before = fillAndExpire();
+        feed("s1");
+        world.runFor(Duration.ofSeconds(3));
+        sources.forEach(SimulatedSource::stop);
+        long keys = keysAfter(3);
+        var asked = new NodeId("s0-1");
+        Requests.ok(cluster, asked, "POST sites/s1/suspend", "");
+        keysAfter(10);
+        expire();
+
+        Requests.ok(cluster, asked, "POST sites/s1/resume", "");
+
+        assertThat(keysAfter(30)).isEqualTo(keys).isGreaterThan(before);
     }
 
     @Test

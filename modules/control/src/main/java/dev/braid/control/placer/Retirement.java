@@ -29,6 +29,9 @@ final class Retirement {
     /** Console nodes sync every ten seconds, but those with full disks never do. */
     private static final long LONGEST_SYNC_NANOS = Seconds.nanos(30);
 
+    /** A baseline moves on once a minute, unless its query is held up. */
+    private static final long LONGEST_PARKING_WINDOWS = 300;
+
     private final Loop loop;
     private final ClusterView view;
     private final Map<Long, Long> endedNanos = new HashMap<>();
@@ -86,6 +89,9 @@ final class Retirement {
     }
 
     private boolean hasLeftItsTables(ClusterState state, Query query) {
+        if (query.hasUnboundedHistory()
+                && view.present(query.plan()) < query.endWindow() + LONGEST_PARKING_WINDOWS
+                && new Baselines(view, state).awaitLastCheckpointsOf(query)) return false;
         return !hasTablesToMend(state, query) || new Baselines(view, state).areSettled(query);
     }
 

@@ -17,6 +17,7 @@ import dev.braid.control.health.Lag;
 import dev.braid.operators.plan.ReplayStart;
 import dev.braid.replica.Replicas;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -143,9 +144,8 @@ public final class Baselines {
 
     private Baseline next(Query version, TableUse use, List<Checkpoint> found, long from, long inputFrom) {
         Baseline last = Objects.requireNonNull(use.baseline());
-        List<String> zones = Zones.of(state.topology(), version, use.stage());
         Stream<Checkpoint> parked =
-                last.checkpoints().stream().filter(checkpoint -> last.regional() && !zones.contains(checkpoint.zone()));
+                parkedZones(version, use).stream().flatMap(zone -> parked(version, use, zone, from).stream());
         List<String> leftOut = version.leftOutSites().stream()
                 .filter(name ->
                         state.topology().findSite(name) instanceof Site site && use.isFedBy(site, version.plan()))
@@ -163,6 +163,42 @@ public final class Baselines {
                         .sorted()
                         .toList(),
                 last.replayable());
+    }
+
+    /** The regions that a version leaves out whole, and of which its baseline has checkpoints. */
+    private List<String> parkedZones(Query version, TableUse use) {
+        if (!(use.baseline() instanceof Baseline baseline) || !baseline.regional()) return List.of();
+        List<String> counted = Zones.of(state.topology(), version, use.stage());
+        return baseline.checkpoints().stream()
+                .map(Checkpoint::zone)
+                .distinct()
+                .filter(zone -> !counted.contains(zone))
+                .toList();
+    }
+
+    /** Such a region's newest checkpoints. The replicas of the version before may still have later ones than the baseline. */
+    private List<Checkpoint> parked(Query version, TableUse use, String zone, long newest) {
+        List<Checkpoint> best = Objects.requireNonNull(use.baseline()).checkpointsFor(List.of(zone));
+        for (Query earlier : state.chain(version.name()))
+            for (TableUse same : earlier.tables()) {
+                if (earlier.id() >= version.id()
+                        || !same.table().equals(use.table())
+                        || !Objects.requireNonNull(same.baseline()).regional()) continue;
+                List<Checkpoint> found = ofZone(earlier, same, zone, newest);
+                if (firstWindow(found, 0) > firstWindow(best, 0)) best = found;
+            }
+        return best;
+    }
+
+    /** Whether the version after one that has ended has yet to take the last checkpoints of a region that it leaves out. */
+    public boolean awaitLastCheckpointsOf(Query ended) {
+        return state.chain(ended.name()).stream()
+                .filter(later -> later.id() > ended.id() && later.isOpen())
+                .anyMatch(later -> later.tables().stream()
+                        .anyMatch(use -> use.baseline() instanceof Baseline baseline
+                                && baseline.fromWindow() < ended.endWindow()
+                                && !Collections.disjoint(
+                                        parkedZones(later, use), Zones.regions(state.topology(), ended.trios()))));
     }
 
     /** A sum can't take a change twice. */

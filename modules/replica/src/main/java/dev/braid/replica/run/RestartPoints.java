@@ -95,12 +95,12 @@ public final class RestartPoints {
         goneNanos = loop.nanos();
     }
 
-    /** Twins checkpoint at the same windows, so that a baseline needs no copying. A new replica does at once too. */
+    /** Twins checkpoint at the same windows, so that a baseline needs no copying. A new replica does at once too, and every one as its version ends. */
     public void checkpointIfDue(StageRun live) {
         long next = live.next();
         if (!assignment.unbounded() || next <= attemptWindow || !live.right()) return;
         boolean overdue = next > Math.max(checkpointWindow(), attemptWindow) + CHECKPOINT_EVERY_WINDOWS;
-        if (next % CHECKPOINT_EVERY_WINDOWS != 0 && !overdue) return;
+        if (next % CHECKPOINT_EVERY_WINDOWS != 0 && !overdue && next != assignment.limit()) return;
         attemptWindow = next;
         // An increment follows the run's last checkpoint, so that one must have reached the disk.
         long previous =
