@@ -73,7 +73,7 @@ No checked answer was wrong in any run. All but the quiet runs were on a machine
 | `split`, `split-at-peak` | Held. The worst windows took 1,154 and 1,227 ms. |
 | `surge` | Went on in 8 slices, with a worst window of 5.4 s. It expected 4 to 6, from when a slice could take a quarter of the heap, and now expects 8. |
 | `large-state` | Held on a quiet machine, at 677 ms. On the busy one it failed at 2.6 s, before its split. |
-| `merge` | Failed three times. We blamed its calm load, and that was indeed too high for today's threshold. But a merge also waited for a node under 65% busy, counting other programs. It now takes one that is no busier than the old slices'. MERGE |
+| `merge` | Failed three times. We blamed its calm load, and that was indeed too high for today's threshold. But a merge also waited for a node under 65% busy, counting other programs. It now takes one that is no busier than the old slices'. At half the calm load a slice's state still peaked at 5.9 MB, where 5.6 merge, so it is now a fifth. The next run merged on time, **but still failed**: on a starved machine with no warm start, its split took 52 s and a window 4.3 s. |
 
 `doubling` at its full twelve one-core nodes, on a machine that ran only two other clusters on other cores. The load went from 1.57 to 3.16 million rows/s. Two runs each:
 
