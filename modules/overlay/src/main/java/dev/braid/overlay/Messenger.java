@@ -54,6 +54,11 @@ public interface Messenger {
     /** Says that some message to or from a peer is overdue, for a messenger that doesn't watch over each one. */
     default void suspect(NodeId peer) {}
 
+    /** Whether a peer's machine has ended its connection, and no word has come since. Its process is then most likely gone. */
+    default boolean hasHungUp(NodeId peer) {
+        return false;
+    }
+
     /** Whether the way to a peer is so full that questions about a delay would add to it. */
     default boolean jammed(NodeId peer) {
         return false;

@@ -119,6 +119,25 @@ class TriosTest extends TableScenario {
     }
 
     @Test
+    void aMemberRestartsOnAnEmptyDiskSoonAfterAnothersCrash() {
+        startWith(1);
+        IntStream.range(0, 6).forEach(this::probe);
+        long from = Windows.of(world.millis());
+        world.runFor(Duration.ofSeconds(10));
+        world.machine("s0-3").kill();
+        world.runFor(Duration.ofSeconds(3));
+        world.machine("s0-2").kill();
+        world.machine("s0-2").disk().wipe();
+        world.machine("s0-2").start();
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(sources).allMatch(source -> source.batches.get(source.batches.size() - 5).receipt != null);
+
+        world.machine("s0-3").start();
+        world.runFor(Duration.ofSeconds(5));
+        new ExportCheck(cluster, from, Windows.of(world.millis()) - 3).run(sources);
+    }
+
+    @Test
     void aSiteWithNoSpareBorrowsANodeOfItsRegionThatHasRoom() {
         startScript(query("n", TABLE), PLANNER, DrawnGeography.ofSize(21, world.forkRandom()));
         assertThat(site("s5").nodes()).hasSize(3);

@@ -64,6 +64,11 @@ public final class TrioPeer {
         return status;
     }
 
+    /** See {@link Messenger#hasHungUp}. */
+    public boolean hasHungUp() {
+        return messenger.hasHungUp(id);
+    }
+
     public boolean isOpen() {
         return link.isOpen();
     }

@@ -27,8 +27,11 @@ import org.slf4j.LoggerFactory;
 public final class Fencing {
     private static final Logger LOG = LoggerFactory.getLogger(Fencing.class);
 
-    /** Longer than a restart takes, because a trio that loses one of its fencers stops until that one returns. */
+    /** Longer than most pauses and cuts, because a trio that loses one of its fencers stops until that one returns. */
     private static final long MISSED_NANOS = 10_000_000_000L;
+
+    /** A member whose process is gone will need both peers for its start anyway, so fencing it off early risks nothing. */
+    private static final long GONE_NANOS = 1_000_000_000;
 
     private static final long RETRY_NANOS = 1_000_000_000;
     private static final long ASK_NANOS = 5_000_000_000L;
@@ -163,7 +166,10 @@ public final class Fencing {
     public void tick(boolean whole) {
         if (!whole || fence.phase() != Phase.LIFTED) return;
         for (TrioPeer peer : peers) {
-            boolean missed = !peer.isOpen() && loop.nanos() - heardAtNanos[peer.slot()] > MISSED_NANOS;
+            long silentNanos = loop.nanos() - heardAtNanos[peer.slot()];
+            boolean isGone = peer.hasHungUp() && silentNanos > GONE_NANOS;
+            if (isGone && peer.isOpen()) peer.reset();
+            boolean missed = isGone || (!peer.isOpen() && silentNanos > MISSED_NANOS);
             if (!missed || !peers.other(peer).isOpen() || (absence != 0 && absentSlot == peer.slot())) continue;
             absence = loop.random().nextLong() | 1;
             absentSlot = peer.slot();

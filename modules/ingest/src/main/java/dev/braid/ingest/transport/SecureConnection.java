@@ -56,6 +56,7 @@ final class SecureConnection implements Connections.Listener {
     private @Nullable RecordCipher opening;
     private boolean open;
     private boolean closed;
+    private boolean endedByPeer;
 
     /** The first secret seals, and any opens. */
     SecureConnection(Loop loop, int self, boolean dials, List<byte[]> secrets, Buffers buffers, Owner owner) {
@@ -117,7 +118,12 @@ final class SecureConnection implements Connections.Listener {
 
     @Override
     public void closed() {
+        endedByPeer = !closed;
         close();
+    }
+
+    boolean wasEndedByPeer() {
+        return endedByPeer;
     }
 
     @Override

@@ -75,6 +75,7 @@ public final class SiteMessenger implements Messenger {
 
         long dialAtNanos = loop.nanos();
         long openedNanos;
+        boolean hasHungUp;
         long backoffNanos = FIRST_BACKOFF_NANOS;
 
         Mate(Node node) {
@@ -169,6 +170,11 @@ public final class SiteMessenger implements Messenger {
     }
 
     @Override
+    public boolean hasHungUp(NodeId peer) {
+        return mates.get(peer.code()) instanceof Mate mate && mate.hasHungUp;
+    }
+
+    @Override
     public boolean jammed(NodeId peer) {
         return overlay.jammed(peer);
     }
@@ -223,7 +229,10 @@ public final class SiteMessenger implements Messenger {
 
     private void receiveFromOverlay(NodeId from, byte[] message) {
         Mate mate = mates.get(from.code());
-        if (mate != null) dialIfDue(mate);
+        if (mate != null) {
+            mate.hasHungUp = false;
+            dialIfDue(mate);
+        }
         var in = new WireReader(message);
         int kind = in.u8();
         if (kind < DIALLED) {
@@ -332,6 +341,7 @@ public final class SiteMessenger implements Messenger {
             if (mate.ended.size() > REMEMBERED_ENDED_STREAMS) mate.ended.pollFirstEntry();
             if (stream == null) return;
             breaks.add(1);
+            mate.hasHungUp = connection.wasEndedByPeer();
             mate.stream = null;
             // A path that keeps stalling is left to the overlay for longer and longer.
             if (loop.nanos() - mate.openedNanos > LONGEST_BACKOFF_NANOS) mate.backoffNanos = FIRST_BACKOFF_NANOS;
