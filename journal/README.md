@@ -110,6 +110,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [cold-start](cold-start.md), [warm-start](warm-start.md) | Starting under full load, and what the JVM's cache should learn |
 | [shards](shards.md) | Shards inside a trio, client loops and divided site stages; members that share a machine |
 | [large-machines](large-machines.md) | The question for twelve machines of 8 cores |
+| [growth](growth.md) | What a node pays as a simulated cluster grows to 1,000 |
 | [scale](scale.md) | What held on separate machines, and what did not |
 
 ## Bugs
