@@ -49,7 +49,8 @@ Most sites have three nodes. By the table, an epoch would leave 148 of their 150
 fourth party can tell the two apart, and then every restart beside a dead member would need it. The wait now takes two deaths within a minute, or a region with no node to lend.
 
 **A restart within 10 s of a death.** The restarted member can't show that its disk has all that it saved with the dead one. An earlier fence would shorten those 10 s, but every pause of that length would then risk the wait above. That price is not paid
-if the member's process is known to be gone, since it must merge from both anyway. So fencing at once when its connection is refused would be a pure gain for crashes, though not for power losses. It is not built.
+if the member's process is known to be gone, since it must merge from both anyway. So a member whose machine has ended its connection, and which stays silent for a second, is now fenced off at once. That covers crashes, but not power losses, and not members at other sites.
+In `scenarios/restart-after-crash.yaml` the fence stood 1.1 s after the kill, and the second member merged from the third alone, on an empty disk, with every answer right. That run missed its deadline: on a machine with three times as much work as cores, the new process took 39 s to get ready.
 
 **Both restart amid overlapping batches.** Each may then have the batch that all three claimed. A batch that lies beyond all that the fencers held when they fenced can't be that one, so a fence that noted its last window would settle most such disputes. It is not built.
 Marking batches as they are stored during a fence looks simpler, and is wrong: two disks that are lost in turn would mark an acknowledged one.
