@@ -11,6 +11,7 @@ import dev.braid.simulator.check.AftermathCheck;
 import dev.braid.simulator.check.ArrivalWatch;
 import dev.braid.simulator.check.ExportCheck;
 import dev.braid.simulator.check.ResultCheck;
+import dev.braid.simulator.check.ShareCheck;
 import dev.braid.simulator.check.TableCheck;
 import dev.braid.simulator.check.TextCheck;
 import dev.braid.simulator.check.WaitCheck;
@@ -186,6 +187,8 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
         if (cluster.cores > 1) world.runFor(Duration.ofSeconds(random.nextInt(2 * BucketMove.LEAD_WINDOWS)));
         var tables = new TableCheck(cluster, deliveries);
         cluster.onChange(tables::check);
+        var shares = new ShareCheck(cluster);
+        shares.start();
         var nemesis = new Nemesis(cluster, tables::survivesWithout);
         var texts = new TextCheck(cluster);
         var onCall = new OnCall(cluster, sources, texts);
@@ -198,6 +201,10 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
         for (int storm = 0; storm < settings.storms(); storm++) {
             // Otherwise a table with too few copies would have its last disk spared.
             await("table-on-one-disk", () -> tables.soleDisks().isEmpty(), () -> "a table needs " + tables.soleDisks());
+            await(
+                    "table-on-one-disk",
+                    () -> shares.sharesOnOneDisk().isEmpty(),
+                    () -> "too few members have " + shares.sharesOnOneDisk());
             onCall.actDuring(settings.stormLength());
             churn.during(settings.stormLength());
             nemesis.storm(settings.stormLength());
@@ -263,7 +270,10 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
     }
 
     private static boolean goesOn(Query earlier, Query later) {
-        return earlier.id() < later.id()
+        boolean wasDroppedUnbegun = earlier.endWindow() <= earlier.firstWindow()
+                && earlier.lineage().firstVersion() != later.lineage().firstVersion();
+        return !wasDroppedUnbegun
+                && earlier.id() < later.id()
                 && earlier.name().equals(later.name())
                 && earlier.endWindow() >= later.firstWindow();
     }

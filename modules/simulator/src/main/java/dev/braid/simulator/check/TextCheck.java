@@ -2,6 +2,8 @@ package dev.braid.simulator.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.Table;
+import dev.braid.catalog.TableUse;
 import dev.braid.simulator.client.Deliveries;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.simulator.cluster.Violation;
@@ -61,11 +63,22 @@ public final class TextCheck {
         String what = version.name() + " window " + window + " came from version " + version.id();
         if (text == null || !text.sql().equals(version.sql()))
             throw new Violation("wrong-text", what + ", `" + version.sql() + "`, and not from " + text);
-        // A version that goes on from a baseline reads its input from there.
-        if (!version.hasUnboundedHistory() && version.inputFromWindow() != text.inputFromWindow())
+        Query original = cluster.asCreated(text.id());
+        if (!tablesOf(version).equals(tablesOf(original)))
+            throw new Violation(
+                    "wrong-history", what + ", with " + tablesOf(version) + ", and not " + tablesOf(original));
+        // A version that goes on from a baseline reads its input from there, which must change no window's look-back.
+        boolean hasSameInput = version.inputFromWindow() == text.inputFromWindow()
+                || (version.hasUnboundedHistory()
+                        && window >= Math.max(version.wholeFromWindow(), original.wholeFromWindow()));
+        if (!hasSameInput)
             throw new Violation(
                     "wrong-history",
                     what + ", with input from " + version.inputFromWindow() + ", and not from " + text);
+    }
+
+    private static List<Table> tablesOf(Query version) {
+        return version.tables().stream().map(TableUse::table).toList();
     }
 
     private @Nullable Text acknowledgedFor(String name, long window) {

@@ -27,6 +27,9 @@ public final class Console {
 
     private final long firstWindow;
 
+    /** A query that was created after this version is not the one that it was opened for. */
+    private final long newestVersion;
+
     private final SimulatedCluster cluster;
     private final Site site;
     private final Deliveries deliveries;
@@ -43,6 +46,11 @@ public final class Console {
         this.query = query;
         this.deliveries = deliveries;
         firstWindow = from;
+        newestVersion = cluster.catalog().queries().stream()
+                .filter(version -> version.name().equals(query))
+                .mapToLong(Query::id)
+                .max()
+                .orElse(Query.NEXT_ID);
         next = from;
         watchOver();
     }
@@ -71,8 +79,12 @@ public final class Console {
 
     private long endWindow() {
         long end = firstWindow;
-        for (Query version : cluster.catalog().queries())
-            if (version.name().equals(query) && version.firstWindow() <= end) end = Math.max(end, version.endWindow());
+        for (Query version : cluster.catalog().queries()) {
+            if (!version.name().equals(query) || version.firstWindow() > end) continue;
+            // Its own query was dropped before its first window, and one of the same name may begin sooner.
+            if (end == firstWindow && version.lineage().firstVersion() > newestVersion) break;
+            end = Math.max(end, version.endWindow());
+        }
         return end;
     }
 
@@ -152,12 +164,24 @@ public final class Console {
         @Override
         public void end(String reason, long oldestKept) {
             if (connection != this) return;
+            if (next < oldestKept && knowsOnlyAnUnbegunNamesake()) {
+                connection = null;
+                return;
+            }
             // A dropped query's windows go when its name is used again.
             superseded = oldestKept > endWindow();
             if (next < oldestKept && !superseded) throw new Violation("window-gone", Console.this + ": " + reason);
             // The node may know only an earlier query of this name, which was dropped.
             if (oldestKept < firstWindow) connection = null;
             else endedBecause = reason;
+        }
+
+        private boolean knowsOnlyAnUnbegunNamesake() {
+            if (!(node.member().control().catalog() instanceof Catalog known)) return false;
+            return known.queries().reversed().stream()
+                    .filter(version -> version.name().equals(query))
+                    .limit(1)
+                    .anyMatch(newest -> newest.id() < newestVersion && newest.endWindow() <= newest.firstWindow());
         }
     }
 }

@@ -1,0 +1,102 @@
+package dev.braid.simulator.check;
+
+import dev.braid.catalog.Catalog;
+import dev.braid.catalog.Query;
+import dev.braid.catalog.Table;
+import dev.braid.catalog.TrioInput;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Trio;
+import dev.braid.ingest.SealedLog;
+import dev.braid.operators.plan.Stage;
+import dev.braid.operators.plan.TableBranch;
+import dev.braid.replica.table.TableName;
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.Violation;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@link TableCheck} for the tables that trios keep: a member has its trio's share if its log goes back to the table's beginning, or to a
+ * checkpoint on its disk.
+ */
+public final class ShareCheck {
+    private static final Duration STEP = Duration.ofSeconds(2);
+
+    private final SimulatedCluster cluster;
+
+    public ShareCheck(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Watches until the run ends. A member whose log is not open can't be asked, and is given the benefit of the doubt. */
+    public void start() {
+        for (TableName share : shares())
+            if (membersOf(share).stream().noneMatch(member -> logOf(member, share) == null || has(member, share)))
+                throw new Violation("table-unsafe", "no member could give the share " + share);
+        cluster.world.after(STEP, this::start);
+    }
+
+    public List<TableName> sharesOnOneDisk() {
+        return shares().stream()
+                .filter(share -> membersOf(share).stream()
+                                .filter(member -> has(member, share))
+                                .count()
+                        < 2)
+                .toList();
+    }
+
+    private Set<TableName> shares() {
+        Catalog catalog = cluster.catalog();
+        var shares = new LinkedHashSet<TableName>();
+        for (Query version : catalog.queries()) {
+            if (!version.isOpen() || version.tables().isEmpty()) continue;
+            for (TableBranch branch : TableBranch.of(version.plan())) {
+                Table table = version.tableAt(branch.stage(), branch.operator()).table();
+                Stage source = version.plan().stages().get(branch.siteStage());
+                for (Trio trio : catalog.topology().trios())
+                    if (table.hasShares() && keeps(trio, source, version))
+                        shares.add(TableName.of(table, branch.branch(), trio.name()));
+            }
+        }
+        return shares;
+    }
+
+    private boolean keeps(Trio trio, Stage source, Query version) {
+        if (source.keyedTable() != null) return trio.keepsTables();
+        Site site = cluster.catalog().topology().site(trio.site());
+        return !trio.keepsTables()
+                && version.trios().contains(trio.name())
+                && source.reach().includes(site.region(), site.name());
+    }
+
+    private boolean has(NodeId member, TableName share) {
+        if (!(logOf(member, share) instanceof SealedLog log)) return false;
+        if (log.oldestKept() <= Math.max(share.firstWindow(), firstSeal(share))) return true;
+        String directory = "tables/" + share + "/";
+        return cluster.machine(member).disk().names().stream()
+                .filter(file -> file.startsWith(directory))
+                .anyMatch(file ->
+                        Long.parseLong(file.substring(directory.length(), file.lastIndexOf('/'))) >= log.oldestKept());
+    }
+
+    private long firstSeal(TableName share) {
+        return cluster.catalog().inputs().stream()
+                .filter(input -> input.trio().equals(share.trio()))
+                .mapToLong(TrioInput::firstWindow)
+                .min()
+                .orElse(0);
+    }
+
+    private List<NodeId> membersOf(TableName share) {
+        return cluster.catalog().topology().trio(share.trio()).members();
+    }
+
+    private @Nullable SealedLog logOf(NodeId member, TableName share) {
+        SimulatedCluster.Running node = cluster.running(member);
+        return node == null ? null : node.member().ingest().sealedLog(share.trio());
+    }
+}
