@@ -3,7 +3,7 @@
 --starved: the nodes have small heaps, no optimising compiler and the default quota, which the customer fills."""
 from rig import *
 
-COUNT = 30 if CONTROL else 10_000
+COUNT, STARVED = 30 if CONTROL else 10_000, "--starved" in sys.argv
 
 
 def scenario(c):
@@ -18,7 +18,9 @@ def scenario(c):
         rules = [dict(customer="c8", name=f"{k}".ljust(170, "x"), kind=("loss", "origin")[k // 10 % 2], prefix="10.2.0.0/16", threshold=1, origin_as=k + 100) for k in range(part, COUNT, 10)]
         status, reply = c.call("ams-2", "/v1/tables/rules/rows", json.dumps(rules), headers={"Authorization": "Bearer " + token})
         need(status in (200, 422), str(reply))
-    say(len(c.must("tables/rules/rows")["rows"]), "rules")
+    written = sum(rule["customer"] == "c8" for rule in c.must("tables/rules/rows")["rows"])
+    need(written >= min(COUNT, 1000 if STARVED else 9000), f"only {written} rules were taken")
+    say(written, "rules")
     time.sleep(70)
     delays = [w["got"] - 1000 * w["window"] - 1000 for w in c.seen["ams-3", "customer_alerts"]]
     say("delays in ms:", delays[::4], c.ends)
@@ -26,7 +28,7 @@ def scenario(c):
 
 
 c = Cluster({"ams": 3}, LANTERNET + open(HOME + "/examples/customers.sql").read())
-if "--starved" not in sys.argv:
+if not STARVED:
     c.java, c.file["tenant_quotas"] = "-Xmx2g -XX:ActiveProcessorCount=2", {"rows": 10_000}
     c.save()
 c.run(scenario)
