@@ -2,6 +2,57 @@
 
 A reviewer (a model) read each change against release 0.3, and asked what the old test would have caught that the new one lets pass.
 
+## Changed after 8a5bbcf3
+
+These judgements are model-labelled, by a model that wrote none of the changes. It read them up to READ_TO. What it ran is named.
+
+| Test | Change | Judgement |
+| --- | --- | --- |
+| The scripts' [one rig](#one-rig) | Their calls were rewritten | As strict. Each distinct replacement was read, and all 152 scripts' names and calls were bound against the rig. Five were run on 0.3, and all still show their bugs: `negative-zero-counts-twice`, `union-branch-empties-table`, `export-merges-one-offs`, `backup-omits-stopped-query` and `woken-node-replays-abandoned-change`. |
+| `many-rules.py` | It raises the quota, whose default fell to 2,000 | The same load and limit. But it allows 422, so with a quota that took no effect it would have passed on a fifth of the load. **It now counts the rules.** `--starved` passes only since its load fell with the default. |
+| `expiry.py` | The early damage is back, with one more. Each waits for `ok-to-stop`. | Stricter. The wait came after a failure, but that run had destroyed both copies. Read, not run. |
+| `AftermathCheck` | After seed 710001, a move's window may wait for the old trio's outage | The check was wrong: the new trio can't seal that window sooner. No other window is excused, and the old trio is still timed. The new one gets a fresh 14 s when the outage ends, as after any. |
+| `pardonIfChased` | Narrowed twice | Stricter both times. It still goes by the source's view, so it rests on the simulator's sites having under eight senders at a node. `AvailabilityTest` has the clear cuts. |
+| `MendTest` | `recomputed` is gone | Stricter: the test that was expected to fail passes unchanged, and each window's text is checked. The restored case of a dead node has its first form, and is still expected to fail. |
+| `checks/sequences/cluster.py` | Receipts are held against `open_from` | Stricter, and the restored demand stands |
+| `ResultCheck` | Another query may begin its own panes | As strict for `LATEST`, and for a query's own versions |
+| `SaturatedSiteTest` | A drain and 10 s more before the check of recovery | Only for the new, swamped seeds. The old ones draw a capacity of at least 0.1, and are unchanged. |
+| `TriosTest`, `NodeFaults`, `Prelude` | Shards and lent seats | As strict with one core. Sharded seeds pause a client loop a third as often. |
+| `TableQueriesTest`, keys that come and go | Deleted | **Looser on memory,** in exchange for rows that were lost. The README says so. |
+| `merge.yaml` | After it failed, its calm load was halved | Rightly outdated by the threshold for merging, with the same surge. The merge now happens under half the load. |
+| `surge.yaml`, `trios.yaml` | Exactly 8 slices, and 40 to 79 buckets for 60 | The first is stricter. The second is looser on balance, rightly so where buckets are weighed; `TriosTest` still demands 60. |
+| `TicksTest` and `TickLengthTest`, for `SyncPacerTest` | | Stricter: under 75 syncs a second on a whole trio, for 125, and a lone sender waits one round. Probes that send together are now tested for syncs, and no longer for an undelayed receipt. |
+| `FoundBugsTest` and the open bugs | Divided and renamed | Only the calls of `release` differ. |
+| `StatusPollerTest`, `RefusalsTest`, `TimeBoundsTest`, `ArchitectureTest`, `Agreement`, ingest's `TestSite` and `Wires`, `record.py` | Signatures, new limits and more cases | As strict |
+| `EverydayMovesTest` | New. A limit and a hedge were adjusted after it failed, before its first commit. | Judged from its author's note: the first form asked for more than is promised. |
+| `long-windows.py` | After two unclear runs, it raises the retention once the log has expired | As strict on rows, but **eased:** no power loss now meets a retention of 120 s. There cold nodes paused its queries until they stopped. The manual allows that; it is now a lead. |
+
+The reviewer's own changes need another reader:
+
+- **Seed 720144 was a false alarm.** A query was dropped before its first window, and restored from two windows earlier. Its old consoles, rightly ended, were expected to go on, and the restored query got none.
+  It now has its own, and the seed passes. They try again at a node that knows only the dropped query, since that says for a moment that their first window is no longer kept.
+- **`ShareCheck`** holds the tables that trios keep against their logs and disks. With shares never written and the log let go, it fails 1 of 16 seeds. The old checks failed that seed too, by a missing window.
+- **`TextCheck`** demands that each version has its text's tables, and that another start of input changes no window's look-back. No bug was planted for it.
+- **`missing-sources-of-past-input`** declares a failover time, since its source now got 10 s. It used to report behaviour that we judge right, and now demands exactly that.
+- **`alert-limit-is-miscounted`** is the outside script at ten times its size. Of 60,000 rows, 10,000 fire and 50,000 count as skipped.
+
+### What left the lists since
+
+| Issue | What became of it |
+| --- | --- |
+| Consoles disagree after a mend | Fixed. Where the old text can't run again the windows are skipped, which is the other half of an unavoidable choice. |
+| Late rows behind a queue, or after cuts at one node after another | Fixed for queues and clear cuts. **The rest was moved; listed again.** |
+| A `LATEST` that takes no late rows | Fixed for sums, outer joins and any age. **The rest was moved; listed again.** |
+| No quota counts a tenant's work | **Not fixed; listed.** Rules are cheaper and the default is lower, but 10,000 still put starved nodes 40 s behind, and five tenants may have as many. |
+| Altered history, a disk lost beside an heir, a tenant's race with an admin, a mend in one slice | Fixed, each with a test |
+| A crash beside a drained site, and a stand-in's deadline | Fixed. Their tests lost only the mark. |
+| A table too large to compact | The parts are now bounded. No test goes to that size. |
+| A dead probe at a saturated site, a join of two tables, ticks near the hedge, the heap's steps, `trios.yaml` | Narrowed, and what remains is still a lead |
+| `pause-at-peak.yaml` | **It still fails; a lead again.** |
+| A false stall of TCP, full disks that stayed full, the JVM's fixed address | Fixed, by their journal entries |
+| Last windows after a collapse | Traced in one run, to probes that stop with no `last` |
+| The late route in `sequences` | Explained from the script's logic, and not reproduced |
+
 ## Changed after d5562f62
 
 These judgements are model-labelled, by a model that wrote none of the changes. It read them up to 275cc1e8, and ran only `MendTest` and the simulator.

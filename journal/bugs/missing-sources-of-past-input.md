@@ -8,4 +8,4 @@
 There nobody was given up on, which the outside checker's R8 would rightly refuse, and for a stream that is read both ways a source would count twice. Counting them in W means waiting for that input, which the manual promises not to do.
 A `HOP` is alike: only one of the windows that lack the rows says so.
 
-**What changed.** The manual now says which streams count, and how to watch the others. The tester's script still shows what it reported, and is not among the open ones, since we judge that behaviour right.
+**What changed.** The manual now says which streams count, and how to watch the others. The tester's script now holds the three queries to that.
