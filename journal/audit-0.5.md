@@ -90,7 +90,49 @@ The tester's own mistakes, each mended before its seed was run again:
 | New SQL is right or refused | 26 queries at the edges, by `braid run` | Broken, and fixed: a `LAG` in the order of a grouped `DATE_TRUNC` was always null |
 | A Kafka record's rows count once, and reach typed tables once | `outputs/topic-to-tables.py`: 433,170 rows, aborted transactions, and 24 kills or pauses of agent, sink, broker, database and nodes | Held |
 
+## Shards, seats, panes and mends
+
+A third tester (a model), which wrote none of the code either, checked what changed after 8a5bbcf3. The machine's load was three to five times its cores, so times say little.
+`SHARDED=1` now runs any script on trios with shards. Two of the findings came from reading the code for what its tests leave out, and three from drawn faults and operations.
+
+| Commit | Seed | Nodes, and what was added | Faults | Batches | Late rows | Windows | Outcome |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 9ba9a9cf | 1 | 3; shards, raw | 8: power cuts around the moves, old and empty disks, a restart with one core | 14,636 | 2,892 | 2,752 | Held |
+| 9ba9a9cf | 2 | 3; long windows, replaced and started in the past | 6 | 9,633 | 1,453 | 3,572 | Held |
+| a0e79da3 | 3 | 4; shards, large, raw, long | 10, and two replacements: 45 s unplugged, full, empty and damaged disks | 23,395 | 19,187 | 10,296 | Held, but one recovery took 80 s |
+| 9ba9a9cf | 5 | 6 at 2 sites; shards, raw | 9, seven of them while a seat was lent to the other site | 52,210 | 9,526 | 5,238 | Held |
+| e7c481ce | 6 | 6; 18 trios, long, new SQL | 9 | 25,800 | 3,604 | 6,843 | Held |
+| 3c6e5443 | 7 | 3; shards, waves of up to 3.4 million rows a second, 177 million in all | 11 brief ones | 11,753 | 2,139 | 2,016 | Held |
+| 3c6e5443 | 8 | 4; shards, large, long | Five replacements, each with a power cut at once | 20,434 | 21,768 | 7,344 | Held |
+
+| Promise | How | Outcome |
+| --- | --- | --- |
+| Shards change no receipt, resend, contest, one-off, export, table or raw row | The record | Held |
+| Nor any fence, lost disk, release or recovered catalog | 15 earlier scripts with `SHARDED=1` | Held |
+| One fault makes no sound probe late | The record; `probes.py`, `refusals.py` | Held |
+| Fewer than half of the sources hold a window only for `grace` | Five deaths of 21 | Broken, and fixed: `few-deaths-hold-a-shard` |
+| A lent seat changes no token, export or order, and the runbook ends it | `sites/guest.py` | Held |
+| A long window is exact as its panes drop out, and outlives its input | `panes.py 1 420`: 8,151 windows through empty disks, suspensions and replacements | Held |
+| A start in raw history gives what it would have given live | `past.py 1 6`, with shards: 5,180 windows | Held. Its `LATEST` was refused. |
+| Combined frames change no result | The record with 18 trios; `many-sites.py 1 300` | Held |
+| A mend changes no window and skips none | `mends.py`, seeds 1 and 2: 16 rounds of four queries | Broken in one round: `mend-after-uneven-failure` |
+| 0.4's data and catalog open whole | `main-job.py` with `upgrade`: 14,444 windows; `catalog/upgrade.py` | Held, but for the next line |
+| After a late resume a table lacks only what the site saved meanwhile | `catalog/upgrade.py`, also with no upgrade; `operations.py` | Broken: `region-loses-rows-from-before-suspension` |
+| A damaged file is fetched again | Ten kinds of damage | Broken, and fixed: `emptied-parquet-fails-every-question` |
+| A question fails only if no member can answer | The record | Broken: `one-full-disk-refuses-questions` |
+| Other engines read the files | pyarrow 25, on five files of raw rows | Held |
+
+Every other campaign ran once, briefly, and held: `exports`, `trio`, `disks full`, `one-disk fence`, `cuts` and `customers-and-history`, and `ledger` and `changes` once [their models](changed-tests.md#two-campaigns-models-of-04) were those of 0.5.
+
+The tester's own mistakes, each mended before the same seed was run again:
+
+- Seed 3 failed three times: on a mistyped episode, on probes that took a replaced node's 421 as final and left gaps, and on a disk that could not yet be unmounted.
+- `panes.py` first used a reserved word, and then judged windows newer than its receipts. It and `past.py` gave a new query input from before its first window.
+- `guest.py` first got no loan, after the placer itself had died on a busy machine. It then wanted a suspension that is refused without a loan too.
+- The files of the slow recovery were deleted with those of the clean runs, before anyone had read its time.
+
 ## Not run
 
+More than three shards; overload beyond a trio's capacity; the deadline of stand-ins; panes over days of real input.
 Heavy load with faults at several sites; the Java client's and the agent's shared connection; large tables in several slices; results that have been packed as Parquet; two or three full disks with large batches;
 moves off a hot trio; a tenant's page in a browser; the earlier scripts in `clients`, `operator`, `overlay` and the rest of `gateway`.

@@ -269,3 +269,8 @@ compiler and timeout for a call. No threshold or verdict was edited. These thing
 
 `FoundBugsTest` was divided by promise, with no body changed, into `BoundedWaitsTest`, `BlamelessSourcesTest` and `ClosingAcrossRestartsTest`. The five classes of open bugs are now `CatalogAfterPowerLossTest`,
 `CoincidingFaultsTest`, `StandInDeadlineTest`, `OnlySourceTest` and `LastResortsTest`.
+
+## Two campaigns' models of 0.4
+
+`ledger.py` left late rows out of its tables. `changes.py` gave a replacement no past, and each query a table of its own. Both failed, since 0.5 promises otherwise. Their models now follow the manual, and still want one exact answer for each window.
+Their faults, seeds and load are the same. The rig also waits for a dead node's SQL engines to let go of its disk.

@@ -89,7 +89,7 @@ def check(c):
         due = max(u for u, first in texts[q].items() if isinstance(first, int) and first <= n)
         if v < due or texts[q].get(v) == "refused" or isinstance(texts[q].get(v), int) and n < texts[q][v]: bad("Q6 " + name, n, v, due, texts[q].get(v), texts[q][due])
         sites = frozenset(s for s in c.at if s not in w.get("left_out_sites", ()) and region in ("", PLACES[s][0]))
-        want = answer(q[:-2], n, sites, c.began[q, v], texts[q][0])
+        want = answer(q[:-2], n, sites, texts[q][0], min(texts[other][0] for other in QUERIES if other[:-2] == q[:-2]))
         if (row["n"], row["s"]) != want and not w.get("kept_in_tables") and n < c.lacking.get(name, 1e18): bad("B1 " + name, w, want)
         dead = sum(site in sites and x == n for site, x in c.deaths)
         if w["missing_sources"] != dead and q[:3] != "tab" and n > c.settled / 1000: bad("R9", w, dead)

@@ -1,18 +1,19 @@
 #!/usr/bin/env python3
-"""many-sites.py SEED SECONDS: 18 sites of one node, whose frames are combined on the way, through drawn faults, suspensions and replacements."""
+"""many-sites.py SEED SECONDS: nine sites of one node and two trios, whose frames are combined on the way, through drawn faults, suspensions and replacements."""
 from rig import *
 from rig.mixed import *
 
 own_network()
-draw, sites = random.Random(int(sys.argv[1])), [f"s{n:02}" for n in range(18)]
-c = Cluster({site: dict(nodes=1, consoles=site in ("s00", "s17")) for site in sites}, HEAD + "".join(map(text, TEXTS)), heap="256m", patience=5).form()
-sources = [Probe(c, trio["members"], trio["site"], lambda site=trio["site"]: [{"o": site, "k": next(keys)}], period=.5, site=trio["site"]) for trio in c.must("trios")["trios"]]
-consoles = [Console(c, node, query) for node in ("s00-1", "s17-1") for query in TEXTS]
+draw, sites = random.Random(int(sys.argv[1])), [f"s{n:02}" for n in range(9)]
+trio_at = lambda n: [sites[(n + k) % len(sites)] + "-1" for k in range(3)]
+c = Cluster({site: dict(nodes=1, consoles=site in ("s00", "s08"), ingest=[trio_at(n)] * 2) for n, site in enumerate(sites)}, HEAD + "".join(map(text, TEXTS)), heap="256m", patience=5).form()
+sources = [Probe(c, trio_at(n), site, lambda site=site: [{"o": site, "k": next(keys)}], period=.5, site=site) for n, site in enumerate(sites)]
+consoles = [Console(c, node, query) for node in ("s00-1", "s08-1") for query in TEXTS]
 need(all(x.flows(120) for x in consoles), "no windows")
 end, version, stuck = time.time() + int(sys.argv[2]), 0, []
 order = lambda *words: say("  ", words[0], str(c.api(*words, seconds=10))[:160])
 while time.time() < end and not stuck:
-    step, site, query = draw.choice(["kill", "empty", "pause", "cut", "mute", "twins", "twins", "suspend", "lost", "replace", "slice"]), draw.choice(sites[2:-3]), draw.choice(["cnt", "tab", "reg"])
+    step, site, query = draw.choice(["kill", "empty", "pause", "cut", "mute", "twins", "twins", "suspend", "lost", "replace", "slice"]), draw.choice(sites[3:-2]), draw.choice(["cnt", "tab", "reg"])
     node, began, version = site + "-1", this_window(), version + 1
     say("==", step, site, query)
     if step in ("kill", "empty"): c.kill(node); c.wipe(*[node] * (step == "empty")); time.sleep(5); c.form(node)
@@ -22,7 +23,7 @@ while time.time() < end and not stuck:
     if step in ("cut", "mute"): c.cut([node], both=step == "cut"); time.sleep(6); c.heal()
     if step in ("suspend", "lost"):
         nodes = [node, c.nodes[c.nodes.index(node) + 1]] * (step == "lost")
-        away = ",".join(trio["site"] for trio in c.must("trios")["trios"] if trio["site"] == site or nodes and set(nodes) < set(trio["members"]))
+        away = ",".join(other for n, other in enumerate(sites) if other == site or nodes and set(nodes) < set(trio_at(n)))
         c.kill(*nodes); time.sleep(6)
         order(f"sites/{away}/suspend", ""); time.sleep(10)
         c.start(*nodes); c.ready(*nodes); order(f"sites/{away}/resume", "")
