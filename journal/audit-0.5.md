@@ -117,7 +117,7 @@ A third tester (a model), which wrote none of the code either, checked what chan
 | Combined frames change no result | The record with 18 trios; `many-sites.py 1 300` | Held |
 | A mend changes no window and skips none | `mends.py`, seeds 1 and 2: 16 rounds of four queries | Broken in one round: `mend-after-uneven-failure` |
 | 0.4's data and catalog open whole | `main-job.py` with `upgrade`: 14,444 windows; `catalog/upgrade.py` | Held, but for the next line |
-| After a late resume a table lacks only what the site saved meanwhile | `catalog/upgrade.py`, also with no upgrade; `operations.py` | Broken: `region-loses-rows-from-before-suspension` |
+| After a late resume a table lacks only what the site saved meanwhile | `catalog/upgrade.py`, also with no upgrade; `operations.py` | Broken, and fixed: `region-loses-rows-from-before-suspension` |
 | A damaged file is fetched again | Ten kinds of damage | Broken, and fixed: `emptied-parquet-fails-every-question` |
 | A question fails only if no member can answer | The record | Broken: `one-full-disk-refuses-questions` |
 | Other engines read the files | pyarrow 25, on five files of raw rows | Held |
