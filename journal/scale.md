@@ -353,3 +353,21 @@ Two more runs at 60 sites (116dc97) were stopped before their final comparison o
 
 A newer run of 1,000 nodes at 400,000 rows/s (ce9f427) gave no figures. Its seed drew an extra query that returns most rows, and a
 console was told that a window was no longer kept. That [was a stopped query](simulator.md#the-window-that-was-no-longer-kept). Fifty queries have not been simulated at 1,000 nodes.
+
+## The figures as of 0.4
+
+These are virtual machines with one core each, 1,500-byte packets, binary batches, 2 million prefixes and probes that come and go, run by `lab plan`. Their
+processors differ by up to a factor of two, and their tunnels use the same core. Only a sample of the answers was checked.
+
+| Scenario | Nodes | Queries | Million rows/s | Outcome |
+| --- | --- | --- | --- | --- |
+| `slice.yaml` | 51 | 3 | 5.1 (target 5) | Every window of every query is on time, the worst at 1.6 s. At 6.3 million they are late. |
+| `slice-faults.yaml` | 51 | 3 | 3.4 | A node of the busiest site loses power: 0.85 and 0.86 s (target 1). After that whole site is off for 2 s, results are on time again in **32 and 35** s (target 20). |
+| `slice-fifty-faults.yaml` | 51 | 50 | 2.0 (target 2) | The slowest query's p99 is 1.3 s in an operator's splits, **1.8** in the placer's (target 1.5), and 1.1 through a crash and its repair. `anomalies` is on time up to 3.5 million, but a sudden step to 2.8 makes the heaviest queries 6 s late until they are split. |
+| `fifth-and-beyond.yaml` | 159 | 50 | 5.4 | At 3.9 million, through an ocean cut, power losses and a freeze, the worst window of `anomalies` takes 1.15 s. Every query is 99% on time over the run, though the slowest has a p99 of **2.2** s during the cut. |
+| `half.yaml` | 390 | 50 | **4.2** (its share of the target is 9.5) | Late from 6.3 million. |
+| `target-ramp.yaml` | 816 | 50 | **Under 5.9** (target 20) | Ingest saves 19.7 million rows/s, but the heavy queries fall minutes behind. This run had an earlier placer. |
+
+The 390 nodes fell behind because new slices of a large stage never caught up. Such slices now take live input while their state travels, and a split of 235 MB takes 9 s on nine nodes.
+The last three rows are from before that, and have not been measured since.
+The journal has the details.
