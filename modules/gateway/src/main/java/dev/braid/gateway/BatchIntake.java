@@ -272,7 +272,7 @@ final class BatchIntake {
                         parsed,
                         headers.failoverMillis(),
                         isBacklog,
-                        answerer(exchange, parsed, bodyBytes, ownTrio, startNanos, isBacklog));
+                        answerer(exchange, parsed, bodyBytes, ownTrio, startNanos));
             } catch (HttpError refusal) {
                 exchange.refuse(refusal);
             }
@@ -328,17 +328,11 @@ final class BatchIntake {
 
     /** Made outside the upload, so that the wait for a receipt doesn't keep the body. */
     private Consumer<SaveOutcome> answerer(
-            Exchange exchange,
-            ParsedBatch parsed,
-            int bodyBytes,
-            List<String> ownTrio,
-            long startNanos,
-            boolean isBacklog) {
+            Exchange exchange, ParsedBatch parsed, int bodyBytes, List<String> ownTrio, long startNanos) {
         long expansion = Math.max(0, parsed.storedBytes() - bodyBytes);
         largeParses.addExpansion(expansion);
         return outcome -> {
             largeParses.addExpansion(-expansion);
-            if (!isBacklog) queue.noteLiveReceipt(loop.nanos() - startNanos);
             answer(exchange, parsed, ownTrio, outcome, startNanos);
         };
     }

@@ -49,7 +49,7 @@ final class BatchQueue {
     /** So a source that drops out at an overloaded site gets back to the open windows, and isn't late until the overload ends. */
     private static final int LIVE_TURNS_PER_BACKLOG_TURN = 16;
 
-    private static final long WATCH_NANOS = BacklogPacer.PERIOD_NANOS;
+    private static final long WATCH_NANOS = 100_000_000;
 
     /** One request. Exactly one of its methods is called. */
     interface Job {
@@ -107,7 +107,6 @@ final class BatchQueue {
     private final Queue<Waiting> unfinished = new ArrayDeque<>();
 
     private final Queue<Backlog> backlog = new ArrayDeque<>();
-    private final BacklogPacer pacer;
     private final long mostBacklogBytes;
     private long backlogBytes;
     private boolean parsingBacklog;
@@ -126,7 +125,6 @@ final class BatchQueue {
         medium = new SizeClass((long) MEDIUM_PARSES_PER_PROCESSOR * processors);
         large = new SizeClass(largePlaces(heapBytes));
         classes = List.of(large, medium, small);
-        pacer = new BacklogPacer(loop.nanos());
         backlogRestsUntilNanos = loop.nanos();
         mostBacklogBytes = heapBytes / HEAP_BYTES_PER_BACKLOG_BYTE;
     }
@@ -152,10 +150,6 @@ final class BatchQueue {
         backlogBytes += bodyBytes;
         backlog.add(new Backlog(job, bodyBytes, loop.nanos()));
         drainSoon();
-    }
-
-    void noteLiveReceipt(long tookNanos) {
-        pacer.noteLiveReceipt(tookNanos, loop.nanos());
     }
 
     /** Refuses a request whose body was dropped, once no other of its size is waiting or it has waited as long as any may. */
@@ -213,7 +207,7 @@ final class BatchQueue {
             }
             if (spentNanos >= BACKLOG_SLICE_NANOS) return true;
             SizeClass sizeClass = classOf(backlog.element().bytes);
-            if (sizeClass.freePlaces == 0 || !pacer.tryTake(startNanos)) break;
+            if (sizeClass.freePlaces == 0) break;
             Job job = takeBacklog();
             sizeClass.freePlaces--;
             parsingBacklog = true;
