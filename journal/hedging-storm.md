@@ -159,13 +159,17 @@ Runs that were minutes apart also differed by a third with the same code. Side b
 
 Backlogs yielded to live bodies in the queue, but took all the CPU that those left. Live receipts then passed 50 ms, and the storm outlasted the backlogs, at a site that had been 40% busy.
 
-`BacklogPacer` lets a loop take a sixteenth more of them every 50 ms while its slowest live receipt is as quick as usual, and half as many otherwise, but at least 200 a second. The machine's load would have been a simpler signal. But on a machine that others keep 85% busy,
+A pacer let a loop take a sixteenth more of them every 50 ms while its slowest live receipt is as quick as usual, and half as many otherwise, but at least 200 a second. The machine's load would have been a simpler signal. But on a machine that others keep 85% busy,
 it would hold backlogs at that floor for minutes. A third of 500 probes returned after 30 s, with each trio on one core, side by side:
 
 | | Late windows | Worst | The backlogs took |
 | --- | --- | --- | --- |
 | Unpaced | 13 | 4.9 s | 19 s |
-| **Paced** | 0 | 1.3 s | Over 21 s |
+| Paced | 0 | 1.3 s | Over 21 s |
+
+**It was not kept** (`experiments/overload/backlog-pacer.patch`). Returning probes go on making batches, and jitter could hold them at a floor below that rate. A gentler rule allowed 100 ms of jitter, grew by a quarter, and raised its floor with time.
+It gave 1 and 11 late windows in two runs on a full machine. And the checker's `backlog-returns`, on cores that were 70 to 88% busy, was all on time but had 32 late batches that it doesn't excuse. The two that we saw were sent under a second late, so we take them
+for returning probes that caught up too slowly. That scenario has not run on a busy machine without the pacer.
 
 The opposite fault was there too. At twice capacity the queue is never empty, so a probe that had dropped out for seconds stayed late for a minute. Backlogs now get one turn in 17, and a batch for an open window is never a backlog.
 With the same seed, that probe's unexcused late windows went from 60 to none.

@@ -128,3 +128,16 @@ The three tests of undeclared slow clocks still fail. We found no rule that ends
 ## Full disks that stayed full
 
 `RoomTest` hung with ticks of 4, 5, 6 and 16 ms, but not with 3 or 10. Ticks only moved the moment at which the disks filled. The first member to find itself stuck had a window closed, and that started the other two members' five minutes again. They now lend their headroom on its word.
+
+## The outside checker, after these changes
+
+One run each, with [a pacer of backlogs](hedging-storm.md#backlogs-set-storms-off) that has since gone. None had a wrong window or a lost batch.
+
+| Scenario | Machine | Outcome |
+| --- | --- | --- |
+| `island` | Otherwise idle | Passed, on 8.1 cores |
+| `naive-probes` | 70 to 80% busy | Passed |
+| `backlog-returns` | The same | All on time, with a p99 of 775 ms, but 32 late batches |
+| `busy-site-faults` | 20 busy loops | No verdict: our time limit ended it as it read the batches back, as it did the older code's run |
+| `bad-night.json` | 70 to 97% busy | 81% on time, and nothing else broke. Its window of 8 s is not traced. An invalid run also had 22,215 late batches, probably of probes that returned to a site which stayed behind. |
+| `rough-day.json` | Mostly over 95% busy | Both runs were invalid, and behind from their start. One never caught up. |
