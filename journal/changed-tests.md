@@ -4,7 +4,7 @@ A reviewer (a model) read each change against release 0.3, and asked what the ol
 
 ## Changed after 8a5bbcf3
 
-These judgements are model-labelled, by a model that wrote none of the changes. It read them up to 265508c0. What it ran is named.
+These judgements are model-labelled, by a model that wrote none of the changes. It read them up to 4347daea. What it ran is named.
 
 | Test | Change | Judgement |
 | --- | --- | --- |
@@ -22,6 +22,8 @@ These judgements are model-labelled, by a model that wrote none of the changes. 
 | `merge.yaml` | After it failed, its calm load was cut twice, to a fifth | Outdated by the threshold for merging: its author measured 11.8 MB at half the load, where slices merge below 11.2. But **the merge is now timed under a fifth of the load,** which is a lead. |
 | `BacklogPacerTest` | Receipts slow down five times, not twice, and it may overshoot by 25%, not 10% | Exact about a new rule, but **that rule is gentler on backlogs:** live receipts may now take twice as long, or 100 ms more, which passes a hedge of 50 ms. Now a lead. The pacer and its test have since [gone](hedging-storm.md#backlogs-set-storms-off). |
 | `ledger.py`, `panes.py`, `doubling.yaml` | Two oracles take late rows and a copy's start, and the load is higher | The oracles are still exact. `panes.py` takes that start from the product. |
+| `sites/guest.py` | New. It was given a third ingesting site. | **Eased:** with two, its suspension needs `--force`. That is [a lead](../checks/leads/arrivals.md). |
+| `changes.py`, `many-sites.py` | The oracle keeps a query's past and shares its table. Nine sites of two trios, for 18 of one. | The first follows the manual, and is exact. The second has as many trios on half the nodes. |
 | `record.py`, a swapped member | A 421 from either swapped node is retried | Slightly looser, since that lasts for the rest of the run |
 | `surge.yaml`, `trios.yaml` | Exactly 8 slices, and 40 to 79 buckets for 60 | The first is stricter. The second is looser on balance, rightly so where buckets are weighed; `TriosTest` still demands 60. |
 | `TicksTest` and `TickLengthTest`, for `SyncPacerTest` | | Stricter: under 75 syncs a second on a whole trio, for 125, and a lone sender waits one round. Probes that send together are now tested for syncs, and no longer for an undelayed receipt. |
@@ -43,7 +45,7 @@ The reviewer's own changes need another reader:
 
 | Issue | What became of it |
 | --- | --- |
-| Consoles disagree after a mend | Fixed. Where the old text can't run again the windows are skipped, which is the other half of an unavoidable choice. |
+| Consoles disagree after a mend | Fixed where the failure strikes every node. **`mend-after-uneven-failure` shows the rest; listed again.** Where the old text can't run again the windows are skipped, which is the other half of an unavoidable choice. |
 | Late rows behind a queue, or after cuts at one node after another | Fixed for queues and clear cuts. **The rest was moved; listed again.** |
 | A `LATEST` that takes no late rows | Fixed for sums, outer joins and any age. **The rest was moved; listed again.** |
 | No quota counts a tenant's work | **Not fixed; listed.** Rules are cheaper and the default is lower, but 10,000 still put starved nodes 40 s behind, and five tenants may have as many. |
