@@ -5,6 +5,7 @@ import dev.braid.cluster.Buckets;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Shard;
 import dev.braid.cluster.Trio;
+import dev.braid.ingest.store.SourceId;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -94,11 +95,22 @@ final class Seat {
         for (LocalShard shard : shards) shard.tell(news);
     }
 
-    /** Tells the shards that may be awaiting a source. To any other it would be a stranger. */
     void tellOf(String source, long presentWindow, Consumer<TrioMember> news) {
+        for (LocalShard shard : shardsAwaiting(source, presentWindow)) shard.tell(news);
+    }
+
+    /** Only the source's shard knows whether it is live. A node with no room for such a one can vouch for no shard's sources. */
+    void refused(SourceId source, long presentWindow) {
+        for (LocalShard shard : shardsAwaiting(source.name(), presentWindow))
+            shard.<Boolean>ask((member, answer) -> answer.accept(member.witness.refused(source)), mayBeLive -> {
+                if (mayBeLive) tell(member -> member.availability.refused());
+            });
+    }
+
+    /** The shards that may be awaiting a source. To any other it would be a stranger. */
+    private List<LocalShard> shardsAwaiting(String source, long presentWindow) {
         LocalShard earlier = shardFor(source, oldestOpenWindow()), present = shardFor(source, presentWindow);
-        present.tell(news);
-        if (earlier.number != present.number) earlier.tell(news);
+        return earlier.number == present.number ? List.of(present) : List.of(present, earlier);
     }
 
     /** Whether some shard has lost its past. Giving that up gives up the others' too, so they must confirm nothing meanwhile. */

@@ -280,7 +280,7 @@ public final class TrioIngest implements Ingest {
 
     @Override
     public void turnedAway(String stream, String source) {
-        tellOf(source, member -> member.witness.refused(new SourceId(stream, source)));
+        for (Seat seat : seats.values()) seat.refused(new SourceId(stream, source), Windows.of(loop.wallMillis()));
     }
 
     @Override

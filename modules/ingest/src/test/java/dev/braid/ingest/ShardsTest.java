@@ -99,6 +99,23 @@ class ShardsTest {
     }
 
     @Test
+    void aNodeThatRefusesOneShardsSourceVouchesForNoOtherShards() {
+        startWithTwoShards();
+        Probe unaccepted = addProbes(FIRST, 6, false).getFirst();
+        Probe refused = addProbes(SECOND, 6, false).getFirst();
+        site.run(15_000);
+        unaccepted.fallSilent(3000);
+        for (int turn = 0; turn < 6; turn++) {
+            site.machine(0).run(() -> site.ingest(0).turnedAway(TestSite.STREAM, refused.name));
+            site.run(500);
+        }
+        site.run(5000);
+
+        assertThat(unaccepted.lateWindows()).isEmpty();
+        Promises.check(site);
+    }
+
+    @Test
     void aNewShardThatLacksAMemberHoldsNothingUp() {
         site.start().addProbes(6, false);
         site.run(15_000).machine(2).kill();

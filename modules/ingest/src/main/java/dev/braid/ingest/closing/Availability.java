@@ -73,7 +73,7 @@ public final class Availability {
     }
 
     /** The gateway has had no room for a live request. So loaded a node may also be leaving connections unaccepted. */
-    void refused() {
+    public void refused() {
         refusedAt = troubledAt = nowAt();
     }
 

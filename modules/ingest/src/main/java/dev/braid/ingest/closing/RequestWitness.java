@@ -68,11 +68,13 @@ public final class RequestWitness {
         };
     }
 
-    /** The gateway has refused a source's request unparsed. */
-    public void refused(SourceId id) {
+    /** The gateway has refused a source's request unparsed. Returns whether that may have been a live one. */
+    public boolean refused(SourceId id) {
         Source source = roster.find(id);
-        if (source == null || source.awaited) availability.refused();
+        boolean mayBeLive = source == null || source.awaited;
+        if (mayBeLive) availability.refused();
         if (source != null) refused(source);
+        return mayBeLive;
     }
 
     /** The trio that sources are coming over from is held up, so they can't be blamed for their silence. */
