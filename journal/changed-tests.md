@@ -19,7 +19,7 @@ These judgements are model-labelled, by a model that wrote none of the changes. 
 | `SaturatedSiteTest` | A drain and 10 s more before the check of recovery | Only for the new, swamped seeds. The old ones draw a capacity of at least 0.1, and are unchanged. |
 | `TriosTest`, `NodeFaults`, `Prelude` | Shards and lent seats | As strict with one core. Sharded seeds pause a client loop a third as often. |
 | `TableQueriesTest`, keys that come and go | Deleted | **Looser on memory,** in exchange for rows that were lost. The README says so. |
-| `merge.yaml` | After it failed, its calm load was cut twice, to a fifth | Outdated by the threshold for merging: its author measured 11.8 MB at half the load, where slices merge below 11.2. But **the merge is now timed under a fifth of the load,** which is a lead. |
+| `merge.yaml` | After it failed, its calm load was cut twice, to a fifth | Outdated by the threshold for merging: its author measured 11.8 MB at half the load, where slices merge below 11.2. A run at that load, with the fix for busy machines, was right and on time, and did not merge. But **the merge is now timed under a fifth of the load,** which is a lead. |
 | `BacklogPacerTest` | Receipts slow down five times, not twice, and it may overshoot by 25%, not 10% | Exact about a new rule, but **that rule is gentler on backlogs:** live receipts may now take twice as long, or 100 ms more, which passes a hedge of 50 ms. Now a lead. The pacer and its test have since [gone](hedging-storm.md#backlogs-set-storms-off). |
 | `ledger.py`, `panes.py`, `doubling.yaml` | Two oracles take late rows and a copy's start, and the load is higher | The oracles are still exact. `panes.py` takes that start from the product. |
 | `sites/guest.py` | New. It was given a third ingesting site. | **Eased:** with two, its suspension needs `--force`. That is [a lead](../checks/leads/arrivals.md). |
