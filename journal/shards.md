@@ -144,6 +144,25 @@ They are dearest just past the threshold. At 5,000 batches a second, three nodes
 - **A declared wait of 1 s took 10.** Behind a queue, sources are behind at every window's end. Shards that had gone on told that to the one that waited, each second. A trio with one roster never looks at a later window.
 - **A relayed line of an export counted twice when it was posted back.** It went to its own source's shard, and its batch was at the relay's. Such a line now asks every shard first, which also mends sites with several trios.
 
+### Tests that fail with shards
+
+With three shards, 22 tests failed. To see one: `bin/braid test -pl modules/ingest -am -Dingest.shards=3 -Dtest=FallingBehindTest`.
+To tell a shard's own limit from a fault in the joints, we ran the doubtful ones again with all buckets at the second shard.
+
+One that looked harmless, a dead probe's wait that was too short, meant late rows. A node that refuses a live request may also be leaving connections unaccepted, so it must vouch for no source. Only the refused source's shard heard of it. Now all do.
+
+| Still failing | Verdict | Evidence |
+| --- | --- | --- |
+| `FallingBehindTest.aRightClockWhoseFirstBatch…` | **Late rows** | In 3 of 90 variants, and in none without shards. None either with `MEAN_OF_RECEIPTS` cut to a third, but that only fits three shards. The greatest of the shards' means would stay high once a shard is idle. |
+| `OrdinaryDayTest`, seeds 363, 702 and 2157 | **A wait of up to 363 ms too long** | 3 of 2,598 seeds, and none of 3,000 without shards. All cut two members from each other. The cause is unknown. |
+| `RoomTest.aSmallDisk…` | A warning comes twice, and less of the disk stays free | The rest of the test passes with 3, 8 and 16 shards. |
+| `SavingTest.aFlood…`, `ArrivalsTest.aBackfill…`, `LongBatchTest`, `BoundedWaitsTest.sourcesThatAreRefused…` | Limits are each shard's | They pass with all buckets at one. |
+| Two of `TicksTest`, `ClosingTest.anIdleTrio…` | Cost | Idle, three times the syncs and messages. With 48 probes, 11 times the syncs, probably since each shard's ticks are shorter. |
+| `RoomTest.theLastResort…`, `aBurstTooShort…` | The disk doesn't stay full when the test expects | In the first, room comes free and batches are saved for another minute. The second ends after about five minutes, with no disk full. |
+| Two of `IdentityTest`, three of `ShardsTest` | Fixture | They change a bucket's shard without a move. |
+| `ArrivalsTest.rowsFromBefore…`, `ClosingTest.aSiteWithoutSources…` | Fixture | A sharded site starts a second later. The first fails so without shards too. |
+| `ProbeHabitsTest`, `FallingBehindTest.soDoesOneWhoseProbesStay…` | Harmless | Warnings come in another order, and an expected failure passes. |
+
 ### Limits
 
 - A trio that goes from idle to more than one loop's load at once is overloaded until its shards are filled, which takes about 40 s and all three members.
