@@ -104,6 +104,7 @@ A third tester (a model), which wrote none of the code either, checked what chan
 | e7c481ce | 6 | 6; 18 trios, long, new SQL | 9 | 25,800 | 3,604 | 6,843 | Held |
 | 3c6e5443 | 7 | 3; shards, waves of up to 3.4 million rows a second, 177 million in all | 11 brief ones | 11,753 | 2,139 | 2,016 | Held |
 | 3c6e5443 | 8 | 4; shards, large, long | Five replacements, each with a power cut at once | 20,434 | 21,768 | 7,344 | Held |
+| c84023b6 | 9 | 3; shards, raw, long | 6 | 12,873 | 1,998 | 4,443 | Held |
 
 | Promise | How | Outcome |
 | --- | --- | --- |
@@ -117,7 +118,7 @@ A third tester (a model), which wrote none of the code either, checked what chan
 | Combined frames change no result | The record with 18 trios; `many-sites.py 1 300` | Held |
 | A mend changes no window and skips none | `mends.py`, seeds 1 and 2: 16 rounds of four queries | Broken in one round: `mend-after-uneven-failure` |
 | 0.4's data and catalog open whole | `main-job.py` with `upgrade`: 14,444 windows; `catalog/upgrade.py` | Held, but for the next line |
-| After a late resume a table lacks only what the site saved meanwhile | `catalog/upgrade.py`, also with no upgrade; `operations.py` | Broken, and fixed: `region-loses-rows-from-before-suspension` |
+| After a late resume a table lacks only what the site saved meanwhile | `catalog/upgrade.py`, also with no upgrade; `operations.py` | Broken, and fixed: `region-loses-rows-from-before-suspension`. A region that 0.4 suspended still loses those rows, so `catalog/upgrade.py` fails at c84023b6. |
 | A damaged file is fetched again | Ten kinds of damage | Broken, and fixed: `emptied-parquet-fails-every-question` |
 | A question fails only if no member can answer | The record | Broken: `one-full-disk-refuses-questions` |
 | Other engines read the files | pyarrow 25, on five files of raw rows | Held |
