@@ -56,6 +56,12 @@ A drop ends a replay where it is, and not at the present.
 **Speed.** One light query at one trio replayed 193 and 183 windows a second. The work is microseconds, but a window takes two hand-offs at its site, and a busy loop rests 3 ms after each pass.
 It no longer rests while background work is coming back, which gave 805 and 852: a month in under an hour. Across an ocean, 64 windows in flight would allow about 200 a second; that was not run.
 
+## On real processes
+
+[Six nodes](../checks/campaigns/long-windows.py) on three cores ran five queries through a split, the death of both replicas, a lost disk and a power loss, after the log had expired. Then they replayed all five from Parquet, through another power loss.
+Two runs came to the end, with three hours of history and with one that had late rows. Every window equalled its replay, and each that was exported equalled `braid run`.
+Three others stopped short, since cold nodes on full cores paused queries for too long. `braid run` gave 70 days of a 31-day window in 27 s, all right.
+
 ## Wrong guesses
 
 - That a restored pane has each key once. The growing one is saved in pieces, and a key was given back twice. Random plans with panes of two seconds found it.

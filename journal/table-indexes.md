@@ -49,4 +49,6 @@ That work is done while the window is still open, because a table's changes come
 `benchmarks/full-table/run.py`, three real nodes with default settings: the table loaded at 100,000 routes a second, then three bursts of 300,000 changes in one second. The worst window took 0.11 s during the
 load and 0.03 s in the bursts, and all 99 were right. Each replica held 228 MB. On six nodes with two slices they held 112 and 116 MB, the worst window took 0.14 s, and again all were right.
 
+With shares in bounded parts, the worst window of the bursts took 0.07 and 0.04 s in two runs, and 0.43 s with two slices on four nodes. A window with no change took 2 ms, its 2,000 look-ups included.
+
 The price: snapshots are no longer sorted, and take 37 MiB in place of 27. Sorting needed a second copy of the table, unpacked.
