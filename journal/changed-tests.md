@@ -4,7 +4,7 @@ A reviewer (a model) read each change against release 0.3, and asked what the ol
 
 ## Changed after 8a5bbcf3
 
-These judgements are model-labelled, by a model that wrote none of the changes. It read them up to 4347daea. What it ran is named.
+These judgements are model-labelled, by a model that wrote none of the changes. It read them up to bb3f2b32. What it ran is named.
 
 | Test | Change | Judgement |
 | --- | --- | --- |
@@ -20,7 +20,9 @@ These judgements are model-labelled, by a model that wrote none of the changes. 
 | `TriosTest`, `NodeFaults`, `Prelude` | Shards and lent seats | As strict with one core. Sharded seeds pause a client loop a third as often. |
 | `TableQueriesTest`, keys that come and go | Deleted | **Looser on memory,** in exchange for rows that were lost. The README says so. |
 | `merge.yaml` | After it failed, its calm load was cut twice, to a fifth | Outdated by the threshold for merging: its author measured 11.8 MB at half the load, where slices merge below 11.2. A run at that load, with the fix for busy machines, was right and on time, and did not merge. But **the merge is now timed under a fifth of the load,** which is a lead. |
-| `BacklogPacerTest` | Receipts slow down five times, not twice, and it may overshoot by 25%, not 10% | Exact about a new rule, but **that rule is gentler on backlogs:** live receipts may now take twice as long, or 100 ms more, which passes a hedge of 50 ms. Now a lead. The pacer and its test have since [gone](hedging-storm.md#backlogs-set-storms-off). |
+| `BacklogPacerTest` | Loosened for a gentler rule, and then deleted | Rightly deleted, with the pacer |
+| `planted-bugs/find-all` | Another class path | As strict. Read, not run. |
+| `catalog/upgrade.py` | Expected to fail, for a region that 0.4 suspended | Honest, but **any other fault of the upgrade now looks expected too.** That case needs a script of its own. |
 | `ledger.py`, `panes.py`, `doubling.yaml` | Two oracles take late rows and a copy's start, and the load is higher | The oracles are still exact. `panes.py` takes that start from the product. |
 | `sites/guest.py` | New. It was given a third ingesting site. | **Eased:** with two, its suspension needs `--force`. That is [a lead](../checks/leads/arrivals.md). |
 | `changes.py`, `many-sites.py` | The oracle keeps a query's past and shares its table. Nine sites of two trios, for 18 of one. | The first follows the manual, and is exact. The second has as many trios on half the nodes. |
