@@ -94,7 +94,7 @@ That is 63%, against a target of 40. With both `crowded` clusters and their labs
 | Now, two runs | 282,000; 315,000 | 497,000; 840,000 | 500,000 |
 | On shared connections, two runs | 491,000; 454,000 | 840,000 | 1 million |
 
-Both targets are missed. The first run of each is from a little earlier, and the machine's load varied from 35 to 70. On shared connections the sockets are no longer the cost: [most of it](shards.md#what-is-left-and-the-next-step) is what each of three
+Both targets are missed. The first run of each is from a little earlier, and the machine's load varied from 35 to 70. On shared connections the sockets are no longer the cost: [most of it](shards.md) is what each of three
 members files for each batch. They also fell behind at the step after one that used only 1.85 of the three cores, for [two reasons](shards.md#client-loops) that we found later.
 
 Six hundred probes on shared connections kept every promise through a kill and a pause (`scenarios/shared-connections.yaml`). So did 200 sources of one Java sender under TLS: 24,100 receipts, all exported, and none slower than 163 ms.

@@ -141,3 +141,5 @@ One run each, with [a pacer of backlogs](hedging-storm.md#backlogs-set-storms-of
 | `busy-site-faults` | 20 busy loops | No verdict: our time limit ended it as it read the batches back, as it did the older code's run |
 | `bad-night.json` | 70 to 97% busy | 81% on time, and nothing else broke. Its window of 8 s is not traced. An invalid run also had 22,215 late batches, probably of probes that returned to a site which stayed behind. |
 | `rough-day.json` | Mostly over 95% busy | Both runs were invalid, and behind from their start. One never caught up. |
+
+One further run of `busy-site-faults`, on a machine so full that the checker called it invalid, was 26% on time. A dead probe held a window for 15 s, after two nodes had made refusals that name nobody, probably from full accept backlogs.

@@ -114,7 +114,7 @@ One whole run of `everyday`, with no run of 0.4 beside it, passed on 6.71 cores 
 
 1. **Hedges.** `crowded` had 4.5 million replies for 3.4 million batches, and `everyday` 2.8 for 2.2, warm-up included. A tick's length allows for this member's lateness and sync, but not for its peers', nor for
    the probe's own delay. It should follow the share of requests that are repeats, which is the real price. We estimate a tenth of the CPU.
-2. **Datagrams.** A light node now syncs 8.8 times a second, which is the floor for its bursts. But datagrams begin 53 of its 143 passes, which take a third of the loop. Only [fewer pairs](room-ahead.md#not-built-a-bounded-fan-in) help.
+2. **Datagrams.** A light node now syncs 8.8 times a second, which is the floor for its bursts. But datagrams begin 53 of its 143 passes, which take a third of the loop. Only [fewer pairs](room-ahead.md) help.
 3. **Replies.** `send` and `recv` take 19 of a crowded node's 128 ms/s, and no server can save much of that. Its Java takes about 35 for the batches, and no step of it more than 4.
 4. **Code for each message** is still not hot in training, and stays unoptimised for minutes: 4 to 5 ms/s of a light node.
 
