@@ -80,3 +80,34 @@ Of 3,019 fresh seeds, three failed at 38dce010. Each was read from its trace and
   the new replica itself can give that past. Waiting until the past had gone by would have broken the 15 s repair, so it copies the older checkpoint.
 - **71002695: no progress.** A table had to go on counting a suspended site. The check for "this renewal changes nothing" looked at the version before the cut, which lacked a new site, and so passed. The version
   at the cut was issued again each second, and lost its 56 windows of replay each time. A renewal at once now needs some version to count fewer trios, whatever the reason for it.
+
+## A member that loses only its datagrams
+
+The fix is not in the product yet. It is `experiments/unfinished/mend-after-cut.patch`, whose first lines say what has been tested.
+
+**The problem.** `checks/campaigns/mends.py 2 8` cut one member's datagrams while its trio's TCP lasted. The query stopped elsewhere, that node gave five more windows, and the mend gave them again from the new text.
+The simulator's cuts always took TCP too, so no seed could draw it. With a cut that spares TCP, all 8 cases of `DatagramCutTest` failed. Three of the proofs above were false:
+
+| The belief | Why it was false | In the patch |
+| --- | --- | --- |
+| The silent starve once a trio obeys the hold | A member gets seals over TCP and the catalog by datagram, and can run every stage itself | Each message between members names the catalog version in which a query's end last moved. A member with an older catalog goes on saving and voting, but its queries get no new seal. |
+| A node that has been silent for 66 s has no newer window | The same member gives windows for as long as the cut lasts | The 66 s count from when its peers last called it storing |
+| A stack overflow strikes every node | Compiled code takes less stack. A slow call, a jar that differs and an operator's exception counted as the input's fault too. | Only a limit on size names its window, or a call that also overflows a stack of 64 MiB |
+
+The first needs no failure at all. A plain `CREATE OR REPLACE` during such a cut gave ten differing windows on real processes (`results/replacement-passes-cut-member`). With queries that call no Java function, the cut node ran none alone in two tries. Why was not traced.
+
+| Option | Why not |
+| --- | --- |
+| Wait until the member has heard | It can't be told from a dead one, so one dead node would block every change in a cluster of one site. |
+| Send the catalog over TCP too | It would race the seals, which makes the fault rare and proves nothing. |
+| Hold seals back for any newer catalog | Every change of the catalog could then delay a window. |
+| Remember the highest version ever demanded, and pass it on | Another cluster's node can speak before it is recognised, and its number would stall the trio for good. |
+| Never trust a stack overflow | An endless recursion beside one dead console node would cost windows again, since its rerun fails too. |
+
+**What is left,** by reading and not by test:
+
+- A function that calls `System.exit`, or recurses without end, is still trusted to do so on every node. A limit on size is too, though a node that has missed a change of priority may have it lifted.
+- A member that is cut for over 66 s and is not storing, as with a full disk, is not counted as in doubt. The fence bounds the harm to the few windows between the failure and the hold.
+- A demand is forgotten if the peer that made it dies and the other peer has an old catalog too.
+- A restart forgets the demand, while the seals stay on disk. The node turns consoles away until its catalog is current, but not the operator's own commands.
+  Reading no seal until a peer has spoken was tried. It broke `ShardsTest.aCatalogThatIsOlderThanTheLogHidesNoShard`, since a lone member must serve its log.
