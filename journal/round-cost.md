@@ -117,3 +117,13 @@ No method has over 2% of that. The roofline's 1.5 to 1.8 cores leave out the las
 
 An idle node takes 12.3 ms/s in its second minute, of which the compilers have 1.9. `lab cost` gave 445,000 rows per CPU-second for JSON, and 641,000 on shared connections, before the change to the clocks.
 A later run met a full machine, on which the lab fell behind early. It gave 361,000 and 505,000.
+
+## Three pairs of `crowded`
+
+| | Cores | p99, ms | Receipts' p99, ms |
+| --- | --- | --- | --- |
+| 4347daea, all passed | 4.37, 4.45, 4.33 | 719, 739, 769 | 41, 42, 43 |
+| 38dce010, all late | 12.41, 12.40, 10.85 | 9,292 to 34,061 | 275 to 622 |
+
+That is 35%, but the host withheld CPU from 38dce010, which collapsed. Against its sound 9.57 cores it is 46%, so the new rule bought quicker receipts and no CPU. About 3 to 5% of batches come twice.
+In one run each, `lossy` was 86 ms above the floor, and `crash` 132. A whole `everyday` at bb3f2b32 has no verdict, since our timeout ended it while it was being judged.
