@@ -25,6 +25,7 @@ CREATE TABLE rules (
 ) WITH (tenant_column = 'customer');
 
 -- Each region's path to each prefix that has a rule, however many it has.
+-- A path is added only to the longest of them, which passes its sums on, so wide rules and paths don't multiply.
 CREATE VIEW watched_paths AS
 WITH paths AS (
   SELECT region, prefix, COUNT(*) AS sent, COUNT(rtt_us) AS answered, SUM(rtt_us) AS rtt_sum_us
@@ -32,10 +33,14 @@ WITH paths AS (
   GROUP BY region, prefix
 ), watched AS (
   SELECT DISTINCT prefix FROM rules WHERE kind IN ('loss', 'latency', 'slower')
+), nearest AS (
+  SELECT p.region, w.prefix, SUM(p.sent) AS sent, SUM(p.answered) AS answered, SUM(p.rtt_sum_us) AS rtt_sum_us
+  FROM paths p JOIN watched w ON LONGEST_MATCH(w.prefix, p.prefix)
+  GROUP BY p.region, w.prefix
 )
 SELECT THIS_SECOND() AS ts, p.region, w.prefix,
        SUM(p.sent) AS sent, SUM(p.answered) AS answered, SUM(p.rtt_sum_us) AS rtt_sum_us
-FROM paths p JOIN watched w ON w.prefix CONTAINS p.prefix
+FROM nearest p JOIN watched w ON w.prefix CONTAINS p.prefix
 GROUP BY p.region, w.prefix;
 
 -- The places that see trouble in this second. What is usual comes from a reading every 15 seconds for 10 minutes.
@@ -65,7 +70,7 @@ SELECT customer, name, region AS place, CAST(CEIL(seen) AS BIGINT) AS seen FROM 
 -- The LEFT JOIN makes each block look its routes up, and not the reverse.
 CREATE VIEW route_trouble AS
 WITH changes AS (
-  SELECT ts, prefix, peer, kind, origin_as FROM route_changes
+  SELECT ts, prefix, peer, CASE as_path WHEN 'unknown' THEN 'unknown' ELSE kind END AS kind, origin_as FROM route_changes
 ), routes AS (
   SELECT PREFIX(prefix, 16, 32) AS block, prefix, kind, CASE kind WHEN 'announce' THEN origin_as END AS origin_as,
          COUNT(*) AS peers

@@ -13,7 +13,7 @@ CREATE STREAM route_changes (
   prefix     CIDR NOT NULL,
   kind       VARCHAR NOT NULL,  -- 'announce' or 'withdraw'
   origin_as  BIGINT,
-  as_path    VARCHAR
+  as_path    VARCHAR            -- 'unknown' if the sender withdraws a route that it has lost sight of
 );
 
 -- The BGP session that told of a change. As an added column, senders need not know of it.
@@ -84,6 +84,7 @@ CREATE QUERY anomalies WITH (regional_feeds = 'standby') AS
 WITH recent_changes AS (
   SELECT prefix, COUNT(*) AS changes
   FROM LAGGED(TABLE route_changes, DESCRIPTOR(ts), INTERVAL '60' SECOND)
+  WHERE as_path IS DISTINCT FROM 'unknown'
   GROUP BY prefix
 ), explained AS (
   SELECT d.*,

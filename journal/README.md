@@ -30,11 +30,13 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [site-path](site-path.md) | TCP or datagrams inside a site; false stalls; why not TLS |
 | [batch-cost](batch-cost.md), [idle-cost](idle-cost.md) | What a batch and an idle node cost |
 | [round-cost](round-cost.md) | A tick's length from what rounds and hedges cost; code that the JVM threw away; the heap's first touch |
+| [calm-path](calm-path.md) | Two small savings that are not shipped, and how to measure such; huge pages gain next to nothing |
 | [whole-nodes](whole-nodes.md) | Where a whole node's CPU goes under the main job, and what the JVM can be made to save |
 | [wakings](wakings.md) | What wakes a node, and the fewest packets that it needs |
 | [busy-site](busy-site.md) | Where a restarted core goes, and why a busy site is given longer and refuses later |
 | [saturated-closing](saturated-closing.md) | Telling a saturated site's probes from dead ones and from slow clocks |
 | [hedging-storm](hedging-storm.md) | What a storm of hedges costs, and what ends it |
+| [waiting-line](waiting-line.md) | Paced receipts and a shared queue, neither of which ended that storm |
 
 ## Queries
 
@@ -109,7 +111,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [requests](requests.md) | What a request costs, Netty's transports, timers, and one connection for many sources |
 | [cold-start](cold-start.md), [warm-start](warm-start.md) | Starting under full load, and what the JVM's cache should learn |
 | [shards](shards.md) | Shards inside a trio, client loops and divided site stages; members that share a machine |
-| [large-machines](large-machines.md) | The question for twelve machines of 8 cores |
+| [large-machines](large-machines.md) | Twelve machines of 8 cores: where a heavy window's time went, and why rows were late past the ceiling |
 | [growth](growth.md) | What a node pays as a simulated cluster grows to 1,000 |
 | [scale](scale.md) | What held on separate machines, and what did not |
 
@@ -122,6 +124,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | File | Subject |
 | --- | --- |
 | [audit-0.3](audit-0.3.md), [audit](audit.md), [audit-0.5](audit-0.5.md) | Every promise, checked from outside, with every run |
+| [figures-0.5](figures-0.5.md), [figures-0.4](figures-0.4.md) | Every run behind the figures of 0.5, with Flink and Kafka beside them; those of older releases |
 | [quiet-runs](quiet-runs.md) | Release 0.3 against 0.2 on a quiet machine |
 | [machines-audit](machines-audit.md) | Faults and power losses on separate machines, checked from outside, with every run |
 | [tenants](tenants.md) | Where access is decided, how a customer gets only its rows, and what quotas count |
@@ -130,6 +133,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [raw-history](raw-history.md) | Raw rows as Parquet at their site, and questions that are divided among sites |
 | [read-checks](read-checks.md) | Verifying just the bytes of Parquet that a question reads |
 | [changed-tests](changed-tests.md) | Whether tests that were changed are as strict as before |
+| [scripts-0.5](scripts-0.5.md) | Every bug's script on 0.5, and why some did not pass |
 | [assumptions](assumptions.md) | The code, read against what it relies on |
 | [simulator](simulator.md), [lab](lab.md) | What the two test rigs find and miss |
 | [manual](manual.md) | The manual's examples, run as a new user would |

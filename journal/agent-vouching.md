@@ -14,13 +14,14 @@ A refusal of the very first subscription ends the agent, since a filter doesn't 
 | What to do with routes after a loss | Verdict |
 | --- | --- |
 | Keep them, and log | The old way. The table is wrong for good, and no query can tell. |
-| A third `kind`, such as `unknown` | Truer, but a table written as `kind <> 'withdraw'` would keep them, and the stream's manual names two kinds. |
+| A third `kind`, such as `unknown` | Built second, and taken back. The stream promises two kinds, and a table written as `kind <> 'withdraw'` would keep those routes announced in silence. |
 | Fetch the collector's table dump | Hours old, and another host to depend on. |
-| Withdraw them all | Chosen, on paper. The table then lacks routes, as after any start, and has no false one. |
+| Withdraw them all | Built first. The table then lacks routes, as after any start, and has no false one. But nobody withdrew them: `anomalies` doubled their scores for a minute, and they would meet every customer's rule on withdrawals. |
+| Withdraw them, with the `as_path` `unknown` | Chosen. Every table drops them, however it is written, and a real withdrawal has no path, so a query can tell the two apart. |
 
 On real nodes a table of 20,000 routes emptied after a close, an error, a kill and restart, and SIGTERM, and filled again each time.
 
-The cost: a query that counts changes sees a burst. `anomalies` doubles the scores of those prefixes for a minute. The end of a pipe withdraws nothing, since that is how recordings are loaded.
+A query that counts changes must leave those rows out, as `anomalies`, the customers' rules and the console do. The end of a pipe changes no route, since that is how recordings are loaded.
 Two small claims remain: the 2 s before a stall shows, and a new writer's wait for its first receipt, which must precede the last run's end marker.
 
 ## fping
@@ -40,7 +41,12 @@ At the second ping it stops with status 2 and the number of wrong rows. It used 
 
 A file, or a pipe with more lines waiting, needs no guess, so the reader now guesses only when its input runs dry.
 
-For a running fping this gives something up: 38dce010 never overcounted while a host answered, at the price of never sending a steady host's rows.
+For a running fping this gave something up: 38dce010 never overcounted while a host answered, at the price of never sending a steady host's rows.
+The bytes can't settle it, but the command can, and in a pipeline it runs beside the agent. `FpingCommand` reads the command lines of the agent's process group, which also shows an fping behind `ssh` or `sudo`.
+Following the pipe itself would be more exact, but a program with fping's privileges hides its open files. A cumulative run is now refused by its fourth report, with only the first one sent. What remains is output whose command is elsewhere, as behind `tail -f`.
+
+An early SIGQUIT was missed because the reader judged reports before it knew the period. Now a report that could repeat the one before waits for three equal gaps. 4,000 more simulated runs, with the signal in the first three intervals, give the exact total.
+A signal in the very second in which fping starts leaves the gaps equal, and only a count that is three short shows it.
 
 Debian's fping 5.1 gave the right count in 20 combinations of options and signals, with a target listed twice. But `cumulative` and 5.6 were tested on written lines only.
 

@@ -101,7 +101,7 @@ A third tester (a model), which wrote none of the code either, checked what chan
 | 9ba9a9cf | 2 | 3; long windows, replaced and started in the past | 6 | 9,633 | 1,453 | 3,572 | Held |
 | a0e79da3 | 3 | 4; shards, large, raw, long | 10, and two replacements: 45 s unplugged, full, empty and damaged disks | 23,395 | 19,187 | 10,296 | Held, but one recovery took 80 s |
 | 9ba9a9cf | 5 | 6 at 2 sites; shards, raw | 9, seven of them while a seat was lent to the other site | 52,210 | 9,526 | 5,238 | Held |
-| e7c481ce | 6 | 6; 18 trios, long, new SQL | 9 | 25,800 | 3,604 | 6,843 | Held |
+| e7c481ce | 6 | 6; long, new SQL. It was meant to have 18 trios, [but the script gave it two](#the-release). | 9 | 25,800 | 3,604 | 6,843 | Held |
 | 3c6e5443 | 7 | 3; shards, waves of up to 3.4 million rows a second, 177 million in all | 11 brief ones | 11,753 | 2,139 | 2,016 | Held |
 | 3c6e5443 | 8 | 4; shards, large, long | Five replacements, each with a power cut at once | 20,434 | 21,768 | 7,344 | Held |
 | c84023b6 | 9 | 3; shards, raw, long | 6 | 12,873 | 1,998 | 4,443 | Held |
@@ -115,7 +115,7 @@ A third tester (a model), which wrote none of the code either, checked what chan
 | A lent seat changes no token, export or order, and the runbook ends it | `sites/guest.py` | Held |
 | A long window is exact as its panes drop out, and outlives its input | `panes.py 1 420`: 8,151 windows through empty disks, suspensions and replacements | Held |
 | A start in raw history gives what it would have given live | `past.py 1 6`, with shards: 5,180 windows | Held. Its `LATEST` was refused. |
-| Combined frames change no result | The record with 18 trios; `many-sites.py 1 300` | Held |
+| Combined frames change no result | `many-sites.py 1 300` | Held |
 | A mend changes no window and skips none | `mends.py`, seeds 1 and 2: 16 rounds of four queries | Broken in one round: `mend-after-uneven-failure` |
 | 0.4's data and catalog open whole | `main-job.py` with `upgrade`: 14,444 windows; `catalog/upgrade.py` | Held, but for the next line |
 | After a late resume a table lacks only what the site saved meanwhile | `catalog/upgrade.py`, also with no upgrade; `operations.py` | Broken, and fixed: `region-loses-rows-from-before-suspension`. A region that 0.4 suspended still loses those rows, so `catalog/upgrade.py` fails at c84023b6. |
@@ -132,8 +132,55 @@ The tester's own mistakes, each mended before the same seed was run again:
 - `guest.py` first got no loan, after the placer itself had died on a busy machine. It then wanted a suspension that is refused without a loan too.
 - The files of the slow recovery were deleted with those of the clean runs, before anyone had read its time.
 
+## The release
+
+A fourth tester (a model), which wrote none of the code, [listed the promises](../checks/promises.md), ran what the others had left out, and repeated a spread of it on 5126a26f. One fix came after that, to TLS handshakes, and no run has it.
+It found no wrong window, lost row or double count, by these runs or by reading some of the changes since a19d894f. Three runs failed other checks, and their causes below are likely but not proven. It had less time than planned, and the machine's load was up to five times its cores.
+
+| Commit | Campaign and seed | What was added | Faults | Batches | Windows | Outcome |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2c9cfa3a | `record` 101 | Shards, raw | 9, with the loss of TCP alone and of datagrams alone | 17,271 | 3,094 | Held |
+| 2c9cfa3a | `record` 102 | Two sites, raw, new SQL | 8, five of them cuts during replacements | 36,574 | 6,037 | Held. The slowest change took 42 s, with its retries. |
+| 2c9cfa3a | `packed` 103 | 52 minutes across midnight, three tenants, 1,577 answers | 48: 21 old or empty disks, full ones, damaged files | | 25,648 | Held |
+| 041a4523 | `large-tables` 104 | 400,000 routes in up to three slices. The table with a primary key stayed in one. | 8 | | 4,752 | Held |
+| 041a4523 | `record` 106 | Two sites, counts in tables, waves of up to 5.2 million rows a second, 291 million in all | 10 | 28,263 | 4,582 | Exact, but it failed on six late batches; see below |
+| 041a4523 | `record` 108 | Seven shards, counts in tables | 7 | 16,023 | 4,139 | Held |
+| 041a4523 | `third-site --drained` | | 4 crashes | | | Held, with windows of 0.3 s at most |
+| 041a4523 | `operations` 107 | 420 s | Drawn | | | Held |
+| 041a4523 | `releases` | From 0.4 | A power cut, three empty disks | 1,742 | 1,827 | Held |
+| 5126a26f | `releases` | From 0.1, 0.2, 0.3 and 0.4, each by itself | The same | 8,299 | 9,120 | Held |
+| 5126a26f | `record` 105 | Buckets moved off a hot trio and back, counts in tables | 6, with a power cut at each move | 13,095 | 4,080 | Held |
+| 5126a26f | `record` 109 | Two sites, large, raw, new SQL | 8 | 27,884 | 5,079 | Exact, but it failed on two checks; see below |
+| 5126a26f | `record` 110 | 18 trios, long, new SQL | 7 | 20,870 | 5,129 | Held |
+| 5126a26f | `record` 112 | Seven shards, large | 6, with a restart on a heap of 400 MB | 20,676 | 3,852 | Exact, but it failed on two checks; see below |
+| 5126a26f | `large-tables` 111 | | 4 | | 2,932 | Held |
+| 5126a26f | `third-site` | | 4 crashes | | | Held |
+
+**Seed 106.** All six probes that send once a second had one late batch, at both sites. Each of those batches ended in the same millisecond and spanned 1.5 s, and had its receipt within 170 ms.
+So the tester's own process had stood still, and the probes had not kept to once a second, as the promise requires. The checker doesn't excuse that. It was not changed, and the run was not repeated.
+
+**Seed 109: a 409 is not always final.** Two of 1,540 contests had no winner, as did one in seed 106, which [the manual allows](../docs/http.md). One batch got 409 from two members, with its own `from` as `covered_until`.
+Sent again later with its rows reversed, it was saved as late, so raw history had three rows that the earlier export lacked. Nodes that were started on copies of the disks export only that batch of its source, and one for each of
+636 contested sources at that site. So at most one counted. The resend opened a new dispute, probably because the other order makes it a new batch once all rivals have lost. No script reproduces this.
+
+**Seed 112: a slow return.** The member with seven shards, one core and 400 MB was not ready 90 s after it lost its disk, and all consoles flowed again after 107 s. The machine's load rose from 60 to 140 meanwhile, so the cause is not known.
+Two members' exports also differed from the first one's. The one pair of lines that was printed differs only in `arrived`, a window beyond the export's range that was being sealed at about that time.
+So the checker probably compared exports from before and after that seal. Neither run was repeated, and neither check was changed.
+
+**A disk with no byte left** makes its node answer questions with 503, "can't read its history", where a nearly full one refers them to another node. No answer was wrong.
+
+**The tenants' races were weaker than meant.** Large racing changes mostly all got 429, as the manual allows. The shared table reached its quota part of the way through, which ended the contests for keys.
+
+The tester's own mistakes:
+
+- `record.py` had not saved its list of trios before starting the nodes, since the rigs were merged. Seed 105 therefore first ran with one trio. As committed, the third tester's run with `TRIOS=9` can have had only one at each site. Seed 110 makes up for it.
+- `releases.py` first exported a stream that doesn't exist, and so failed for 0.1 to 0.3 at 041a4523. Their windows, resends and answers were right.
+- `large-tables.py` first had one site, where no stage can be sliced, and asked for a sealed export of an open window. Seed 104 was then run again.
+- One start of `third-site.py` found no script.
+
 ## Not run
 
-More than three shards; overload beyond a trio's capacity; the deadline of stand-ins; panes over days of real input.
-Heavy load with faults at several sites; the Java client's and the agent's shared connection; large tables in several slices; results that have been packed as Parquet; two or three full disks with large batches;
-moves off a hot trio; a tenant's page in a browser; the earlier scripts in `clients`, `operator`, `overlay` and the rest of `gateway`.
+Lasting overload beyond a trio's capacity; the deadline of stand-ins; panes over days of real input; two or three full disks with large batches; a tenant's page in a browser; wrong clocks under the record;
+the earlier scripts in `clients`, `operator`, `overlay` and the rest of `gateway`. The agent's shared connection was run only by its author.
+
+At 5126a26f: heavy load, packed results, tenants, suspensions and mends. The fourth tester left the regression scripts to CI.

@@ -45,7 +45,7 @@ For `anomalies`, in milliseconds, from a fault's start to 10 s after its end. Ea
 | `harsh` | 99% within 2 s | 100% | Met | 100% |
 
 Single runs can't tell whether the other differences between the two commits are more than noise. [At full size](#full-size), the healthy p99 and the receipts miss their targets.
-The fault-free figures in [Performance](../docs/performance.md) come from bb6e068, and were not measured again on a quiet machine.
+The manual's fault-free figures of that time came from bb6e068, and were not measured again on a quiet machine.
 
 ## The repeat on b8c8f47
 

@@ -2,6 +2,46 @@
 
 A reviewer (a model) read each change against release 0.3, and asked what the old test would have caught that the new one lets pass.
 
+## Changed after a19d894f
+
+These judgements are model-labelled, by a model that wrote none of the changes. It read them up to 5126a26f, and ran nothing.
+
+| Test | Change | Judgement |
+| --- | --- | --- |
+| `WaitCheck`, a quiet node | It allows 700 ms from when the batch was due | The check was wrong: the manual already had that wait. The allowance is bounded, and needs its cause. |
+| `WaitCheck`, half of the sources held up | Beside a fault, the short waits start again | The check was wrong, since the manual waits longer then. But **eased:** any batch that lacks its receipt for 100 ms counts, whoever holds it, and long after the fault. A trio that stalls its receipts so excuses itself, unless the probe declares nothing. We had [closed that hole](#tightened-since) for the long wait. |
+| `WaitCheck`, a resend | The wait starts again at a resend of the newest batch | **Eased,** to about twice the declared wait. No document has that rule, so seed 805665 rightly failed. |
+| `MendTest.failing` | It recurses without end, where it threw an overflow | Trusting every overflow gave differing windows, so the product had to change. But **eased:** any other overflow on every node, beside a dead console node, now skips windows. |
+| `FpingTest`, two expected failures | The reader is told that the command says `cumulative` | The old ones wanted two answers for the same bytes. But **these ask less.** With a hidden command, pings still count twice. |
+| `ResultCheck`, a version's reach | Windows in doubt are compared, where they counted as invented | Right for a drop, whose reply had promised them. Slightly looser: it holds for stopped versions too, the bound is the catalog's own, and `TextCheck` skips those windows. |
+| `ResultCheck` by region, `mixed.py`, `TableCustodyTest` | They follow a rewind, and a table that lacks a site is `partial` | As strict, or stricter. `ResultCheck` believes `tables_lack_sites`, which only single tests pin. |
+| `TextCheck` | Readers may move to an older table | The check was wrong. The table must be the same, and begun by a query at that window. Rows are still compared. |
+| `ClientTest`, relayed rows | Some copy of each batch precedes its cover | The test was wrong, since a hedge may come at any time. As strict: its node saves every copy that it notes. |
+| `access/tenants.py` | It sets its former default quota | As strict |
+| `FrameStreamsTest`, held-up input | Loosened, and then restored | It has its 200 ms, by a fix to the product. |
+| `DatagramCutTest`, a full disk | New, and deleted | By its author's note it never reached its trigger. Nothing older was lost. |
+| `NetworkFaults` | A cut of one transport | Harsher. But old seeds draw other storms, so their passing proves no fix. |
+| `RandomMendsTest`, `OneCrashTest`, `SuspensionTest`, `TenantChangeTest`, `OrdinaryDayTest`, `LateRowsTest`, `LoadShedderTest`, `FeedsTest`, `PlacementTest`, `PlanRun`, `SharedPlanTest`, `ToyQuery`, the lab's tests and `ReceiptCheck` | Signatures, moved helpers and more cases | As strict, or stricter |
+| `merge.yaml`, `trios.yaml`, `long-windows.py`, `sites/guest.py` | Restored | Each has its earlier bytes, and the product was changed for each. **`trios.yaml` [failed its one run](room-ahead.md#the-checks-restored),** on delay. |
+| `ShareCheck`, and the rest of `TextCheck` | The last reviewer's | They only add demands. `ShareCheck`'s watch is blind while any member is down, so it mostly sees a loss afterwards. `TextCheck` skips every version whose text is also in an unanswered request. |
+| The consoles of a restored query | The last reviewer's | The old ones were wrong, and left that query unread. Stricter: they try again only at a node whose newest version is older and never began. |
+
+No optimisation lies behind a switch that is off by default. Those that lost are patches in `experiments`.
+
+### What left the known issues
+
+| Issue | What became of it |
+| --- | --- |
+| A probe that is cut off from one node after another | **Only moved, for the second time.** `ChasedProbeTest` accepts its late rows. |
+| A probe that returns with one batch in flight | **Only moved,** to a new exception in the guarantees. A fault of probes that send live batches first was fixed. |
+| No late rows in a `LATEST` over a `HAVING`, ranking or inner join | **Only moved.** It is now called a rule. |
+| Pings that count twice | Fixed in a pipeline, and for a signal after the first second. **The rest is only in the manual.** |
+| Pauses after a restart on full cores | Narrowed: the newest query is on time after 40 s, for 95. **The pauses remain.** |
+| Consoles disagree beside lost datagrams | Fixed, with tests. Its price is in the row on `MendTest`. |
+| A region that 0.4 suspended | Fixed, with tests. Where a stage can't be rewound, its windows say `partial`. |
+| A newcomer at a slow trio, a late row that replaces a count, an added column in raw history, a question at a full disk | Fixed, each with a test |
+| A tenant's work, and shards in a small heap | Narrowed, and still listed |
+
 ## Changed after 8a5bbcf3
 
 These judgements are model-labelled, by a model that wrote none of the changes. It read them up to bb3f2b32. What it ran is named.
@@ -34,7 +74,7 @@ These judgements are model-labelled, by a model that wrote none of the changes. 
 | `EverydayMovesTest` | New. A limit and a hedge were adjusted after it failed, before its first commit. | Judged from its author's note: the first form asked for more than is promised. |
 | `long-windows.py` | After two unclear runs, it raises the retention once the log has expired | As strict on rows, but **eased:** no power loss now meets a retention of 120 s. There cold nodes paused its queries until they stopped. The manual allows that; it is now a lead. |
 
-The reviewer's own changes need another reader:
+The reviewer made changes of its own. The first three have [had another reader](#changed-after-a19d894f):
 
 - **Seed 720144 was a false alarm.** A query was dropped before its first window, and restored from two windows earlier. Its old consoles, rightly ended, were expected to go on, and the restored query got none.
   It now has its own, and the seed passes. They try again at a node that knows only the dropped query, since that says for a moment that their first window is no longer kept.

@@ -88,3 +88,8 @@ A client must get past a failed node quickly, and must not add to the load of a 
 - **Share a connection.** Once a node has saved 16 small batches of one `BatchSender` within a second, its batches of up to 32 KiB go there on one WebSocket. So give all of a
   program's writers the same sender. With a single address, or a proxy that passes on no WebSocket, each batch stays a request.
 - **Use your own trio.** A receipt's `ingest` names it. The client moves there if it can reach those nodes, and moves back if they all fail.
+
+## The agent on a shared connection
+
+An agent sends four batches a second, so only a backlog moves it onto a WebSocket, where it then stays. [A campaign](../checks/campaigns/shared-agent.py) gave it six, and after each froze or killed a node.
+All 13,600 rows counted once and on time, directly and with each node behind nginx. The manual's nginx settings lacked the headers that pass a WebSocket on, and now have them.

@@ -83,6 +83,15 @@ With [checks of what is read](read-checks.md), on three cores of an otherwise id
 Of a look-up, the checks take 5 to 10 ms, making the view and binding 13, the spool 8 and the footers 10. `date_trunc` took 45 of the busiest prefix's, in ICU's calendar.
 A macro now does it in UTC: 0.6 s for 3.0 over all rows. One macro for each type refused aggregates as arguments, and any macro loses the skipping of files, so conditions keep DuckDB's own.
 
+Two more changes brought the medians to 23, 100, 95, 567 and 451 ms at a load of 65, and the two look-ups to 86 and 77 in a second run on the same files. The first look-up in a new engine takes 180 to 270.
+
+| Tried, in DuckDB alone | Gain |
+| --- | --- |
+| **`epoch` without ICU.** It was computed for all 52 million rows, before the top 20 were picked. | About 700 ms to 420. With no function at all it is 280. |
+| **No threads that read ahead.** There were 128, beside the three that the cap allows. | A look-up from 29 to 35 ms to 21 to 27, and about as much from disk. A whole scan from disk may lose a sixth: 380 to 440 ms for 320 to 400. |
+| A smaller buffer for the spool's lines; no progress bar; no log of reads; keeping freed memory in `malloc` | None that the noise let through |
+| One scan of all files, with no union | About 10 ms, but only without the spool and the filter on time |
+
 Writing: on a real node with one query of 20 rows a window, history's threads took 0.42 CPU-seconds in 329 s. Packing a day took 1.8 s on one thread. With an engine's start every 15 minutes, estimated at 1.5 s,
 that is about 3 ms a second on each console node. Three nodes take 180 to 1,600 ms a second for 400,000 rows ([sizing](../docs/sizing.md)), so it should add 0.6 to 5%. That is arithmetic, not a run under load.
 
@@ -92,4 +101,4 @@ history equalled that console's record. 50 heavy questions and one that ran out 
 ## Next
 
 - `to_char`; PostgreSQL's own type names in `information_schema`; the count of a `DELETE` in a transaction; the notes of a window that has no rows.
-- Grafana itself has not been run, and conda-forge had none. The statements that its source builds, for its lists and its time macros, were sent through psql.
+- Grafana itself has not been run, and neither conda-forge nor Debian had it at a second look. The statements that its source builds, for its lists and its time macros, were sent through psql.

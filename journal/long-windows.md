@@ -47,8 +47,8 @@ A read that the log has let go is answered from the member's own files, so site 
 
 My first design fixed a window in the catalog before which all members read Parquet. But the log must then be held from there for hours, and one at its size limit would stop live windows.
 So members may differ in where they read a window, and both ways must give the same frame. Rows do. `missing_sources` didn't, and under a lateness it depends on empty batches, which files lack.
-The footer now has the gaps of the sources that were given up on, and the stretches that late batches filled. One difference remains: a column that was added later has values in the log and none in the files.
-If two members differ on just such a window, the query stops with a dispute.
+The footer now has the gaps of the sources that were given up on, and the stretches that late batches filled. A column that was added later had values in the log and none in the files: on real nodes its sums were all 0, and two members that differed would stop the query.
+Refusing a start from before the column would not do, since a site that is cut off writes such files for as long as it hasn't heard. So files keep each row's other fields as JSON, and a member writes no batch that has a column it doesn't know.
 
 Results expired by their numbers, so a replay would have overtaken its own readers and its archive. Windows from before a query's creation now age from that moment.
 A drop ends a replay where it is, and not at the present.

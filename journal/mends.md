@@ -83,12 +83,10 @@ Of 3,019 fresh seeds, three failed at 38dce010. Each was read from its trace and
 
 ## A member that loses only its datagrams
 
-The fix is not in the product yet. It is `experiments/unfinished/mend-after-cut.patch`, whose first lines say what has been tested.
-
 **The problem.** `checks/campaigns/mends.py 2 8` cut one member's datagrams while its trio's TCP lasted. The query stopped elsewhere, that node gave five more windows, and the mend gave them again from the new text.
 The simulator's cuts always took TCP too, so no seed could draw it. With a cut that spares TCP, all 8 cases of `DatagramCutTest` failed. Three of the proofs above were false:
 
-| The belief | Why it was false | In the patch |
+| The belief | Why it was false | The fix |
 | --- | --- | --- |
 | The silent starve once a trio obeys the hold | A member gets seals over TCP and the catalog by datagram, and can run every stage itself | Each message between members names the catalog version in which a query's end last moved. A member with an older catalog goes on saving and voting, but its queries get no new seal. |
 | A node that has been silent for 66 s has no newer window | The same member gives windows for as long as the cut lasts | The 66 s count from when its peers last called it storing |
@@ -104,10 +102,24 @@ The first needs no failure at all. A plain `CREATE OR REPLACE` during such a cut
 | Remember the highest version ever demanded, and pass it on | Another cluster's node can speak before it is recognised, and its number would stall the trio for good. |
 | Never trust a stack overflow | An endless recursion beside one dead console node would cost windows again, since its rerun fails too. |
 
-**What is left,** by reading and not by test:
+A second reading found more ways round the fence:
 
-- A function that calls `System.exit`, or recurses without end, is still trusted to do so on every node. A limit on size is too, though a node that has missed a change of priority may have it lifted.
-- A member that is cut for over 66 s and is not storing, as with a full disk, is not counted as in doubt. The fence bounds the harm to the few windows between the failure and the hold.
-- A demand is forgotten if the peer that made it dies and the other peer has an old catalog too.
-- A restart forgets the demand, while the seals stay on disk. The node turns consoles away until its catalog is current, but not the operator's own commands.
-  Reading no seal until a peer has spoken was tried. It broke `ShardsTest.aCatalogThatIsOlderThanTheLogHidesNoShard`, since a lone member must serve its log.
+| Remainder | Outcome |
+| --- | --- |
+| A restart forgot the demand, while the seals stayed on disk | Real: `DatagramCutTest` showed differing windows. The demand is now a record in the log, ahead of the seals, so an old disk has both or neither. Reading no seal until a peer has spoken had been tried, but a lone member must serve its log. |
+| A demand was forgotten if its peer died and the other had an old catalog too | The highest is now kept and passed on after all. It names its cluster, so a stranger's is ignored. The test that was written for this passed before the change too. |
+| A member that is not storing was not in doubt | With a full disk it learned no seal either, so it gave nothing. The doubt now goes by when its last session with a peer ended, which a new placer hears too. |
+| A limit on size doesn't bind a node that takes the query for protected | A version whose protection has changed blames no window's input. This has no test. |
+| `System.exit` and endless recursion are trusted to strike every node | They stay so: a function must be deterministic. |
+
+The simulator's storms now cut datagrams alone, or TCP alone, one way or both.
+
+## A drop that breaks off
+
+Seed 804530 had windows that belonged to no version. A query was dropped while it waited for a suspended site, so its end was lowered to where the known consoles were. A silent node had given eight more.
+Waiting for that node would hang every other console for as long as the site is away. So the version keeps its first end as its doubt, as a stopped one does. No later query of that name begins inside it, the node raises no false `results-overran`, and the simulator checks those windows' rows.
+
+## An obstacle in mid-cut
+
+Seed 814423 ended the placer. A group's tables were checked before its new trios opened, and with those trios one table had no checkpoint to start from. A group is now rehearsed on a copy of the draft, and called off whole if that fails.
+The seed then passed on the build that had shown it. It has no test of its own.

@@ -25,7 +25,10 @@ count rows twice in silence. The first draft overrode the refusal with `--from c
 
 A backlog counts in the seconds in which it is sent, as all the agent's input does. Keeping the records' own times would need a watermark over the partitions, and a source for each straggler, since a source's spans can't overlap. That is not built.
 
-`KafkaInputTest` kills the agent four times, and a node and the broker once, adds a partition, expires a record and moves the agent. Power loss is tested only as the files that it could leave, and a truncated or remade topic not at all.
+`KafkaInputTest` kills the agent four times, and a node and the broker once, adds a partition, expires a record and moves the agent. Power loss is tested only as the files that it could leave.
+
+A lost tail cost no new record on a real broker. But of 900 records in topics that were made again, none arrived: the exiting agent committed the old topic's offsets, which Kafka files by name, and each later run went on from those.
+It also read by them for up to a second. Now the topic's id is checked before any record is taken and before each commit, at one round trip a poll, and a spool that knew the old topic reads the new one from its beginning.
 
 ## Typed columns
 

@@ -53,7 +53,24 @@ The third form is still worth building for plain aggregates if forced suspension
 - **A query that starts before its table did** gets an older table. Sharing the young one would make a backfill empty, and keeping both would disagree for good. So the young one's readers move to the older once it is on time. The same merges the duplicates that 0.4 left.
 - **A joiner asked the dead replica first** for its baseline, and waited 10 s. It now passes over a holder that is silent for 1.5 s, and prefers a twin's snapshot.
 - **A region that is left out whole** kept the baseline's checkpoint, from a minute or more before the cut, so a late resume lost rows that had been shown. Replicas now checkpoint as their version ends, and stay until the next version's baseline
-  has passed that window and taken those. Any sooner, a quick resume would add the same windows to panes twice. A region that is cut off can't give them, and keeps the older ones.
+  has passed that window and taken those. Any sooner, a quick resume would add the same windows to panes twice. A region that is cut off can't give them, and is [rewound](#a-regions-return).
+
+## A region's return
+
+A region that was cut off, or that 0.4 had suspended, came back without its rows since the last baseline: 520 keys, of 588 that consoles had seen. Any late resume also lacked what the region had saved meanwhile.
+The windows said `tables_lack_sites`, but the console, alerts and one-off SQL ignored that field, and showed them as whole.
+
+| Option | Why not |
+| --- | --- |
+| Fetch the region's last checkpoints when it is back | 0.4 has deleted them, and they lack the time since. |
+| Keep every site's input until the resume | A site is retired by suspending it, so all logs would grow for good. |
+| Keep the region's stage running | A cut-off region can't hear that it should. |
+| **Only the region's trios keep their input, and only the region replays it** | Chosen. A retired site's log hardly grows. |
+
+The new version's baseline has a *rewind* for the region, so that all replicas agree where it starts. It is used only where the reserve or a rebuild can't be, and later versions inherit it until the next baseline.
+The cost is a resume that makes windows late for as long as the replay takes. The hold ends when the region's logs near their limit or its disks fill.
+
+A stage that also reads other regions or another table can't be rewound, since those inputs are gone. There, and in tables that are not by region, the rows can't be had, and such windows are now `partial`. `LateResumeTest` has both outcomes.
 
 ## Stored tables
 
@@ -94,12 +111,29 @@ They conflict only where a late row would change what a closed second gave. So t
 | --- | --- | --- |
 | A group, and the key's row is older than the late rows' second | The late rows' own result | With no `HAVING`, any row of that key in that second would have made a newer entry. So there was none, and the late rows are the whole group so far. |
 | A group, and the key's row has the same time | The row stays | It is that second's result, and a part must not replace it. |
-| A group whose time is `MAX(ts)`, and the late row is later in the same second | The late rows' own result | Its key has no newer row. A count beside it is then of the late rows alone; adding it to the old one would not survive a replay from a baseline. |
+| A group whose time is `MAX(ts)`, and the late row is later in the same second | The late row, with the second's own sums | Its key has no newer row. [At first](#one-rule) the sums were those of the late rows alone. |
 | Columns from other rows: an outer join, `LAG`, `ASOF`, a subquery | The row, with no partners | The row's place in the table doesn't depend on them, and it counts in no closed window's pairs. |
 | `HAVING`, a ranking, an inner, semi or anti join of streams | Nothing | The entry is a verdict on the whole second. The late rows alone can give the opposite one: one row passes `COUNT(*) < 2` where its second's three failed. Such a view drops timely withdrawals too, so no route depends on it. `allowed_lateness` delays the verdict. |
 
 Late frames now name their own window, and each stage passes them through its second set of operators one window at a time, after the live ones. Keeping each key's partial sums in the table would make the third case exact.
 I didn't build it: merging is not idempotent, and every stored table of that kind would have got another id.
+
+## One rule
+
+So three rows on time and one late gave a count of 1, which no query over that view ever gave. And the cases read like a list of faults, since no sentence said what the table should hold.
+
+| Rule | Verdict |
+| --- | --- |
+| The table is as if every row had come on time | It has no bound. Under `HAVING COUNT(*) > 9`, one late row can tip any second since the key last passed, so a key that never passes needs a count for each second that a row can be late by. Under `COUNT(*) < 2` it can take the table's row back, so the seconds before are needed too. Reading the second again from every site's log would make live windows wait for each backlog, and fails once that has expired. `allowed_lateness` is this rule, with a bound. |
+| Each key's newest second stays open | Worked through on paper. It is exact for a grouping by the key, but a backlog is nearly always older than its key's newest second, so `HAVING` gains little. A ranking across keys, or a grouping in an earlier stage, gains nothing. It doubles the state, and checkpoints would need deletions. |
+| A view that combines rows takes no late row | The shortest, and what 0.4 did. But a `COUNT(*)` beside `ARG_MAX(kind, ts)` would again leave a route announced for good. |
+| Compare whole seconds | The same loss, for a withdrawal in the second of its announcement. |
+| **A late row can be the newest, and never revises a result** | Chosen. It needs no state, and applying a change twice still does no harm. |
+
+`LatePaths` finds the table's columns that hold sums. A late row of the second that the table already has leaves those alone, and moves the others. If a key has several groups, the held sums may be another group's, so the whole row stays.
+Tables over `HAVING`, rankings and inner joins behave as before: they hold exactly what their views gave as queries.
+
+On three real nodes, a live table kept its count of 3 and took the withdrawal, and one with a `HAVING` kept its verdict. With a lateness both counted 4, and `braid run` agreed.
 
 ## Deleted keys
 

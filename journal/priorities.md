@@ -63,6 +63,20 @@ Pausing for CPU needs two signs: a full machine, *and* live work or ingest that 
 cheap queries and never resume them. For the same reason the old refusal of any query while half of the nodes were 80% busy is gone. A script is now refused only if its
 site stages, at the measured cost of those that run, exceed the time that is left.
 
+## A restart on full cores
+
+A cold node's compilers and backlog fill its cores, so it paused nearly every unprotected query. It then let them back as warily as after a real overload: one each 30 s on a busy machine.
+With a short retention the pause also became a stop. `scenarios/neighbours/restart.yaml` kills a trio with 13 such queries for about 10 s. The machine was shared, and these are single runs.
+
+| | `anomalies` on time again | The newest query on time again | Its worst window |
+| --- | --- | --- | --- |
+| Before | 17 s after the kill | 95 s | 95 s |
+| A node pauses nothing in its first minute | 26 s | 53 s | 29 s |
+| **It pauses, and lets queries back quickly** | 14 s, 15 s | 39 s, 40 s | 42 s, 43 s |
+
+I expected the second to win, since a pause throws state away. But the protected query paid for it, and the rest were on time later too.
+A quarter now return after 3 calm seconds, and twice as many at each step. Only a return that brings the overload back to a warm node doubles that wait, up to 30 s. The 197 queries at a hundredfold load still left `anomalies` on time, with a worst window of 1.6 s.
+
 ## Memory
 
 Exiting at the first failed allocation had turned every large array into a dead node. Now the error is caught where the work runs: an operator's pauses its stage, and a function's stops

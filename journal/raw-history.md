@@ -87,7 +87,23 @@ PyArrow 25 and Polars 1.44 read a node's 50 million raw rows with the same sums 
 - A part of 100 MB after compression crosses 80 ms in 21 s, the question included, with six nodes on three cores. Over [cables of 4 Mbit/s](../benchmarks/history/narrow.yaml), a question that sent about 1 MB from each of four sites took 38 s, and the worst live window 342 ms. Catch-up speeds up only slowly on a narrow link.
 - [A month of one light site's files](../benchmarks/history/RawMonth.java), 2,170 with 17 billion rows, ran out of 512 MiB. Parts now cache no footers, and the log of reads is no longer held on the heap. The search for late rows then takes 4.5 s, and one for a source 15 s. Counting all rows passes the 60 s.
 
+### Three more crowds
+
+| The heavy trio and the lab had | Nodes' cores before any question | History's share of the rest | Worst window |
+| --- | --- | --- | --- |
+| Three cores | 1.21 | 13% | 1.4 s, and 0.24 before the questions. 14 answers, and 37 times 429. |
+| Three cores, beside two busy loops | 0.94 | 9% | The trio lacked CPU before any was asked, and fell over 15 s behind. Questions got 503 for unsealed windows. |
+| Eight cores, shared at a load of 45 | 1.21 | 11% | **13.9 s.** It was as far behind in the first window measured, 8 s after the questions came, so the run doesn't show which came first. |
+
+So starving this trio is enough to make it late, which may explain the 5.5 s, but doesn't prove it. Niceness doesn't wholly shield it either.
+
+### A full disk at the node that is asked
+
+It has nowhere to gather the parts. Memory or the temporary directory would only move the shortage, and the reserve is for live windows. So it refers the whole question to another console node, by the same kind of order
+as a part, and fetches the answer, which has 8 MiB at most. The parts are then made twice, and progress stands still, but only for a question that really didn't fit.
+
 ## Next
 
+- **`SCHED_IDLE` for the engines.** The kernel would then take their cores for free ones. They would also get a fifth of their present share of a full machine.
 - **Sums through joins and `WITH`.** They run at the sites only in the `SELECT` whose `FROM` is just the stream. A small table could be sent along with the part.
 - **Without a retention, a question about yesterday copies the log up to the present,** to find the late rows. The log's mentions could say which windows have any.

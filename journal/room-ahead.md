@@ -99,3 +99,12 @@ and can be added when a region passes 16 trios. A trio then has 2 streams for ea
 - It needs a new scope in `Zones`, in suspensions and in a frame's coverage, and a version's trios must fix its groups.
 
 Bundling a node pair's frames into one packet attacks the same cost with no hop. So first count, in the simulator at 390 and 1,000 nodes with sliced stages, what a slice's node still pays for each trio.
+
+## The checks restored
+
+- **`merge.yaml` has its 5,000 rows a second again.** It then failed: its two slices held 14.4 MB, which is 54% of the size at which a stage is split, and merged only below 40%. That margin suits CPU time, which swings. State must now be under two thirds. The next run merged, and its worst window took 108 ms.
+- **`trios.yaml` demands 60 buckets again.** A new trio took the heaviest buckets, and so fewer than half. It now takes a cross-section, unless that misses its share of the load by a tenth. In the one run since, every step held and every answer was right. **But it failed,** with 94% on time: a probe fell silent 2 s after a killed node was back, and got `failover_grace`, as [before](moving-buckets.md#on-real-processes).
+- **A slice that takes half a second a window is split whatever else is wrong,** to nodes that are no busier than its own. Only `LivenessTest` has shown that, for a late trio and busy nodes.
+
+**`doubling.yaml` failed two more runs,** with eight of its fourteen cores shared and the machine's load at 30 to 75. In one, a window that closed after 980 ms took 2,023. In the other, `anomalies` was split 14 s after the doubling, with 236 MiB, and windows took up to 10 s from 3 s later on.
+So on one-core nodes a split under load may still be the cause. We changed nothing for it.

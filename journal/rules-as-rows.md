@@ -44,7 +44,15 @@ Single faults still took it to 2.8 s. `TenantChangeTest` shows the same in the s
 | The same, and a member runs up to four readings at once | 7 | 1,926 | 800 |
 | **The same without aiming,** and with the table cut up again before the old cut is too old | 9 | 1,882 | 730 |
 
-Aiming spares a second save, but the window is the same or later, so it was dropped. All nine that are left came with a cut cable, and took up to 3.8 s.
+I dropped aiming, since the counts were alike, and that was a mistake. A trace of the slow changes showed what the counts hid. In the second after a cut, the read takes 1.3 to 1.6 s.
+The save then went to a window that was already over, the next try missed too, and the third skipped a whole window. A try now goes to the trio's present window, as far as the node can tell, and a further one 250 ms ahead of it, and then 750.
+
+| 6,600 changes on six geographies | Over 2 s | Worst, ms | Median, ms |
+| --- | --- | --- | --- |
+| Before | 19 | 3,827 | 795 to 820 |
+| After | 16 | 2,462 | 791 to 819 |
+
+All 16 were sent within a second of a cut. Their request and then its answer probably each wait for a detour of their own. The next step is for the overlay to answer by the relay that a message came through.
 
 ## Against the targets
 
@@ -53,9 +61,11 @@ Aiming spares a second save, but the window is the same or later, so it was drop
 - **CPU:** the rules added 7, 4 and 3%. An earlier commit gave 22 to 26% in one run, and I can't say which change made the difference. Both sides are measured 30 s after the start, so both include compiling.
   The query's site stage is the same as that of `anomalies`, and runs apart only because the query reads a table.
 - **Delay:** the slowest of 30 windows of `anomalies` changed by -360, -12 and +7 ms. So few give no 99th percentile.
-- **Faults:** in one run all queries took 3.3 to 3.5 s, three seconds after the cable healed. That is not traced.
+- **Faults:** in one run all queries took 3.3 to 3.5 s, three seconds after the cable healed. That is not traced, but it is also when the first node is killed, which is the likelier cause.
+  On 15 nodes of a busy machine, `anomalies` alone once took 3.6 s. Its logs show two faults that overlapped: the first victim took 12 s to replay 59 windows, and its twin was killed 8 s into that.
+  Two tries with 60 nodes there were invalid, since the machine had no CPU left.
 - **`from_window`:** within 2 s while nothing fails. Under faults the 99th percentiles were 1.7, 1.7 and 2.8 s, and the worst 1.9, 3.3 and 4.9 s. So real nodes did not confirm the simulator's gain against the one earlier run.
-  A save that is late twice aims a window further ahead, and then three, which probably makes that tail.
+  Those runs were before saves were aimed. On 15 nodes of a busy machine, at 40,000 rows/s, the worst was 4.0 and 1.95 s in two runs before, and 2.01 s in one after. Alerts took at worst 1.7, 2.1 and 1.8 s, and all 1,011,541 windows were right.
 - **Still open:** each open alert is a row in every window, so 2,000 of them are about 30 GB a day at each console node.
 
 ## One tenant's share of the work
@@ -79,6 +89,23 @@ The cost was not bounded: each routing rule went through every route of its /16 
 
 I expected that to rescue the starved nodes, and it didn't: 40 s behind. The rest is linear, at up to 20 µs a rule with a flat profile. So the default quota was simply too large, at a third of
 all 1,000 customers' rules. It is now 2,000.
+
+### Three ways around that quota
+
+I took a met rule for what is dear. It costs 7 to 10 µs, or twice that with long names, and its profile is flat. What was dear were three things that multiplied it.
+
+| A tenant could | Cost | Now |
+| --- | --- | --- |
+| Nest its rules, even on addresses that it doesn't hold. Each path was added to every rule around it. | 2,000 rules added 210 ms a window, over 330,000 paths in five regions | A path is added to the longest prefix alone, which passes its sums on: 37 to 60 ms. Most of that is one look-up for each path, which all tenants share, and each region does its own. |
+| Rename its rules in every second. An alert outlives its rule by 30 s, and a deleted key by ten minutes. | By arithmetic, 62,000 alerts and over a million keys | It may insert its quota and 500 rows more in any 10 s. |
+| Fill its quota at every node at once | The quota times the nodes, for good | An insertion of over 10 rows first [claims](tenants.md#two-tenants-one-key) its keys, and counts the others' claims. |
+
+Both counts come from the table's own log, whose last 10 s each change already reads. So they hold over all nodes and through restarts, and the query never drops a row. A bucket of tokens at each node would have been simpler, and as many times too large as there are nodes.
+Claims cost two more round trips, so a change of a few rows has none, and those can pass the quota by 10 rows a node. Checking holdings before summing would not have helped against a customer that holds a /8.
+
+On three real nodes, `renamed-rules.py` had five of 97 full loads taken in a minute. At most 8,000 alerts were open, and the slowest window took 425 ms. The three loads that raced were all refused.
+
+Nothing bounds the sum over tenants. A quota on the whole table would let the first tenants shut the others out, so that is left to whoever gives out tokens.
 
 ## Alertmanager
 

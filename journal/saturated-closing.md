@@ -143,3 +143,48 @@ One run each, with [a pacer of backlogs](hedging-storm.md#backlogs-set-storms-of
 | `rough-day.json` | Mostly over 95% busy | Both runs were invalid, and behind from their start. One never caught up. |
 
 One further run of `busy-site-faults`, on a machine so full that the checker called it invalid, was 26% on time. A dead probe held a window for 15 s, after two nodes had made refusals that name nobody, probably from full accept backlogs.
+
+## The last three ways to late rows
+
+All of this is in virtual time.
+
+**A newcomer that passed for a slow clock.** We had blamed shards. We drew sites of two to seven probes, with a newcomer whose receipts and turns just fill its span, and it happened without shards too.
+
+| Receipts count as slow by | Seeds with late rows |
+| --- | --- |
+| The mean of the trio's last 32, in place of each shard's | 6 of 600, four of them with no shards |
+| That, over a second at most | 1 of 600 |
+| **That, or the source's own last receipt** | 0 of 2,000 |
+
+**A probe that returns with one batch in flight.** With syncs of 100 ms, a live receipt took about 100 ms and a late one 300. So a backlog of 250 ms batches that goes first only grows.
+
+| Option | Why not |
+| --- | --- |
+| Wait for it | Windows would be held for longer than it had been away. That is how backlogs used to stop a site. |
+| Write the notice with the batch | A notice that one member holds can be sealed, while its batch loses to a rival. Both would count. |
+| Give the receipt before the notice | A crash in between leaves rows that never arrive, unless a list of them survives it. |
+
+The last two could be made safe by changing the seals or the recovery, which we didn't build. They would move the limit from half a span to a whole one.
+The cure that is left is the sender's: live batches first, as the Java client does, and `status` now says so. Testing that cure found a real fault. While a member held a backlog's request, the probe's next live batch
+waited behind it, and that counted as the probe's silence: up to 6 late windows with syncs of 100 to 200 ms. Such a request now stops its wait, if it was sent before the live batch was due.
+
+**A chased probe** meets several faults, and [looks the same as a dead one](#cuts-at-one-node-after-another) beside a single fault. `ChasedProbeTest` has the bounds. We measured what waiting for it costs:
+
+| Rule | Outcome |
+| --- | --- |
+| Eight missing requests are a cut, as it is | None of 1,500 days with one fault waits for over `failover_grace` |
+| Four | 2 do, for up to 13 s |
+| Two | 12 do |
+| Every failure starts the wait again | A dead probe still held its window after 48 s of flapping |
+
+## What 6,000 seeds found
+
+| Symptom | Cause |
+| --- | --- |
+| A dead source was not counted as missing | Batches that come between one member's giving up and the closing have no mark. A start now also goes by an earlier mark, if no seal since names the source. |
+| A dead probe cost 1.4 s | It had moved as a newcomer, and the guess that it sends once a second went along as a fact |
+| Two deaths became an outage | A shard that had gone on forgot the sources that had finished |
+| Up to 850 ms, where `WaitCheck` allowed 750 | The check was wrong. A quiet node must wait for TCP's second retry, or one short cut makes rows late. It also ignored a resend, and half of the sources being held up. |
+| Over 14 s for a probe that died as it moved | Open. We guessed that later moves excused it, but counting only its own move's departures didn't help. |
+
+The long waits with shards beside a cut between two members had a like cause: only the shard whose window waited asked the third member for its sources' batches. Now all do.

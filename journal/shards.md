@@ -151,6 +151,8 @@ To tell a shard's own limit from a fault in the joints, we ran the doubtful ones
 
 One that looked harmless, a dead probe's wait that was too short, meant late rows. A node that refuses a live request may also be leaving connections unaccepted, so it must vouch for no source. Only the refused source's shard heard of it. Now all do.
 
+The first two below have [since been mended](saturated-closing.md#the-last-three-ways-to-late-rows).
+
 | Still failing | Verdict | Evidence |
 | --- | --- | --- |
 | `FallingBehindTest.aRightClockWhoseFirstBatch…` | **Late rows** | In 3 of 90 variants, and in none without shards. None either with `MEAN_OF_RECEIPTS` cut to a third, but that only fits three shards. The greatest of the shards' means would stay high once a shard is idle. |

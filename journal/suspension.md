@@ -154,6 +154,24 @@ A node that fails in the first 5 or 6 s of the stall, before its ceilings have c
 
 The new tests also met a 503. A request that came just as a catalog member was replaced, with another one dead, waited 4 s for a placer that needs up to 6. It now waits 8.
 
+## Two sites and a third
+
+Two sites and a small third one for the catalog's majority is a common shape. Yet losing one of the two needed `--force`: the rule counted the sites that a query reads, where its reason, a second sender, only needs a third site to run at.
+`sites/guest.py` had been given a third ingesting site to get past that, and its dead node had been blamed. Whether there is a third site is stored with the version, since a proof can't rest on a topology that the lost site may not have heard of.
+Regional feeds are left as they were, as they must do without the rest. The cost is one more hop for such a query. `OneCrashTest` has no late window in that shape.
+
+## A new site beside a silent one
+
+A query that reads only a silent console site still keeps a new site shut. If that site is only cut off, its consoles would get windows that lack the new site's rows and don't say so.
+
+| Option | Why not |
+| --- | --- |
+| A suspended site serves such a query only on a lease | A region whose cable flaps would hear of its suspension, and then lose its feed just when it needs it. |
+| Its windows say in advance that they count no new site | A new field for every client to heed. |
+| Let the new site save, and call all its rows late | Probes would stop resending rows that then count in no window. |
+
+The first two also do nothing for a site that was cut off before it was suspended. So `site add` goes on naming the query, and the command that gives the old consoles up.
+
 ## The proof, as built
 
 Here the cut lies in the past, and the site's own consoles can't be asked. Three rules keep them from having seen a window that the
@@ -161,7 +179,7 @@ rest will never get.
 
 - **No site finishes a window alone.** A final replica reads only replicas at other sites. If the final stage reads site stages
   directly, console nodes read only final replicas at other sites. So whatever a site has shown, nodes outside it can give too.
-  The rule is off for a query that reads fewer than two other sites.
+  The rule is off for a query that reads no other site, or has no third to run at.
 - **Only a node that has run since before the window speaks for it.** One that is silent, or has restarted, is *in doubt*,
   unless it fell silent over a minute before the window, or its site mates vouch for it.
 - **A node's mates know how far it can have come.** It pledges to them a ceiling for each stage that it passes on, and goes higher only once
@@ -173,7 +191,7 @@ Each query is judged by itself, and so is one that leaves a site out by its own 
 | Nodes in doubt | The query |
 | --- | --- |
 | None of them is at a console site | Goes ahead |
-| All are at one site, and the query reads two others or more | Goes ahead |
+| All are at one site, and that rule is on | Goes ahead |
 | Any other case, such as a whole region with consoles, or a console node elsewhere that fails in the first 6 s of the stall, or along with a mate | Waits, unless an operator forces it |
 
 Pledges apply at a site that the query reads, with two other members of a trio on the spot, if the query reads two more sites. There a node whose

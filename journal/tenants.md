@@ -56,4 +56,4 @@ Giving a tenant's row the least possible number would need the order of deleted 
 - **A tenant's `DELETE` only compares.** A self-join of 10,000 rows is 100 million pairs, and others' changes wait meanwhile. Charging afterwards would be too late. I first refused only subqueries, taking the rest for linear.
   An independent test stalled a node's changes for 19 s with 16 rows of 60,000 characters and five patterns of 10,000. The rule is now on the tokens, since the planner works out constant expressions too.
 - **Questions that were let in are stopped once the quota is spent.** With a check on entry alone, eight at once took 49 s against a quota of 10 s.
-- **Rows are counted when they are inserted,** from the table as read. So requests that race at different nodes may each use the same room. An exact count would need one node in charge, which tables avoid.
+- **Rows are counted when they are inserted,** from the table as read. An exact count would need one node in charge, which tables avoid. So large insertions [claim their room](rules-as-rows.md#three-ways-around-that-quota).

@@ -5,8 +5,8 @@ duration: 480
 cluster: {cities: [ams, lon], java_options: -Xmx160m -XX:ActiveProcessorCount=2}
 probes:
   count: 20
-  rows_per_second: 1000
-  surges: [{at: 0, lasting: 50, factor: 65}]
+  rows_per_second: 5000
+  surges: [{at: 0, lasting: 50, factor: 13}]
   site_skew: 0
   binary: true
   naive_pct: 0

@@ -13,11 +13,11 @@ steps:
   - {at: 0, do: copy_disk, nodes: ams-2}
   - {at: 3, do: start, nodes: "ams-4,ams-5,ams-6"}
   - {at: 10, do: braid, run: site add ams --cluster grown.yaml, prints: 'ams\+2 is a new trio'}
-  - {at: 25, do: braid, run: site trios, prints: 'ams\+2 +0 +[4-7]\d in [1-4] s', within: 40}
+  - {at: 25, do: braid, run: site trios, prints: 'ams\+2 +0 +60 in [1-4] s', within: 40}
   - {at: 25, do: kill, nodes: ams-2, disk: old, lasting: 5}
   - {at: 25, do: kill, nodes: ams-5, lasting: 5}
-  - {at: 55, do: braid, run: site trios, prints: 'ams\+2 +[4-7]\d ', within: 10}
+  - {at: 55, do: braid, run: site trios, prints: 'ams\+2 +60 ', within: 10}
   - {at: 65, do: braid, run: site add ams --cluster moved.yaml, prints: ams is retired}
-  - {at: 75, do: braid, run: site trios, prints: 'ams\+2 +[4-7]\d +120 in [1-4] s', within: 30}
+  - {at: 75, do: braid, run: site trios, prints: 'ams\+2 +60 +120 in [1-4] s', within: 30}
   - {at: 75, do: kill, nodes: ams-6, disk: empty, lasting: 5}
   - {at: 100, do: braid, run: site trios, prints: 'ams\+2 +120 ', never: 'ams-[123]', within: 30}

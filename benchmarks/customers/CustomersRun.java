@@ -28,7 +28,11 @@ public final class CustomersRun {
     private static final List<Stretch> STRETCHES =
             List.of(new Stretch("rules", 0, 30), new Stretch("customers", 36, 60), new Stretch("faults", 60, 98));
 
-    private record Change(Rule rule, long sentMillis, long fromWindow) {}
+    private record Change(Rule rule, String node, long sentMillis, long repliedMillis, long fromWindow) {
+        long delayMillis() {
+            return 1000 * fromWindow - sentMillis;
+        }
+    }
 
     static volatile boolean isOver;
 
@@ -130,7 +134,7 @@ public final class CustomersRun {
             long sent = System.currentTimeMillis();
             try {
                 JsonNode reply = post(node, rule.customer(), "tables/rules/rows", "[" + rule.json() + "]");
-                changes.add(new Change(rule, sent, reply.path("from_window").asLong()));
+                changes.add(new Change(rule, node.name(), sent, System.currentTimeMillis(), reply.path("from_window").asLong()));
             } catch (Exception e) {
                 failures.add("a change failed: " + e.getMessage());
             }
@@ -177,6 +181,9 @@ public final class CustomersRun {
         System.out.printf("%s: %.2f cores; anomalies' slowest console %s%n", stretch.name(),
                 report.usage().cpuMillisBySecond().subMap(from, until).values().stream().mapToLong(ms -> ms).average().orElse(0) / 1000,
                 spread(report.mainDelays().worstMsBySecond().subMap(from, until).values().stream().mapToLong(ms -> ms)));
+        report.mainDelays().worstMsBySecond().subMap(from, until).forEach((second, millis) -> {
+            if (millis > 1500) System.out.printf("    at %d s: %d ms%n", second, millis);
+        });
         if (customers == null) return;
         long first = report.firstMeasuredWindow() + from, end = report.firstMeasuredWindow() + until;
         LongStream firstCopies = customers.consoles.stream().flatMapToLong(pair -> pair.stream()
@@ -187,8 +194,12 @@ public final class CustomersRun {
                 .values().stream().mapToLong(ms -> ms));
         LongStream starts = customers.changes.stream()
                 .filter(change -> change.sentMillis() / 1000 >= first && change.sentMillis() / 1000 < end)
-                .mapToLong(change -> 1000 * change.fromWindow() - change.sentMillis());
+                .mapToLong(Change::delayMillis);
         System.out.println("  alerts " + spread(firstCopies) + "; from_window " + spread(starts));
+        for (Change change : customers.changes)
+            if (change.delayMillis() > 2000 && change.sentMillis() / 1000 >= first && change.sentMillis() / 1000 < end)
+                System.out.printf("    at %.2f s and %s: the reply after %d ms, from_window after %d%n", change.sentMillis() / 1e3 - report.firstMeasuredWindow(),
+                        change.node(), change.repliedMillis() - change.sentMillis(), change.delayMillis());
     }
 
     private static String spread(LongStream millis) {

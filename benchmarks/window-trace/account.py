@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""account.py LOGS CITIES.csv QUERY_ID [FROM_S TO_S] [-v]: walks back along each window's critical path, and sums it up."""
+"""account.py LOGS CITIES.csv IDS [FROM_S TO_S] [-v]: walks back along each window's critical path, and sums it up."""
 import collections
 import csv
 import glob
@@ -10,18 +10,20 @@ import statistics
 import sys
 
 verbose = '-v' in sys.argv
-logs, cities, query, *period = [word for word in sys.argv[1:] if word != '-v']
+logs, cities, ids, *period = [word for word in sys.argv[1:] if word != '-v']
 events = collections.defaultdict(list)
 for path in glob.glob(logs + '/**/*.log', recursive=True):
     node = re.search(r'[a-z]+-\d+', os.path.basename(path))
     for line in open(path, errors='replace') if node else []:
         words = line.rstrip().split('|')
-        if len(words) == 6 and words[0] == 'TRACE' and (words[3].startswith(query + '/') or words[2] == 'event'):
+        if len(words) == 6 and words[0] == 'TRACE' and words[3].split('/')[0] in ids.split(','):
             window = int(words[4])
             events[window].append((int(words[1]) / 1000 - (window + 1) * 1000, node[0], words[2], words[3], words[5]))
 sites = {node[:-2] for window in events.values() for _, node, *_ in window}
 places = {row['name']: (math.radians(float(row['latitude'])), math.radians(float(row['longitude'])))
           for row in csv.DictReader(open(cities)) if row['name'] in sites}
+# Nobody finishes a window on the heels of a lagged input.
+LAGGED = {int(word) for word in os.environ.get('LAGGED', '').split()}
 
 
 def arc(one, other):
@@ -40,6 +42,17 @@ def stage(key):
     return int(key.split('/')[1])
 
 
+def partition(key):
+    """Without the query, since a shared job gives its last frames under its members' ids."""
+    words = key.split('/', 6)
+    return words[1:4] + words[6:]
+
+
+def feeds(key, consumer):
+    """Whether a stream has the consumer's keys. A node may run the same slice of two regions, which this can't tell apart."""
+    return stage(key) < stage(consumer) and stage(key) not in LAGGED and key.split('/')[4:6] in (consumer.split('/')[2:4], ['0', '1'])
+
+
 def walk(seen):
     def last(node, kind, before, test):
         return max(e for e in seen if e[1] == node and e[2] == kind and e[0] <= before and test(e[3]))
@@ -50,35 +63,30 @@ def walk(seen):
         if e[2] == 'deliver' and stage(e[3]) == final:
             firsts.setdefault(e[1][:-2], []).append(e)
     # A console listens at two of a site's three nodes.
-    at, node, _, key, _ = max(found[min(1, len(found) - 1)] for found in firsts.values())
-    shown = min((e[0] for e in seen if e[1] == node and e[2] == 'event' and e[0] >= at), default=at)
-    steps, route = {'total': shown, 'render': shown - at, 'wire': 0}, [node]
+    at, node, _, key, sender = max(found[min(1, len(found) - 1)] for found in firsts.values())
+    steps, route = {'total': at, 'wire': 0}, [node]
     while True:
-        sender = last(node, 'symbol', at, key.__eq__)[4]
-        offered, _, _, _, size = last(sender, 'offer', at, key.__eq__)
+        offered, _, _, _, size = min(e for e in seen if e[1:4] == (sender, 'offer', key))
+        first = min(e[0] for e in seen if e[1:] in ((node, 'first', key, sender), (node, 'deliver', key, sender)))
         steps['wire'] += wire(sender, node)
-        steps[f'hop {stage(key)}'] = at - offered - wire(sender, node)
-        route.append(f'{sender}({size})')
+        steps[f'transfer {stage(key)}'] = at - first
+        steps[f'hop {stage(key)}'] = first - offered - wire(sender, node)
+        route.append(f'{sender}({key.split("/", 2)[2]} {size})')
         node = sender
-        same = lambda other, this=stage(key): stage(other) == this
+        same = lambda other, this=partition(key): partition(other) == this
         if any(e[2] == 'work' and same(e[3]) for e in seen):
             worked, sealed = last(node, 'work', offered, same)[0], last(node, 'sealed', offered, same)[0]
-            steps.update({'site stage': offered - worked, 'read+queue': worked - sealed, 'seal': sealed})
+            steps.update({'sort+encode': offered - worked, 'read+scan': worked - sealed, 'seal': sealed})
             return dict(reversed(steps.items())), ' > '.join(reversed(route))
         began = last(node, 'finish', offered, same)[0]
-        steps[f'stage {stage(key)}'] = offered - began
-        name, this, zone = f'wait {stage(key)}', stage(key), key.split('/')[-1]
-        at, _, _, key, _ = last(node, 'deliver', began, lambda other: stage(other) < this and not lagged(other, seen))
-        steps[name] = began - at
+        this = stage(key)
+        steps[f'stage {this}'] = offered - began
+        inputs = [e for e in seen if e[1:3] == (node, 'deliver') and e[0] <= began and feeds(e[3], key)]
+        at, _, _, key, sender = max(inputs, key=lambda e: (stage(e[3]), e))
+        steps[f'wait {this}'] = began - at
 
 
-def lagged(key, seen):
-    """Nobody finishes a window on the heels of a lagged input."""
-    return stage(key) in LAGGED
-
-
-LAGGED = {int(word) for word in os.environ.get('LAGGED', '').split()}
-start = min(window for window, seen in events.items() if any(e[2] == 'event' for e in seen))
+start = int(os.environ.get('START') or min(window for window, seen in events.items() if any(e[2] == 'deliver' for e in seen)))
 begin, end = map(int, period or (30, 10_000))
 accounts = []
 for window in sorted(events):
@@ -91,7 +99,7 @@ for window in sorted(events):
 accounts.sort(key=lambda account: account[0]['total'])
 for steps, route, second in accounts[-5:] if verbose else []:
     print(f'{second}:', *(f'{name}={ms:.0f}' for name, ms in steps.items() if abs(ms) >= 3), route)
-print(f'{len(accounts)} windows, ms: median, mean, mean of the slowest tenth')
+print(f'{len(accounts)} windows from {start + begin} on, ms: median, mean, mean of the slowest tenth')
 for name in accounts[0][0]:
     values = [steps.get(name, 0) for steps, *_ in accounts]
     print(f'{name:12}{statistics.median(values):8.1f}{statistics.mean(values):8.1f}'

@@ -33,12 +33,16 @@ public final class Trace {
 '''
 
 
-def stamp(file, after, *words):
+def edit(file, old, new):
     path, = glob.glob(f'modules/*/src/main/java/dev/braid/{file}.java')
     text = open(path).read()
-    if after not in text:
-        return print(f'{file} no longer has: {after}', file=sys.stderr)
-    open(path, 'w').write(text.replace(after, f'{after} dev.braid.wire.Trace.at({", ".join(words)});', 1))
+    if old not in text:
+        sys.exit(f'{file} no longer has: {old}')
+    open(path, 'w').write(text.replace(old, new, 1))
+
+
+def stamp(file, after, *words, when='true'):
+    edit(file, after, f'{after} if ({when}) dev.braid.wire.Trace.at({", ".join(words)});')
 
 
 open('modules/wire/src/main/java/dev/braid/wire/Trace.java', 'w').write(TRACE)
@@ -47,12 +51,18 @@ RUN = 'dev.braid.replica.flow.StreamName.whole(assignment.partition).key().name(
 stamp('replica/site/SiteStage', 'last = window;', '"sealed"', SITE, 'window', '0')
 stamp('replica/site/SiteStage', 'List<KeyRange> ranges) {', '"work"', SITE, 'sealed.window()', '0')
 stamp('replica/run/StageRun', 'advanceOwed = false;', 'step.ending() != Computation.Ending.STAY_OPEN ? "finish" : "feed"', RUN, 'next', '0')
-stamp('replica/run/StageRun', 'Frame frame = result.frame();', '"finished"', RUN, 'next', '0')
+stamp('replica/run/StageRun', 'windowBytes = 0;', '"cpu"', RUN, 'next - 1', 'assignment.worker.nanosPerWindow() / 1000000')
+stamp('replica/site/SiteStage', 'worker.endWindow();', '"cpu"', SITE, 'last', 'worker.nanosPerWindow() / 1000000')
 stamp('overlay/stream/Publication', 'entry.frame = frame;', '"offer"', 'key.name()', 'window', 'bytes.length')
+stamp('overlay/stream/Racer', 'void showed(long window, long now) {',
+      '"shown"', 'race.key.name()', 'window', 'sender.name()', when='window > shown')
 stamp('overlay/stream/Subscriptions', 'int offset = in.skip(layout.symbolBytes());',
-      '"symbol"', 'feed == null ? "" : feed.race.key.name()', 'window', 'from.id().name()')
-stamp('overlay/stream/RacingSubscription', 'advanceTo(cursor + 1);', '"deliver"', 'key.name()', 'cursor - 1', '0')
-stamp('gateway/live/Subscription', 'subscriber.window(window, overdue());', '"event"', '""', 'next', '0')
-race, = glob.glob('modules/overlay/src/main/java/dev/braid/overlay/stream/RacingSubscription.java')
-text = open(race).read()
-open(race, 'w').write(text.replace('private final StreamKey key;', 'final StreamKey key;'))
+      '"first"', 'racer.race.key.name()', 'racer.begun = window', 'from.id().name()',
+      when='racer != null && window == racer.race.cursor && (racer.race.last = from.id().name()) != null && racer.begun < window')
+stamp('overlay/stream/RacingSubscription', 'advanceTo(cursor + 1);', '"deliver"', 'key.name()', 'cursor - 1', 'last')
+stamp('overlay/congestion/BurstRate', 'opensAt = now + headStartNanos(now);',
+      '"burst"', '(detour ? "detour" : "direct")', 'window',
+      'Math.max(0, opensAt - now) / 1000000 + " " + spreadNanos / 1000000 + " " + lastDemandBytes')
+edit('overlay/stream/RacingSubscription', 'private final StreamKey key;', 'final StreamKey key; String last = "";')
+edit('overlay/stream/RacingSubscription', 'private long cursor;', 'long cursor;')
+edit('overlay/stream/Racer', 'final long id;', 'final long id; long begun;')

@@ -92,8 +92,6 @@ with open("export.jsonl", "w") as file:
 c.must("retention", {"retention_s": 60}, "PUT")
 for site in c.at:
     c.await_expiry(site, "measurements", exported)
-# A query that cold nodes pause for a quarter of the retention is stopped. What has expired stays so.
-c.must("retention", {"retention_s": 86_400}, "PUT")
 
 c.must("slices/hops", {"stage": 2, "slices": 2}, "PUT")
 c.must("slices/of_results", {"stage": 2, "slices": 2}, "PUT")

@@ -7,8 +7,10 @@ TRIOS=9 puts so many trios on each site's three nodes. With over 16 in all, thei
 The episodes `grow` and `shrink` give the sites a second trio and retire it, and `move:N` waits until N s before buckets move.
 `shard` floods the trios until they divide, which needs four cores for each node. `small` restarts a node with one core and a third of its heap.
 `swap` gives a member's seat to the spare. LONG=1 adds windows that are kept as panes; `+past` then starts more of them in the past.
-`dead` leaves a node down until `back`. The faults between strike its site, or with `guest` before them, the node of another site that has its seat."""
-import asyncio, collections, functools, hashlib, itertools, multiprocessing, re
+`dead` leaves a node down until `back`. The faults between strike its site, or with `guest` before them, the node of another site that has its seat.
+`cut` drops only a node's datagrams, and `tcp` only its connections to other nodes. CORES=8 tells the nodes that they have so many, which gives more shards.
+`hot` floods the first of two trios until buckets are to move off it. SUMS=1 adds tables of each second's counts, which late rows must not revise."""
+import asyncio, collections, contextlib, functools, hashlib, itertools, multiprocessing, re
 from rig import *
 
 COUNT = "SELECT site, COUNT(*) AS n, SUM(v) AS s FROM s GROUP BY site"
@@ -32,7 +34,10 @@ LONG = {"month": SO_FAR.replace("%s", "HOP(TABLE kv, DESCRIPTOR(ts), INTERVAL '1
         "peak": """WITH rates AS (SELECT THIS_SECOND() AS ts, COUNT(*) AS n FROM kv)
             SELECT MAX(n) AS most, SUM(n * n) AS s, {} AS tag FROM HOP(TABLE rates, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '2' HOUR)"""} if os.environ.get("LONG") else {}
 TEXTS |= {kind + "_waits" * bool(late): (kind, late, text.format(0)) for kind, text in LONG.items() for late in (0, 4)}
-LATER = ("newest", "newest_waits", "keyed", "keyed_waits", "looked_up")
+SUMS = {kind: f"""WITH seconds AS (SELECT MAX(ts) AS ts, {keys}, ARG_MAX(v, ts) AS v, COUNT(*) AS n FROM (SELECT ts, site, k % 60 AS g, v FROM s) GROUP BY {keys})
+            SELECT {keys}, v, n FROM LATEST(TABLE seconds, DESCRIPTOR(ts), DESCRIPTOR({keys}))""" for kind, keys in (("sums", "g"), ("site_sums", "site, g"))} if os.environ.get("SUMS") else {}
+TEXTS |= {kind + "_waits" * bool(late): (kind, late, text) for kind, text in SUMS.items() for late in (0, 4)}
+LATER = ("newest", "newest_waits", "keyed", "keyed_waits", "looked_up", *(name for name in TEXTS if "sums" in name))
 create = lambda name, late, text, how="": f"CREATE {how} QUERY {name} " + f"WITH (allowed_lateness = '{late} s') " * bool(late) + f"AS {text};\n"
 LARGE, RAW, BUSY = map(os.environ.get, ("LARGE", "RAW", "BUSY"))
 SQL = f"""CREATE STREAM s (ts TIMESTAMP NOT NULL, k BIGINT, v BIGINT{", pad VARCHAR" * bool(LARGE)}){f" WITH (retention = '{RAW}')" * (RAW not in (None, "none"))};
@@ -40,7 +45,7 @@ CREATE VIEW kv AS SELECT ts, k, v FROM s;
 CREATE TABLE rules (k BIGINT PRIMARY KEY, v BIGINT);
 """ + "".join(create(name, *rest[1:]) for name, rest in TEXTS.items())
 if BUSY: SQL += "CREATE STREAM bulk (ts TIMESTAMP NOT NULL); CREATE QUERY bulk_rows AS SELECT COUNT(*) AS n FROM bulk;"
-GROWS = re.search("grow|shrink", sys.argv[2])
+GROWS = re.search("grow|shrink|hot", sys.argv[2])
 SHARDS = "shard" in sys.argv[2]
 PATH, WRITERS = "/v1/streams/s/batches", 3
 broken, ids, sent, contests, tasks, idle = collections.defaultdict(list), itertools.count(1), [], [], set(), collections.defaultdict(list)
@@ -214,14 +219,14 @@ def bulk_probes(home, over, results):
     spawn(lambda: (multiprocessing.parent_process().join(), os._exit(0)))
 
     async def bulk_probe(index):
-        until = now()
+        until, nodes = now(), list(c.at.values())[index // 3 % len(c.at)]
         while not over.is_set():
             heavy = (now() - c.began) % 45_000 > 15_000
             await asyncio.sleep(.002 if heavy else .25)
             begin, until, n = until, now(), 1400 if heavy else 1
             body = f'{{"source":"p{index}","from":{begin},"until":{until},"rows":[' + ",".join([f'{{"ts":{begin}}}'] * n) + "]}"
             for turn in itertools.count(index):
-                if (answer := await post(c.nodes[turn % 3], "/v1/streams/bulk/batches", body, seconds=2))[0] == 200: break
+                if (answer := await post(nodes[turn % 3], "/v1/streams/bulk/batches", body, seconds=2))[0] == 200: break
                 await asyncio.sleep(.05)
             if not answer[1]["late_windows"]: saved[begin // 1000] += n
             elif begin > c.began + 12_000: late.append((index, begin, until, now(), turn - index))
@@ -275,6 +280,23 @@ def list_trios(count):
 def change_trios(count):
     list_trios(count); c.save()
     for site in c.at: need(c.command("site", "add", site).returncode == 0, "the trios were not changed")
+
+
+def heat(site):
+    began = now()
+    batches = [{"source": f"hot-{n}", "from": began, "until": began + 1, "last": True, "rows": []} for n in range(120)]
+    bodies = [json.dumps(batch) for batch in batches if "ingest" not in c.send(c.at[site][:3], batch)[1]]
+    requests = "".join(f"POST {PATH} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {c.token}\r\nContent-Length: {len(body)}\r\n\r\n{body}" for body in bodies).encode()
+    end = [time.time() + 200]
+
+    def flood(node):
+        with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", c.ports[node])) as connection:
+            while time.time() < end[0]:
+                connection.sendall(requests); answers = b""
+                while answers.count(b"HTTP/1.1 ") < len(bodies) and (more := connection.recv(1 << 20)): answers += more
+
+    for node in c.at[site][:3]: spawn(flood, node)
+    end[0] = need(eventually(next_move, 200), "no buckets left the hot trio") + 10
 
 
 def swap_member(site, dice):
@@ -367,9 +389,10 @@ def episode(kind, dice):
     kind, _, seconds = kind.partition(":")
     kind, *also = kind.split("+")
     seconds, site = float(seconds or 4), dice.choice(list(c.at))
-    if GROWS or SHARDS: say("  ", *(f"{t['name']} {t['buckets']} {''.join(m[-1] for m in t['members'])} {t.get('next') or ''}" for t in c.api("trios")[1]["trios"]), "at", now() // 1000)
+    if GROWS or SHARDS: say("  ", *(f"{t['name']} {t['buckets']}/{t['shards']} {''.join(m[-1] for m in t['members'])} {t.get('next') or ''}" for t in c.api("trios")[1]["trios"]), "at", now() // 1000)
     if kind in ("grow", "shrink"): return change_trios(1 + (kind == "grow"))
     if kind == "shard": return c.flood_until_sharded()
+    if kind == "hot": return heat(site)
     if kind == "swap": return swap_member(site, dice)
     if kind == "move":
         if not (window := eventually(next_move, 360)): c.command("status"); return bad("recovers", "no buckets move")  # A bucket stays for 5 minutes.
@@ -403,6 +426,11 @@ def episode(kind, dice):
         subprocess.run(f"fallocate -l 2G {node}/filler; cat /dev/zero >{node}/rest; sleep {seconds}; rm {node}/filler {node}/rest", shell=True, stderr=subprocess.DEVNULL)
     elif kind in ("unplug", "peers"):
         c.unplug(victims, http=kind == "unplug"); time.sleep(seconds); c.heal()
+    elif kind in ("tcp", "sitetcp"):
+        dialled = "".join(f"meta skgid {c.ports[n]} tcp dport {c.peer_ports(c.nodes)} meta mark set 7\n" for n in victims)
+        c.nft("table ip cut { chain o { type filter hook output priority -400;\n" + dialled + "}\nchain i { type filter hook input priority -400;\n"
+              + f"meta mark 7 drop\ntcp sport {c.peer_ports(victims)} drop\ntcp dport {c.peer_ports(victims)} drop\n" + "}\n}\n")
+        time.sleep(seconds); c.heal()
     elif kind == "senders":
         c.nft("table ip cut { chain c { type filter hook input priority -400;\n" + f"tcp dport {c.ports[node]} drop\ntcp sport {c.ports[node]} drop\n" + "}\n}\n")
         time.sleep(seconds); c.heal()
@@ -509,7 +537,19 @@ def check_windows(saved, first, last):
             after[w] = [dict(g=g, n=n, s=total, most=most, ks=keys.bit_count()) for g, (n, total, most, keys) in sorted(groups.items())], [dict(most=max(sizes), s=sum(n * n for n in sizes))]
         return after
 
+    @functools.cache
+    def sums(kind, late):
+        steps, state, before = collections.defaultdict(lambda: collections.defaultdict(list)), {}, {}
+        for site, r, arrived in saved: steps[max(r["ts"] // 1000, arrived - late)][r["ts"] // 1000, (site * (kind != "sums"), r["k"] % 60)].append((r["ts"], -r["v"]))
+        for w in range(first, last + 1):
+            before[w] = [{**({"site": site} if site else {}), "g": g, "v": -v, "n": n} for (site, g), (_, v, n) in sorted(state.items())]
+            for (second, key), group in sorted(steps[w].items()):
+                held, newest = state.get(key, (0, 0, 0)), max(group)
+                if newest[0] > held[0]: state[key] = (*newest, held[2] if held[0] // 1000 == second else len(group))
+        return before
+
     def expected(kind, late, w, got):
+        if kind in SUMS: return sums(kind, late).get(w, [])
         if kind == "hours" and (w + 1) % 5: return []
         if kind in LONG: return [{**row, "tag": got[0]["tag"] if got else 0} for row in so_far(late)[w - (kind == "before")][kind == "peak"]]
         if kind == "count":
@@ -560,7 +600,7 @@ def check_windows(saved, first, last):
             if b["window"] < a["window"]: bad("changes keep their order", a, b)
     for key, end in c.ends.items(): bad("no query ends", key, end)
     done = c.braid("export", "s", "s.jsonl", "--from", str(first), "--to", str(last))
-    compared = ("plain", "waits", "newest", "newest_waits", "looked_up")
+    compared = ("plain", "waits", "newest", "newest_waits", "looked_up", *SUMS)
     ran = c.braid("run", "q.sql", "--input", "s=s.jsonl", "--from", str(first), "--to", str(last - 9), *(x for q in compared for x in ("--query", q)))
     if done.returncode or ran.returncode: bad("braid run agrees", done.stderr, ran.stderr)
     for event in map(json.loads, ran.stdout.splitlines()):
@@ -598,11 +638,13 @@ def scenario(c):
 
 own_network()
 c = Cluster({site: {"nodes": 6 if GROWS else int(os.environ.get("NODES", 3)), "streams": ["s"] + ["bulk"] * bool(BUSY)} for site in sys.argv[1].split(",")}, SQL, places=PLACES)
-if GROWS and GROWS[0] == "shrink": list_trios(2)
+if GROWS and GROWS[0] != "grow": list_trios(2)
 if trios := int(os.environ.get("TRIOS", 0)):
     for site in c.file["sites"]: site["ingest"] = [c.at[site["name"]][:3]] * trios
 if BUSY: c.java = c.java.replace("Count=2", "Count=6").replace("384m", "1g")
 if SHARDS: c.java += ROOM_FOR_SHARDS
+if cores := int(os.environ.get("CORES", 0)): c.java += f" -Xmx{300 * cores}m -XX:ActiveProcessorCount={cores}"
+c.save()
 c.by_group = True
 c.real_disks()
 if len(c.at) > 1: c.wide_area()

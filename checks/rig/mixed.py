@@ -24,7 +24,7 @@ def probes(c, sites):
 
 
 def check(sources, consoles, regions=None):
-    """Returns what is wrong. A table that says that it lacks a site must still have the rows that it showed while it counted that site."""
+    """Returns what is wrong. A table that says that it lacks a site must be partial, and still have the rows that it showed while it counted that site."""
     newest = now() // 1000 - 3
     rows, wrong, shown = counted(sources), [], {}
     for x in consoles:
@@ -46,7 +46,7 @@ def check(sources, consoles, regions=None):
                 if p.source in w.get("kept_in_tables", ()):
                     continue
                 if p.source in w.get("tables_lack_sites", ()) and not away:
-                    if not most.get(p.source, 0) <= has[0] <= want[0]:
+                    if not w.get("partial") or not most.get(p.source, 0) <= has[0] <= want[0]:
                         wrong.append((*where, p.source, "had", most.get(p.source), "has", has, "of", want))
                 elif has != want:
                     wrong.append((*where, p.source, "has", has, "for", want, {k: v for k, v in w.items() if k != "rows"}))

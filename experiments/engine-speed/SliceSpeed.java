@@ -18,7 +18,7 @@ class SliceSpeed {
             for (int way = 0; way < 3; way++)
                 for (int index = 0; index < windows.size(); index++) {
                     long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-                    byte[] frame = runner.run(Workload.FIRST_WINDOW + index, windows.get(index), KeyRange.ALL.split(way == 2 ? 4 : 1)).getFirst();
+                    byte[] frame = runner.encoders(Workload.FIRST_WINDOW + index, windows.get(index), KeyRange.ALL.split(way == 2 ? 4 : 1)).stream().map(part -> part.get()).toList().getFirst();
                     if (way == 1) query.slice(0, frame, 4);
                     nanos[way] += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
                 }

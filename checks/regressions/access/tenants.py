@@ -196,5 +196,6 @@ def scenario(c):
 
 c = Cluster({"ams": {"nodes": 3, "streams": ["measurements", "route_changes", "s", "zzstream"]}}, LANTERNET + SQL)
 PG = FIRST_PORT + 9
+c.file["tenant_quotas"] = {"rows": 10_000}
 c.file["sites"][0]["nodes"][0]["postgres"] = f"127.0.0.1:{PG}"; c.save()
 c.run(scenario)

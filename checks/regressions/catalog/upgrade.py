@@ -42,6 +42,9 @@ time.sleep(15)
 c.pause("ams-2"); shutil.copytree("ams-2", "older"); c.resume("ams-2")
 order("queries", text("cnt", 1) + text("reg", 1))
 before = described()
+for query in before["queries"]:
+    if query["name"] in ("cnt", "reg"):  # The node that was asked may not have heard of the acknowledged replacements yet.
+        query["sql"] = text(query["name"], 1).rstrip("; \n")
 c.stop()
 c.home = HOME
 c.form()

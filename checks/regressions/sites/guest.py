@@ -4,8 +4,8 @@ from rig import *
 from rig.mixed import *
 
 own_network()
-c = Cluster({"ams": 3, "fra": 3, "nyc": dict(nodes=3, consoles=False)}, HEAD + "".join(map(text, ("cnt", "hop", "tab"))), places=PLACES, retention="120s").form()
-sources, wrong = probes(c, c.at), []
+c = Cluster({"ams": 3, "fra": 3, "nyc": dict(nodes=1, consoles=False, streams=[])}, HEAD + "".join(map(text, ("cnt", "hop", "tab"))), places=PLACES, retention="120s").form()
+sources, wrong = probes(c, ["ams", "fra"]), []
 consoles = [Console(c, "ams-1", query) for query in ("cnt", "hop", "tab")]
 members = lambda: next(trio["members"] for trio in c.api("trios")[1]["trios"] if trio["site"] == "ams")
 guests = lambda: [node for node in members() if not node.startswith("ams")]

@@ -49,7 +49,7 @@ export function newestChangesSql(prefix, period) {
 function changes(prefix, period) {
   // Comparing text with each covering prefix is far quicker than parsing every route.
   const covering = [prefix, ...coveringPrefixes(prefix)].map(quoted);
-  return `FROM route_changes WHERE ${during('ts', period)} ${prefix && `AND prefix IN (${covering.join(', ')})`}`;
+  return `FROM route_changes WHERE as_path IS DISTINCT FROM 'unknown' AND ${during('ts', period)} ${prefix && `AND prefix IN (${covering.join(', ')})`}`;
 }
 
 /** @param {string} column @param {Period} period */

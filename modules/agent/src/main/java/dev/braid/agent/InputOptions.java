@@ -5,6 +5,7 @@ import dev.braid.agent.formats.BgpDump;
 import dev.braid.agent.formats.Csv;
 import dev.braid.agent.formats.Format;
 import dev.braid.agent.formats.Fping;
+import dev.braid.agent.formats.FpingCommand;
 import dev.braid.agent.formats.JsonLines;
 import dev.braid.agent.formats.Measurements;
 import dev.braid.agent.formats.RisLive;
@@ -89,7 +90,7 @@ final class InputOptions {
             case "atlas" -> new AtlasPings(values);
             case "ris-live" -> new RisLive(values, changes);
             case "bgpdump" -> new BgpDump(values, changes, withTable);
-            case "fping" -> new Fping(values);
+            case "fping" -> new Fping(values, () -> FpingCommand.isCumulativeBeside(ProcessHandle.current()));
             case "jsonl" -> new JsonLines(RowPrinter.withSource(schema), values);
             case "csv" -> new Csv(RowPrinter.withSource(schema), values);
             default ->

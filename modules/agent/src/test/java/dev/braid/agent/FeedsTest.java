@@ -172,6 +172,7 @@ class FeedsTest {
         Run run = pipe(text, "--print", "--format=ris-live", "--columns=" + schema.describe());
         assertThat(run.each("kind", "prefix"))
                 .containsExactly("announce 10.0.0.0/8", "withdraw 10.0.0.0/8", "announce 11.0.0.0/8");
+        assertThat(run.each("as_path")).containsExactly("1", "unknown", "1");
         assertThat(run.log()).contains("too slow", "withdrew 1 routes");
         assertThat(run.status()).isOne();
     }

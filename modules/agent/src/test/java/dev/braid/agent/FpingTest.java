@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.agent.formats.Format;
 import dev.braid.agent.formats.Fping;
+import dev.braid.agent.formats.FpingCommand;
 import dev.braid.agent.formats.TextValues;
 import dev.braid.wire.MalformedException;
 import java.io.BufferedReader;
@@ -21,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each ping counts once, or the agent says that it can't tell. */
 class FpingTest {
@@ -30,6 +30,7 @@ class FpingTest {
     private final List<List<Object>> rows = new ArrayList<>();
     private final List<String> complaints = new ArrayList<>();
     private final List<String> remarks = new ArrayList<>();
+    private boolean commandSaysCumulative;
 
     /** As from a running fping, whose next line is never there yet. */
     private void read(String text) throws IOException {
@@ -64,7 +65,7 @@ class FpingTest {
                 return false;
             }
         };
-        new Fping(new TextValues(null, ZoneOffset.UTC, false)).read(lines, sink);
+        new Fping(new TextValues(null, ZoneOffset.UTC, false), () -> commandSaysCumulative).read(lines, sink);
     }
 
     private static String header(int second) {
@@ -121,7 +122,7 @@ class FpingTest {
         assertThat(complaints).isEmpty();
     }
 
-    /** Until the second ping, these are the very bytes of a steady host's ordinary reports. */
+    /** Until the second ping, these are the very bytes of a steady host's ordinary reports, and no command tells. */
     @ParameterizedTest
     @ValueSource(ints = {12, 60})
     void thoseWhosePingsAreFurtherApartAreRefusedAtTheSecondPingWithTheHarmDone(int intervalsAPing) {
@@ -131,20 +132,40 @@ class FpingTest {
     }
 
     @Test
-    @ExpectedToFail("A total that stands still for over ten intervals is taken for a dead host's new losses")
     void cumulativeIntervalsWithPingsTwelveApartCountNoPingTwice() {
+        commandSaysCumulative = true;
         assertThatThrownBy(() -> read(eachSecond(5 * 12, i -> lost(1 + i / 12))))
                 .hasMessageContaining("cumulative");
         assertThat(rows).hasSizeLessThanOrEqualTo(5);
     }
 
     @Test
-    @ExpectedToFail("Such totals are also taken for the reports of a host that always answers in the same time")
     void norDoThoseOfAHostThatAnswersHoweverFarApartItsPingsAre() {
+        commandSaysCumulative = true;
         String answered = "::2 : xmt/rcv/%%loss = %d/%<d/0%%, min/avg/max = 1.0/1.0/1.0\n";
         assertThatThrownBy(() -> read(eachSecond(5 * 60, i -> lost(1 + i / 60) + answered.formatted(1 + i / 60))))
                 .hasMessageContaining("cumulative");
         assertThat(rows).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ':', textBlock = """
+            fping -l -Q 1,cumulative 192.0.2.1                          : true
+            ssh probe /usr/bin/fping -lAQ0.5,cumulative 192.0.2.1       : true
+            fping --loop --squiet=10,cumulative 192.0.2.1               : true
+            fping -l -Q 1 cumulative.example                            : false
+            fping -l -Q 1,cumulative 192.0.2.1 & fping -l -Q 1 192.0.2.1 : false
+            braid agent --format fping                                  : false
+            """)
+    void thePipelinesCommandsTellWhetherItIsCumulative(String command, boolean expected) throws IOException {
+        Process pipeline = new ProcessBuilder("setsid", "sh", "-c", "echo; read line", command).start();
+        try {
+            assertThat(pipeline.inputReader().readLine()).isEmpty();
+            assertThat(FpingCommand.isCumulativeBeside(pipeline.toHandle())).isEqualTo(expected);
+            assertThat(FpingCommand.isCumulativeBeside(ProcessHandle.current())).isFalse();
+        } finally {
+            pipeline.destroy();
+        }
     }
 
     @ParameterizedTest
@@ -184,13 +205,15 @@ class FpingTest {
 
     /** Up to 5.5, fping starts a new interval at SIGQUIT. From 5.6 on, its next report repeats the pings. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void anExtraReportNeverMakesAPingCountTwice(boolean startsNewInterval) throws IOException {
+    @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+    void anExtraReportNeverMakesAPingCountTwice(boolean startsNewInterval, boolean early) throws IOException {
         var random = new Random(35);
         for (int run = 0; run < 2000; run++) {
             int pingMillis = List.of(100, 200, 500, 1000).get(random.nextInt(4));
             int intervalMillis = 1000 * (1 + random.nextInt(5));
-            int signalMillis = 3 * intervalMillis + 1 + random.nextInt(20 * intervalMillis);
+            int signalMillis = early
+                    ? 1000 + random.nextInt(3 * intervalMillis)
+                    : 3 * intervalMillis + 1 + random.nextInt(20 * intervalMillis);
             int startMillis = random.nextInt(1000);
             int spread = random.nextInt(3) * 5;
             var text = new StringBuilder();

@@ -3,6 +3,7 @@ package dev.braid.catalog;
 import dev.braid.cluster.NodeId;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A recent state of a table that has no shares. With the trios' logs since, it gives the table at any later window, so no replica
@@ -15,6 +16,7 @@ import java.util.List;
  * @param absentSites it has none of their rows, sorted
  * @param lackingSites it lacks some of their rows, sorted
  * @param replayable whether its version would come to the same rows from the table's beginning
+ * @param rewinds the regions that start earlier than the rest
  */
 public record Baseline(
         long fromWindow,
@@ -24,7 +26,8 @@ public record Baseline(
         List<Checkpoint> checkpoints,
         List<String> absentSites,
         List<String> lackingSites,
-        boolean replayable) {
+        boolean replayable,
+        List<Rewind> rewinds) {
     /**
      * A partition's state before a window, and the nodes that keep it on disk.
      *
@@ -40,10 +43,28 @@ public record Baseline(
         }
     }
 
+    /** A region that was left out takes its changes from where its own checkpoints lie. Only its own trios need to have that input. */
+    public record Rewind(String region, long fromWindow, long inputFromWindow) {
+        public Rewind replayingMore(long windows, Table table) {
+            return new Rewind(
+                    region,
+                    Math.max(fromWindow - windows, table.firstSeenIn()),
+                    Math.max(inputFromWindow - windows, table.inputFromWindow()));
+        }
+    }
+
     /** The table while it was empty. */
     public static Baseline beginning(Table table, boolean regional) {
         return new Baseline(
-                table.firstSeenIn(), 0, table.inputFromWindow(), regional, List.of(), List.of(), List.of(), true);
+                table.firstSeenIn(),
+                0,
+                table.inputFromWindow(),
+                regional,
+                List.of(),
+                List.of(),
+                List.of(),
+                true,
+                List.of());
     }
 
     public boolean isBeginning() {
@@ -59,7 +80,50 @@ public record Baseline(
 
     public Baseline with(List<Checkpoint> changed) {
         return new Baseline(
-                fromWindow, rightFromWindow, inputFromWindow, regional, changed, absentSites, lackingSites, replayable);
+                fromWindow,
+                rightFromWindow,
+                inputFromWindow,
+                regional,
+                changed,
+                absentSites,
+                lackingSites,
+                replayable,
+                rewinds);
+    }
+
+    /** As a replica in this zone starts from it. */
+    public Baseline in(String zone) {
+        for (Rewind rewind : rewinds)
+            if (rewind.region().equals(zone))
+                return new Baseline(
+                        rewind.fromWindow(),
+                        rightFromWindow,
+                        rewind.inputFromWindow(),
+                        regional,
+                        checkpoints,
+                        absentSites,
+                        lackingSites,
+                        replayable,
+                        List.of());
+        return this;
+    }
+
+    /** With a rewind that brings back all that it lacks of these sites. */
+    public Baseline rewinding(Rewind added, List<String> sites) {
+        long rightFrom = checkpointsFor(List.of(added.region())).stream()
+                .mapToLong(Checkpoint::window)
+                .reduce(rightFromWindow, Math::max);
+        return new Baseline(
+                fromWindow,
+                rightFrom,
+                inputFromWindow,
+                regional,
+                checkpoints,
+                absentSites,
+                lackingSites.stream().filter(site -> !sites.contains(site)).toList(),
+                false,
+                Stream.concat(rewinds.stream().filter(old -> !old.region().equals(added.region())), Stream.of(added))
+                        .toList());
     }
 
     public Baseline replayable(boolean changed) {
@@ -71,7 +135,8 @@ public record Baseline(
                 checkpoints,
                 absentSites,
                 lackingSites,
-                changed);
+                changed,
+                rewinds);
     }
 
     /** The same checkpoints, with the changes of so many earlier windows applied again. */
@@ -84,6 +149,9 @@ public record Baseline(
                 checkpoints,
                 absentSites,
                 lackingSites,
-                false);
+                false,
+                rewinds.stream()
+                        .map(rewind -> rewind.replayingMore(windows, table))
+                        .toList());
     }
 }

@@ -100,13 +100,24 @@ public record Catalog(
 
     /** The oldest window from which all that a plan reads is in raw history, with a margin for its start. {@link Query#OPEN} if some stream has none. */
     public long oldestHistory(long presentWindow, QueryPlan plan) {
-        long oldest = inputs.stream().mapToLong(TrioInput::firstWindow).min().orElse(0);
+        long oldest = firstInput();
         for (Stage stage : plan.stages()) {
             if (!(stage.stream() instanceof String name)) continue;
             if (!(findStream(name) instanceof StreamDefinition stream)) return Query.OPEN;
             oldest = Math.max(oldest, stream.historyFrom(presentWindow + Math.min(600, stream.retentionWindows() / 2)));
         }
         return oldest;
+    }
+
+    /** The same, but 0 if raw history has every row since the cluster formed. A table may begin before that, for a query that waits. */
+    public long historyWholeFrom(long presentWindow, QueryPlan plan) {
+        long oldest = oldestHistory(presentWindow, plan);
+        return oldest == firstInput() ? 0 : oldest;
+    }
+
+    /** The window in which the cluster formed. */
+    public long firstInput() {
+        return inputs.stream().mapToLong(TrioInput::firstWindow).min().orElse(0);
     }
 
     /** The replicas, indexed. */

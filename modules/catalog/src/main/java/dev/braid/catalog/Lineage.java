@@ -6,30 +6,41 @@ package dev.braid.catalog;
  *
  * @param firstVersion the id of the version that was created
  * @param fromWindow earlier windows never existed, or may have expired under an earlier version's retention
- * @param doubtedBefore a version that failed may have given the earlier windows to a console that couldn't be asked, so no other rows may take their place
+ * @param doubtedBefore a version that failed or broke off may have given the earlier windows to a console that couldn't be asked, so no other rows may take their place
  * @param tenantsFromWindow earlier windows had no tenant column or another one, so tenants can't ask about them
  * @param createdWindow when the query was created, if it starts in the past, and otherwise 0. Earlier windows expire as if they were of that one.
+ * @param limitsChanged whether this version has gained or lost protection, so that a limit on size may have bound only some of its replicas
  */
 public record Lineage(
-        long firstVersion, long fromWindow, long doubtedBefore, long tenantsFromWindow, long createdWindow) {
+        long firstVersion,
+        long fromWindow,
+        long doubtedBefore,
+        long tenantsFromWindow,
+        long createdWindow,
+        boolean limitsChanged) {
     public Lineage(long firstVersion, long fromWindow) {
-        this(firstVersion, fromWindow, 0, 0, 0);
+        this(firstVersion, fromWindow, 0, 0, 0, false);
     }
 
     /** For the next version. */
     Lineage keptFrom(long window) {
-        return new Lineage(firstVersion, Math.max(fromWindow, window), doubtedBefore, tenantsFromWindow, createdWindow);
+        return new Lineage(
+                firstVersion, Math.max(fromWindow, window), doubtedBefore, tenantsFromWindow, createdWindow, false);
     }
 
     Lineage withTenantsFrom(long window) {
-        return new Lineage(firstVersion, fromWindow, doubtedBefore, window, createdWindow);
+        return new Lineage(firstVersion, fromWindow, doubtedBefore, window, createdWindow, limitsChanged);
     }
 
     Lineage withDoubtedBefore(long window) {
-        return new Lineage(firstVersion, fromWindow, window, tenantsFromWindow, createdWindow);
+        return new Lineage(firstVersion, fromWindow, window, tenantsFromWindow, createdWindow, limitsChanged);
+    }
+
+    Lineage withChangedLimits() {
+        return new Lineage(firstVersion, fromWindow, doubtedBefore, tenantsFromWindow, createdWindow, true);
     }
 
     public Lineage createdIn(long window) {
-        return new Lineage(firstVersion, fromWindow, doubtedBefore, tenantsFromWindow, window);
+        return new Lineage(firstVersion, fromWindow, doubtedBefore, tenantsFromWindow, window, limitsChanged);
     }
 }

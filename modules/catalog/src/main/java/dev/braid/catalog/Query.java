@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param leftOutSites the suspended or silent sites whose rows would otherwise count, sorted
  * @param pausedBecause why nodes have paused it, while that keeps its windows from coming
  * @param tables one for each LATEST and long window in its plan
+ * @param hasThirdSite it reads two sites, and a third could run its replicas when it was made
  */
 public record Query(
         long id,
@@ -35,7 +36,8 @@ public record Query(
         Priority priority,
         @Nullable String pausedBecause,
         List<TableUse> tables,
-        Lineage lineage) {
+        Lineage lineage,
+        boolean hasThirdSite) {
     /** Stands for a window that has not been set. */
     public static final long OPEN = Long.MAX_VALUE;
     /** Stands for the id of a version that is still to be made. */
@@ -71,7 +73,8 @@ public record Query(
                 Priority.NORMAL,
                 null,
                 List.of(),
-                new Lineage(id, firstWindow));
+                new Lineage(id, firstWindow),
+                false);
     }
 
     /** A query with no past and no end, over every trio that it can need. */
@@ -124,6 +127,12 @@ public record Query(
         return changed(copy -> copy.priority = given);
     }
 
+    /** For a version that may have run already. */
+    public Query reprioritized(Priority given) {
+        boolean hasSameLimits = (given == Priority.PROTECTED) == (priority == Priority.PROTECTED);
+        return with(given).with(hasSameLimits ? lineage : lineage.withChangedLimits());
+    }
+
     /** What a site stage reads of its trio's log. */
     public String logStreamOf(int stage) {
         String stream = Objects.requireNonNull(plan.stages().get(stage).stream());
@@ -164,7 +173,8 @@ public record Query(
                 priority,
                 null,
                 settled,
-                lineage);
+                lineage,
+                hasThirdSite);
     }
 
     /** Whether it only gives windows that were in doubt when its original failed. */
@@ -202,7 +212,7 @@ public record Query(
 
     /** The first window whose whole look-back this version has. Earlier ones are partial. It may decode the plan. */
     public long wholeFromWindow() {
-        return hasStandInTable()
+        return hasStandInTable() || !sitesLackingInTables().isEmpty()
                 ? OPEN
                 : inputFromWindow
                         + LookBack.of(
@@ -254,6 +264,11 @@ public record Query(
             copy.leftOutSites =
                     leftOutSites.stream().filter(site -> !sites.contains(site)).toList();
         });
+    }
+
+    /** For a version that is still to be added. */
+    public Query withThirdSite(boolean has) {
+        return changed(copy -> copy.hasThirdSite = has);
     }
 
     public Query leavingOut(List<String> sites) {
@@ -317,6 +332,7 @@ public record Query(
 
         List<TableUse> tables = tables();
         Lineage lineage = lineage();
+        boolean hasThirdSite = hasThirdSite();
 
         Query toQuery() {
             return new Query(
@@ -334,7 +350,8 @@ public record Query(
                     priority,
                     pausedBecause,
                     tables,
-                    lineage);
+                    lineage,
+                    hasThirdSite);
         }
     }
 }

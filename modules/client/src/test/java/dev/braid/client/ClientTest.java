@@ -293,7 +293,9 @@ class ClientTest {
         for (Batch batch : relayed) {
             Batch cover = saved.get(saved.headMap(batch.from() + 1).lastKey());
             assertThat(batch.last()).isTrue();
-            assertThat(arrivals.indexOf(batch)).isLessThan(arrivals.indexOf(cover));
+            // A hedged copy of a saved batch may come at any time.
+            assertThat(arrivals.subList(0, arrivals.indexOf(cover)))
+                    .anyMatch(copy -> copy.source().equals(batch.source()) && copy.from() == batch.from());
         }
     }
 

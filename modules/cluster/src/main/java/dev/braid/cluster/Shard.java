@@ -11,6 +11,9 @@ public record Shard(String trio, int number, long firstWindow, long usedFromWind
     public static final int FIRST = 1, MOST = 16;
     public static final long UNUSED = Long.MAX_VALUE;
 
+    /** Each has the caches and limits of a whole member, which are made to fit in this. */
+    public static final long HEAP_BYTES = 384 << 20;
+
     private static final char SEPARATOR = '/';
 
     public static String nameOf(String trio, int number) {

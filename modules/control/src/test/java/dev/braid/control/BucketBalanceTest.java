@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class BucketBalanceTest {
@@ -39,6 +40,19 @@ class BucketBalanceTest {
         assertThat(balance(new long[120])).containsExactly(40L, 40L, 40L);
         list(2);
         assertThat(balance(new long[120])).containsExactly(60L, 60L, 0L);
+    }
+
+    @Test
+    void aSecondTrioGetsHalfOfTheBucketsAndOfTheLoad() {
+        found(1);
+        list(2);
+        long[] loads = new SplittableRandom(1).longs(120, 0, 5000).toArray();
+        assertThat(balance(loads)).containsExactly(60L, 60L);
+        long moved = site.buckets()
+                .ownedBy(site.trios().getLast().name())
+                .mapToLong(bucket -> loads[bucket])
+                .sum();
+        assertThat((double) moved / LongStream.of(loads).sum()).isBetween(0.48, 0.52);
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
+import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.world.Machine;
 import java.time.Duration;
@@ -128,6 +129,15 @@ class LivenessTest {
         assertThat(slices("europe")).isOne();
         rig.sealLagWindows = _ -> 0;
         rig.await("a split once it is on time", 30, () -> slices("europe") == 4);
+    }
+
+    @Test
+    void butOneThatCannotKeepUpIsSplitEvenThenAndThoughEveryNodeIsAsBusyAsItsOwn() {
+        rig.sealLagWindows = trio -> trio.startsWith("europe1") ? 20 : 0;
+        rig.world.machines().forEach(machine -> machine.load = 0.9);
+        rig.workNanos =
+                (partition, _) -> Draft.sameZone(partition, EUROPE) ? 1_200_000_000 / partition.slices() : LIGHT_NANOS;
+        rig.await("a split", 35, () -> slices("europe") == 8);
     }
 
     @Test

@@ -393,6 +393,25 @@ class OperationsTest {
     }
 
     @Test
+    void aDrainedNodeCanTakeItsSeatsBack() {
+        Rig four = Rig.formed(1, Maps.topology(1, 4, 1));
+        Site site = four.catalog().topology().sites().getFirst();
+        NodeId old = site.nodes().getFirst().id(),
+                spare = site.nodes().getLast().id();
+        assertThat(four.requestAt(old, "POST", "nodes/" + old + "/replace", "{\"with\": \"" + spare + "\"}")
+                        .status())
+                .isEqualTo(200);
+        four.run(30);
+        assertThat(four.requestAt(old, "POST", "nodes/" + spare + "/replace", "{\"with\": \"" + old + "\"}")
+                        .status())
+                .isEqualTo(200);
+        four.await(
+                "the swap",
+                60,
+                () -> !four.hosts(spare) && four.catalog().members().contains(old));
+    }
+
+    @Test
     void aMemberThatCannotStoreIsNoSpare() {
         rig.notStoring.add(new NodeId("asia1-3"));
         assertThat(rig.get("ok-to-stop?nodes=asia1-1").path("reasons").toString())

@@ -10,6 +10,7 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trios;
 import dev.braid.control.catalog.StageZone;
+import dev.braid.platform.Hardware;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.List;
@@ -92,6 +93,17 @@ class PacingTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({"8, 60, 4", "4, 60, 2", "3, 60, 1", "8, 45, 1"})
+    void spreadsAStageOverALargeNodesCoresBeforeItIsHot(int cores, long workMillis, int slices) {
+        rig.world
+                .machines()
+                .forEach(machine -> machine.hardware = new Hardware(machine.hardware.machine(), cores, cores));
+        rig.workNanos = (partition, _) -> inEurope(partition) ? workMillis * 1_000_000 / partition.slices() : 5_000_000;
+        rig.run(60);
+        assertThat(slicesInEurope()).isEqualTo(slices);
+    }
+
     @Test
     void splitsStagesWithNoHistoryTogetherAndAsFarAsTheyNeed() {
         rig.workNanos = (partition, _) ->
@@ -133,6 +145,17 @@ class PacingTest {
                 .allMatch(replica -> replica.partition().slices() == 1);
         rig.stateBytes = 140 << 20;
         rig.await("a split", 60, () -> !zonesWithNewSlices(true).isEmpty());
+    }
+
+    /** A stage is split at 64 MiB here. */
+    @ParameterizedTest
+    @CsvSource({"40, 1", "46, 2"})
+    void mergesSlicesWhoseStateCouldStillGrowByHalf(int mebibytes, int slices) {
+        rig.stateBytes = 70 << 20;
+        rig.await("a split", 60, () -> slicesInEurope() == 2);
+        rig.stateBytes = mebibytes << 20;
+        rig.run(400);
+        assertThat(slicesInEurope()).isEqualTo(slices);
     }
 
     @Test

@@ -58,7 +58,14 @@ class PlacementTest {
         loads.put(new NodeId("europe2-3"), 0.3);
         var asia = new Partition(1, 1, "asia", 0, 1);
         var survey = new PlacementInput(
-                state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, 1.0, asia, 0.6), Map.of(), loads, Map.of());
+                state,
+                (_, _) -> Double.NaN,
+                Map.of(),
+                Map.of(europe, 1.0, asia, 0.6),
+                Map.of(),
+                loads,
+                Map.of(),
+                Map.of());
         Move unhindered = new MovePlanner(survey, 0).reslice(query, asia, 2, "hot", MovePlanner.Hosts.WITH_ROOM);
         var rebalancer = new MovePlanner(survey, 0);
         assertThat(rebalancer.reslice(query, europe, 2, "hot", MovePlanner.Hosts.WITH_ROOM))
@@ -78,7 +85,7 @@ class PlacementTest {
         loads.put(new NodeId("europe2-3"), 0.1);
         var europe = new Partition(1, 1, "europe", 0, 1);
         var survey = new PlacementInput(
-                state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, 0.4), Map.of(), loads, Map.of());
+                state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, 0.4), Map.of(), loads, Map.of(), Map.of());
         Move split = new MovePlanner(survey, 0)
                 .reslice(state.catalog().queries().getFirst(), europe, 8, "hot", MovePlanner.Hosts.WITH_ROOM);
         assertThat(split.partition().slices()).isEqualTo(2);
@@ -92,7 +99,14 @@ class PlacementTest {
         var loads = new HashMap<NodeId, Double>();
         state.topology().nodes().forEach(node -> loads.put(node.id(), old.contains(node.id()) ? 0.1 : 0.7));
         var survey = new PlacementInput(
-                state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, 0.46), Map.of(europe, 0.23), loads, Map.of());
+                state,
+                (_, _) -> Double.NaN,
+                Map.of(),
+                Map.of(europe, 0.46),
+                Map.of(europe, 0.23),
+                loads,
+                Map.of(),
+                Map.of());
         Move split = new MovePlanner(survey, 0)
                 .reslice(state.catalog().queries().getFirst(), europe, 2, "full", MovePlanner.Hosts.WITH_HEAP);
         assertThat(split.joiners()).hasSize(4).noneMatch(joiner -> old.contains(joiner.node()));
@@ -104,7 +118,7 @@ class PlacementTest {
         ClusterState state = first(Maps.topology(10, 3, 6), "stream:pings regional:q");
         var europe = new Partition(1, 1, "europe", 0, 1);
         var survey = new PlacementInput(
-                state, (_, _) -> Double.NaN, Map.of(), Map.of(), Map.of(europe, 0.2), Map.of(), Map.of());
+                state, (_, _) -> Double.NaN, Map.of(), Map.of(), Map.of(europe, 0.2), Map.of(), Map.of(), Map.of());
         Move split = new MovePlanner(survey, 0)
                 .reslice(state.catalog().queries().getFirst(), europe, 4, "full", MovePlanner.Hosts.WITH_HEAP);
         assertThat(split.joiners())
@@ -120,7 +134,7 @@ class PlacementTest {
         state.topology().nodes().forEach(node -> loads.put(node.id(), 0.7));
         state.replicasOf(europe).forEach(replica -> loads.put(replica.node(), 1.0));
         var survey = new PlacementInput(
-                state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, 1.0), Map.of(), loads, Map.of());
+                state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, 1.0), Map.of(), loads, Map.of(), Map.of());
         Move split = new MovePlanner(survey, 0)
                 .reslice(state.catalog().queries().getFirst(), europe, 4, "hot", MovePlanner.Hosts.WITH_ROOM);
         assertThat(split.joiners()).hasSize(8);

@@ -89,12 +89,18 @@ final class ExtraFields {
 
     private static void append(String value, Type type, Column column) {
         try (JsonParser json = JSON.createParser(value)) {
+            appendNext(json, type, column);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static void appendNext(JsonParser json, Type type, Column column) throws IOException {
+        try {
             JsonValues.append(json, json.nextToken(), type, column);
             if (!RowRules.valid(type.kind(), column, column.size() - 1)) column.setNull(column.size() - 1);
         } catch (MalformedException _) {
             column.addNull();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 

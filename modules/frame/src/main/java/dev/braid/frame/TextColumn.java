@@ -14,6 +14,14 @@ public final class TextColumn extends Column {
         return values[row];
     }
 
+    public void addNulls(int count) {
+        if (count == 0) return;
+        int first = extend(count);
+        setNull(first);
+        Arrays.fill(values, first, first + count, values[first]);
+        Arrays.fill(nulls(), first, first + count, true);
+    }
+
     public void add(String value) {
         int row = extend(1);
         values[row] = value;

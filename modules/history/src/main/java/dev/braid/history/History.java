@@ -16,8 +16,8 @@ import dev.braid.history.link.PeerRequests;
 import dev.braid.history.rows.LiveLogs;
 import dev.braid.history.rows.Replays;
 import dev.braid.history.rows.RowKeeper;
+import dev.braid.history.sites.OrderServer;
 import dev.braid.history.sites.PartMaker;
-import dev.braid.history.sites.PartServer;
 import dev.braid.history.sites.Sites;
 import dev.braid.history.store.Archives;
 import dev.braid.ingest.ExpiredWindows;
@@ -47,7 +47,7 @@ public final class History implements AutoCloseable {
     private final Archivist archivist;
     private final RowKeeper rowKeeper;
     private final Replays replays;
-    private final PartServer parts;
+    private final OrderServer orders;
     private final Questions questions;
 
     /** Call on the loop. */
@@ -71,12 +71,14 @@ public final class History implements AutoCloseable {
         archivist = new Archivist(live, peers, packing, chores, pause);
         rowKeeper = new RowKeeper(logs, peers, packing, chores, pause);
         replays = new Replays(logs, rowKeeper, archives);
-        parts = new PartServer(calls, new PartMaker(logs, rowKeeper, archives, engines, caps));
         questions = new Questions(
                 new Relations(live, archives, tables, archivist::start),
                 new Sites(calls, archives, caps),
                 engines,
                 caps);
+        orders = new OrderServer(calls, archives, logs.yieldToLiveWork());
+        orders.serve(PeerRequests.Kind.PART, new PartMaker(logs, rowKeeper, archives, engines, caps));
+        orders.serve(PeerRequests.Kind.QUESTION, questions::answerReferred);
     }
 
     /** Call on the loop. */
@@ -113,7 +115,7 @@ public final class History implements AutoCloseable {
         packers.close();
         calls.close();
         questions.close();
-        parts.close();
+        orders.close();
         replays.close();
         chores.close();
     }

@@ -47,7 +47,7 @@ final class Alarms {
                     "The disk has no room for the batches of " + trio + ".",
                     "This node refuses batches, and holds no second copies.",
                     "Free some space or shorten the retention. The node recovers by itself.");
-        else inspectRoom(member.retention, trio, found);
+        else if (member.store.shard().equals(member.trio().name())) inspectRoom(member.retention, trio, found);
         if (!member.store.damaged().isEmpty())
             found.add(
                     "ingest-log-damaged",
@@ -151,7 +151,7 @@ final class Alarms {
                             + " always end well before they come: the first one's by "
                             + (culprits.lagMillis() + 500) / 1000 + " s.",
                     lateRows,
-                    "Set their clocks, and have them send each batch as it ends. If that lag is meant, give their stream a longer grace.");
+                    "Set their clocks, and have them send each batch as it ends, ahead of any backlog. If that lag is meant, give their stream a longer grace.");
         if (!culprits.unsteady().isEmpty())
             found.add(
                     "ingest-sources-late",

@@ -11,7 +11,6 @@ import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Placeholder;
 import dev.braid.ingest.store.Store;
 import dev.braid.wire.Digest;
-import dev.braid.wire.Windows;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -123,8 +122,7 @@ final class Crossings {
         Batch batch = offer.batch();
         boolean goesOn = !batch.last() && !roster.staysBehind(offer.source(), batch.until(), peers.siteMillis());
         long from = Math.max(batch.from(), move.startMillis());
-        long spanMillis = Math.clamp(
-                batch.until() - batch.from(), roster.expectedSpanMillis(offer.source()), Windows.LENGTH_MILLIS);
+        long spanMillis = roster.knownSpanMillis(offer.source(), batch.until() - batch.from());
         carrier.carry(
                 move.newShard(), placeholder(offer, from, batch.until(), goesOn).expecting(spanMillis), there -> {
                     if (there instanceof SaveOutcome.Saved)

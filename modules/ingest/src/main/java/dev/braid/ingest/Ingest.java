@@ -6,9 +6,11 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.platform.Warning;
 import dev.braid.wire.Digest;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -148,6 +150,11 @@ public interface Ingest extends IngestCondition {
     /** Of all this node's logs together. */
     default LogSpace logSpace() {
         return new LogSpace(0, 0);
+    }
+
+    /** For each trio peer that this node has had a session with since its start: how long ago that ended, or 0 while it lasts. */
+    default SortedMap<NodeId, Long> peersAwayMillis() {
+        return Collections.emptySortedMap();
     }
 
     default List<TrioState> trios() {

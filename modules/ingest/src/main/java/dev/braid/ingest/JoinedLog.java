@@ -21,6 +21,7 @@ import java.util.function.LongUnaryOperator;
 final class JoinedLog {
     private final SealedWindows first;
     private final BooleanSupplier hasMerged;
+    private final CatalogFence fence;
     private final int shardsOnDisk;
     private final List<LocalShard> further;
     private final List<Runnable> listeners = new ArrayList<>();
@@ -34,6 +35,8 @@ final class JoinedLog {
         hasMerged = first.recovery::isReady;
         shardsOnDisk = first.store.shardsOnDisk();
         this.further = further;
+        fence = first.catalogFence;
+        fence.onOpening(this::review);
     }
 
     SealedLog view() {
@@ -55,14 +58,14 @@ final class JoinedLog {
     /** A plan that is heard of only after its window must not take this back. It can't have been agreed. */
     private long sealedBefore() {
         boolean lacksAShard = !hasMerged.getAsBoolean() && shardsOnDisk > 1 + further.size();
-        long least = lacksAShard ? 0 : first.sealedBefore();
+        long least = lacksAShard || !fence.isOpen() ? 0 : first.sealedBefore();
         for (LocalShard shard : further) least = Math.min(least, Math.max(sealedBefore(shard), rowsFrom(shard)));
         sealedBefore = Math.max(sealedBefore, Math.max(least, oldestKept(0)));
         return sealedBefore;
     }
 
     private long rowsFrom(LocalShard shard) {
-        return hasMerged.getAsBoolean() ? shard.rowsFromWindow() : shard.firstWindow;
+        return hasMerged.getAsBoolean() ? shard.rowsFromWindow() : Math.min(shard.rowsFromWindow(), shard.firstWindow);
     }
 
     private static long sealedBefore(LocalShard shard) {

@@ -4,11 +4,12 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 
 /** The size that a node's logs may have together. Each says once a second what it takes, from its own loop. */
 final class LogBudget {
     /** @param freedBefore how many bytes go with the windows before each */
-    record Use(SortedMap<Long, Long> freedBefore, long bytesPerWindow) {}
+    record Use(SortedMap<Long, Long> freedBefore, long bytes, long bytesPerWindow) {}
 
     final long limitBytes;
 
@@ -27,9 +28,13 @@ final class LogBudget {
     }
 
     long bytes() {
-        return byLog.values().stream()
-                .flatMap(use -> use.freedBefore.values().stream())
-                .mapToLong(Long::longValue)
+        return bytesOf(_ -> true);
+    }
+
+    long bytesOf(Predicate<String> logs) {
+        return byLog.entrySet().stream()
+                .filter(log -> logs.test(log.getKey()))
+                .mapToLong(log -> log.getValue().bytes)
                 .sum();
     }
 

@@ -1,6 +1,7 @@
 package dev.braid.ingest;
 
 import dev.braid.ingest.closing.OutageDetector;
+import dev.braid.ingest.closing.ReceiptTime;
 import dev.braid.ingest.closing.Tally;
 import dev.braid.ingest.link.Caller;
 import dev.braid.ingest.link.Calls;
@@ -14,13 +15,21 @@ import java.util.function.Supplier;
 
 /** How a member reaches the site's other shards, at this node or another: always by way of the node's loop. */
 final class OtherShards implements Offer.Carrier, Caller, OutageDetector.Siblings {
+    final ReceiptTime receiptTime;
+
     private final ShardLoop loop;
     private final Offer.Carrier carrier;
     private final Caller caller;
     private final Supplier<List<LocalShard>> siblings;
 
-    /** All but the member's loop are for the node's. */
-    OtherShards(ShardLoop loop, Offer.Carrier carrier, Caller caller, Supplier<List<LocalShard>> siblings) {
+    /** The carrier, the caller and the siblings are for the node's loop. */
+    OtherShards(
+            ShardLoop loop,
+            Offer.Carrier carrier,
+            Caller caller,
+            Supplier<List<LocalShard>> siblings,
+            ReceiptTime receiptTime) {
+        this.receiptTime = receiptTime;
         this.loop = loop;
         this.carrier = carrier;
         this.caller = caller;

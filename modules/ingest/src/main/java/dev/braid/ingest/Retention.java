@@ -59,6 +59,11 @@ final class Retention {
         firstShardKeepsFrom = window;
     }
 
+    long otherShardsBytes() {
+        return budget.bytesOf(
+                log -> !log.equals(store.shard()) && Shard.trioOf(log).equals(trio));
+    }
+
     void retire() {
         budget.forget(store.shard());
     }
@@ -69,7 +74,7 @@ final class Retention {
         keepWindows = catalog.keepWindows();
         long needed = Math.min(
                 catalog.safeBeforeWindow(List.of(trio)), ledger.progress().settledBefore() - 1);
-        budget.note(store.shard(), new LogBudget.Use(store.freedBefore(), ownBytesPerWindow()));
+        budget.note(store.shard(), new LogBudget.Use(store.freedBefore(), store.bytes(), ownBytesPerWindow()));
         fitsFromWindow = fitsFrom((long) (NOTICE_SHARE * limitBytes), present);
         long wanted = Math.max(present - keepWindows, fitsFrom(limitBytes, present));
         ledger.keepFrom(Math.min(firstShardKeepsFrom, sealed.neededFrom(Math.min(wanted, needed))));

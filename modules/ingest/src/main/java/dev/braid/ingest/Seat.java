@@ -5,6 +5,7 @@ import dev.braid.cluster.Buckets;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Shard;
 import dev.braid.cluster.Trio;
+import dev.braid.ingest.closing.ReceiptTime;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ final class Seat {
     /** All but the first. */
     private final List<LocalShard> further = new ArrayList<>();
 
+    private final ReceiptTime receiptTime = new ReceiptTime();
     private final TrioMember first;
     private @Nullable JoinedLog log;
     private Trio trio;
@@ -220,7 +222,8 @@ final class Seat {
                 loop,
                 carrier,
                 nodes.calls,
-                () -> shards.stream().filter(other -> other.number != number).toList());
+                () -> shards.stream().filter(other -> other.number != number).toList(),
+                receiptTime);
         shard.start(others, trio, catalog, this::shardChanged);
         return shard;
     }

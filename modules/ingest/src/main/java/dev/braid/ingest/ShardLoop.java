@@ -14,6 +14,7 @@ import dev.braid.wire.WireReader;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -34,7 +35,7 @@ final class ShardLoop {
     }
 
     /** What all of a node's loops share. */
-    record Common(NodeId self, Hearing hearing, LogBudget budget) {}
+    record Common(NodeId self, Hearing hearing, LogBudget budget, long heapBytes, AtomicLong cluster) {}
 
     final Common common;
     final Platform platform;

@@ -12,6 +12,7 @@ import dev.braid.ingest.closing.Availability;
 import dev.braid.ingest.closing.Hearing;
 import dev.braid.ingest.closing.ReadThrough;
 import dev.braid.ingest.link.Calls;
+import dev.braid.ingest.link.TrioPeer;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Beat;
@@ -30,7 +31,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -64,14 +67,15 @@ public final class TrioIngest implements Ingest {
     private boolean isChecking;
 
     /** @param retentionBytes the most that this node's logs may take together, if batches may go early for that */
-    public TrioIngest(Platform platform, NodeId self, Messengers messengers, OptionalLong retentionBytes) {
+    public TrioIngest(
+            Platform platform, NodeId self, Messengers messengers, OptionalLong retentionBytes, long heapBytes) {
         this.self = self;
         loop = platform.loop();
         readThrough = new ReadThrough(loop);
         hearing = new Hearing(loop, readThrough);
         disk = platform.disk();
         budget = new LogBudget(retentionBytes.orElse(Long.MAX_VALUE));
-        var common = new ShardLoop.Common(self, hearing, budget);
+        var common = new ShardLoop.Common(self, hearing, budget, heapBytes, new AtomicLong());
         ownLoop = new ShardLoop(
                 platform,
                 common,
@@ -82,6 +86,20 @@ public final class TrioIngest implements Ingest {
         loops = new ShardLoops(ownLoop, messengers);
         forwarding = new Forwarding(loop, ownLoop.calls, readThrough);
         hearing.watch(() -> tellAll(TrioMember::wake));
+    }
+
+    /** Call before the first catalog. */
+    public void belongTo(long cluster) {
+        ownLoop.common.cluster().set(cluster);
+    }
+
+    @Override
+    public SortedMap<NodeId, Long> peersAwayMillis() {
+        var away = new TreeMap<NodeId, Long>();
+        for (Seat seat : seats.values())
+            for (TrioPeer peer : seat.first().peers)
+                peer.awayMillis().ifPresent(millis -> away.merge(peer.id(), millis, Math::min));
+        return away;
     }
 
     /** Follows a new version: trios joined and left, shards added, members replaced, streams, graces and retention. */

@@ -105,6 +105,7 @@ final class TrioMember implements TrioPeer.Handler {
     final RequestWitness witness;
     private final Forwarders forwarders;
     final Fencing fencing;
+    final CatalogFence catalogFence;
     final Moves moves;
     final BucketLoads loads;
     private final Crossings crossings;
@@ -115,6 +116,7 @@ final class TrioMember implements TrioPeer.Handler {
     private final Loop loop;
     private final NodeId self;
     private final String name;
+    private final long heapBytes;
     private final Hearing hearing;
     private final Alarms alarms;
     final OutageDetector outages;
@@ -161,13 +163,15 @@ final class TrioMember implements TrioPeer.Handler {
         messenger = on.messenger;
         readThrough = on.readThrough;
         hearing = on.hearing;
+        heapBytes = on.common.heapBytes();
         alarms = new Alarms(platform.loop());
         loop = platform.loop();
         pulse = new Pulse(loop);
         peers = new TrioPeers(loop);
 
-        availability = new Availability(readThrough, hearing);
+        availability = new Availability(readThrough, hearing, others.receiptTime);
         store = new Store(platform, name, pulse::wake);
+        catalogFence = new CatalogFence(loop, store, on.common.cluster().get());
         ticker = new Ticker(loop, pulse, peers, store.log());
         watchdog = new Watchdog(loop, this::check);
         parsedBodies = new ParsedBodies(store, peers);
@@ -190,7 +194,7 @@ final class TrioMember implements TrioPeer.Handler {
         forwarders = new Forwarders(others, name, readThrough);
         witness = new RequestWitness(peers, ledger, roster, peerWatch);
         polls = new Polls(peers, pulse, roster, witness, forwarders, admission::supply, transfers::isBringing);
-        outages = new OutageDetector(roster, this::isIndexNearlyFull, others);
+        outages = new OutageDetector(roster, polls, this::isIndexNearlyFull, others);
         grace = new GracePeriod(loop, pulse, peers, ledger, roster, peerWatch, witness, polls, outages);
         moves = new Moves(loop, pulse, others, others, name, catalog, peers, ledger, witness, this::isStoring);
         loads = new BucketLoads(loop, moves.buckets().count());
@@ -206,7 +210,7 @@ final class TrioMember implements TrioPeer.Handler {
                 witness);
         closer = new Closer(loop, pulse, peers, ledger, roster, agreement, peerWatch, polls, grace, moves::mayJudge);
 
-        var lateness = new Lateness(ledger, fetcher);
+        var lateness = new Lateness(ledger, fetcher, store.heapShare());
         arrivalIndex = new ArrivalIndex(
                 loop, store, ledger, fetcher, (window, done) -> history.vouch(window, window, done), pulse::wake);
         announcer = new Announcer(loop, pulse, peers, store, ledger, arrivalIndex, this::saveNotice);
@@ -217,6 +221,7 @@ final class TrioMember implements TrioPeer.Handler {
                 pulse,
                 peers,
                 store.log(),
+                store.heapShare(),
                 lateness,
                 disputes,
                 endorsements,
@@ -266,7 +271,10 @@ final class TrioMember implements TrioPeer.Handler {
                 .distinct()
                 .toList();
         forwarders.configure(outsiders);
+        catalogFence.configure(catalog);
         moves.configure(catalog);
+        store.heapShare()
+                .configure(heapBytes, moves.buckets().shardsOf(trio.name()).size());
         if (moves.buckets().planned() != null) pulse.wake();
         roster.configure(catalog::findStream);
         intake.configure(catalog::findStream);
@@ -485,7 +493,8 @@ final class TrioMember implements TrioPeer.Handler {
                 ledger.syncedSealsBefore(),
                 ledger.settledBefore(),
                 peers.knowsSiteClock() ? peers.siteMillis() : 0,
-                moves.buckets().newestPlan());
+                moves.buckets().newestPlan(),
+                catalogFence.mark());
     }
 
     @Override
@@ -497,6 +506,7 @@ final class TrioMember implements TrioPeer.Handler {
     public void opened(TrioPeer peer) {
         copies[peer.slot()] = new Copies(peer, admission, transfers, store.log(), disputes, agreement::onTimeFrom);
         recovery.greet(peer);
+        peer.send(Item.HEAP).varint(heapBytes);
         receipts.forget(peer);
     }
 
@@ -517,6 +527,7 @@ final class TrioMember implements TrioPeer.Handler {
 
     @Override
     public void received(TrioPeer peer, Item item, WireReader in) {
+        catalogFence.raise(peer.status().catalogMark());
         switch (item) {
             case GREETING -> recovery.receive(peer, Greeting.read(in));
             case COPY -> loop.atOneMoment(() -> ticker.copied(copies[peer.slot()].receive(in, recovery.mayStore())));
@@ -549,6 +560,7 @@ final class TrioMember implements TrioPeer.Handler {
             case JUDGED -> closer.receiveJudged(peer, in);
             case SPAN -> witness.receiveSpan(in);
             case SOURCE -> witness.receiveSource(in);
+            case HEAP -> store.heapShare().noteHeap(peer.slot(), in.varint());
             case RELEASE -> releaseHere();
             case RELEASE_GONE -> releaseGoneHere();
             case PING -> peer.send(Item.STATUS);
@@ -638,7 +650,7 @@ final class TrioMember implements TrioPeer.Handler {
         announcer.tidy();
         loads.tick();
         if (peers.knowsSiteClock()) retention.apply(catalog, peers.siteMillis());
-        admission.measureRoom();
+        admission.measureRoom(retention.otherShardsBytes());
         if (retention.isStuck() && isHaltedByFullDisks()) sealToMakeRoom();
         store.liveFrom(ledger.sealedBefore() - CACHED_SEALED_WINDOWS);
         roster.tidy();

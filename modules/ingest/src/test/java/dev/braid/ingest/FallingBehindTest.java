@@ -7,7 +7,10 @@ import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.util.List;
 import java.util.Random;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source that is still sending is waited for if the site has put it behind, and not if it has fallen behind by itself. */
@@ -296,6 +299,52 @@ class FallingBehindTest {
                         .as("syncs of %d ms, turns of %d ms", syncMillis, turnMillis)
                         .isEmpty();
             }
+    }
+
+    /** In these seeds, a mean over one shard's receipts, or over 32 of a few probes', rises too slowly. */
+    @ParameterizedTest
+    @ValueSource(longs = {78, 102, 290, 343, 504, 521})
+    void norIsItWhereReceiptsAreFew(long seed) {
+        var random = new SplittableRandom(seed);
+        var site = new TestSite(seed);
+        site.shards = random.nextBoolean() ? 1 : 3;
+        site.start().addProbes(random.nextInt(2, 8), false);
+        long batchMillis = random.nextBoolean() ? 250 : 1000, syncMillis = random.nextLong(70, 200);
+        for (Probe probe : site.probes) {
+            probe.returnsHome = true;
+            probe.batchMillis = batchMillis;
+        }
+        // It then neither gains nor loses much, just as a slow clock.
+        long turnMillis = Math.clamp(250 - syncMillis - random.nextLong(-10, 70), 0, 120);
+        long heldMillis = random.nextLong(600, 1900);
+        boolean naive = random.nextInt(4) == 0;
+        syncIn(site.run(random.nextBoolean() ? 3000 : 13_000), syncMillis);
+        Probe newcomer = site.addProbe(0, naive);
+        newcomer.lanes = 1;
+        newcomer.queueMillis = heldMillis;
+        site.run(100);
+        newcomer.queueMillis = turnMillis;
+        syncIn(site.run(15_000), 1);
+        site.run(10_000);
+        assertThat(newcomer.lateWindows()).isEmpty();
+    }
+
+    @Test
+    void norAtATrioWithShards() {
+        for (int shards : new int[] {3, 8})
+            for (int others : new int[] {2, 9})
+                for (long syncMillis : new long[] {110, 140}) {
+                    var site = new TestSite(syncMillis + 110);
+                    site.shards = shards;
+                    site.start().addProbes(others, false).forEach(probe -> probe.returnsHome = true);
+                    syncIn(site.run(13_000), syncMillis);
+                    oneAtATime(site).queueMillis = 1500;
+                    site.run(100).probes.getLast().queueMillis = 110;
+                    syncIn(site.run(15_000), 1);
+                    assertThat(site.run(15_000).probes.getLast().lateWindows())
+                            .as("%d shards, %d other probes, syncs of %d ms", shards, others, syncMillis)
+                            .isEmpty();
+                }
     }
 
     /** A short cut takes a request and TCP's first retry. The second comes 600 ms after the request. */

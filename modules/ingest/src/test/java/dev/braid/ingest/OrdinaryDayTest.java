@@ -9,6 +9,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * One of a few probes dies while a member or a link fails. With so few, its silence is easily taken for an outage. Choose
@@ -26,8 +28,20 @@ class OrdinaryDayTest {
                 .mapToObj(seed -> DynamicTest.dynamicTest("seed " + seed, () -> run(seed)));
     }
 
+    /** Two members are cut off from each other, and only a shard whose window is not waiting lacks a live probe's batches. */
+    @ParameterizedTest
+    @ValueSource(longs = {363, 702, 2157})
+    void norDoesOneOfATrioWithShards(long seed) {
+        var site = new TestSite(seed);
+        site.shards = 3;
+        run(site.start(), seed);
+    }
+
     static void run(long seed) {
-        var site = new TestSite(seed).start();
+        run(new TestSite(seed).start(), seed);
+    }
+
+    private static void run(TestSite site, long seed) {
         SplittableRandom random = site.world.forkRandom();
         long batchMillis = BATCH_MILLIS[random.nextInt(BATCH_MILLIS.length)];
         for (int left = random.nextInt(3, 7); left > 0; left--) {

@@ -55,6 +55,9 @@ final class Probe {
     /** Whether it offers each batch first to any node, as behind a balancer. */
     boolean wanders;
 
+    /** Whether its newest batch goes ahead of its backlog. */
+    boolean sendsNewestFirst;
+
     /** What it sends through, by node, if it has no connections of its own. */
     List<ConnectionPool> pools = List.of();
 
@@ -162,7 +165,7 @@ final class Probe {
         }
         while (!backlog.isEmpty() && inFlight < (naive || sent.getFirst().receipt == null ? 1 : lanes)) {
             inFlight++;
-            Sent next = backlog.remove();
+            Sent next = sendsNewestFirst ? backlog.removeLast() : backlog.remove();
             if (queueMillis == 0) attempt(next, node, hedgeMillis);
             else after(queueMillis, () -> attempt(next, node, hedgeMillis));
         }

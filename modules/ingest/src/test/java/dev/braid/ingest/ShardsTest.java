@@ -3,9 +3,13 @@ package dev.braid.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cluster.Buckets;
+import dev.braid.cluster.Shard;
+import dev.braid.frame.Batch;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -96,6 +100,35 @@ class ShardsTest {
 
         assertThat(site.worstDelayMillis(Windows.of(moveMillis))).isLessThan(12_000);
         Promises.check(site);
+    }
+
+    @Test
+    void aNewcomerThatMovesIsNotTakenToSendOnceASecondForLong() {
+        site.start().addProbes(9, false);
+        var mover = new Mover(site, 2);
+        site.publish();
+        site.run(3000);
+        long moveMillis = mover.planAll(FIRST);
+        site.publish();
+        Probe newcomer = site.run(moveMillis - 1000 - site.world.millis()).addProbe(0, false);
+        long window = site.run(5000).runToPhase(900).window();
+        newcomer.die();
+
+        assertThat(site.run(5000).worstDelayMillis(window)).isLessThan(750);
+    }
+
+    @Test
+    void sourcesThatFinishAtAShardThatHasGoneOnMakeNoOutageOfTwoDeaths() {
+        startWithTwoShards();
+        List<Probe> dying = addProbes(FIRST, 4, false).subList(0, 2);
+        List<Probe> leaving = addProbes(SECOND, 3, false);
+        long window = site.run(15_000).window();
+        site.machine(2).kill();
+        dying.forEach(Probe::die);
+        site.run(4000);
+        leaving.forEach(Probe::leave);
+
+        assertThat(site.run(20_000).worstDelayMillis(window)).isLessThan(10_250);
     }
 
     @Test
@@ -220,6 +253,38 @@ class ShardsTest {
         String oldest =
                 site.machine(0).disk().copy().tailMap("ingest/trio-ams/2/").firstKey();
         assertThat(site.run(400_000).machine(0).disk().copy()).doesNotContainKey(oldest);
+    }
+
+    @Test
+    void aMemberThatRestartsWithRoomForOneShardIsSentNoMoreLateRowsThanOneTakes() {
+        site.follows = false;
+        Arrays.fill(site.heapBytes, 2 * Shard.HEAP_BYTES);
+        startWithTwoShards();
+        assertThat(lateMebibytesTakenInOneWindow("a")).isGreaterThan(60);
+        site.heapBytes[2] = Shard.HEAP_BYTES;
+        site.machine(2).kill();
+        site.machine(2).start();
+        assertThat(lateMebibytesTakenInOneWindow("b")).isBetween(32L, 36L);
+    }
+
+    private long lateMebibytesTakenInOneWindow(String source) {
+        long from = site.run(20_000).runToPhase(10).world.millis() - 15_000, bytes = 0;
+        for (int i = 0; i < 80; i++) {
+            Batch batch = TestSite.batch(source + i, from, from + 1000, true, 500_000);
+            if (site.save(0, batch) instanceof SaveOutcome.Saved) bytes += batch.bytes().length;
+        }
+        return bytes >> 20;
+    }
+
+    @Test
+    void eightShardsLeaveAsMuchOfAFullDiskAsOne() {
+        site.shards = 8;
+        site.machine(0).disk().capacityBytes = 64_000_000;
+        site.start().addProbes(16, false).forEach(probe -> probe.rows = 4000);
+        assertThat(site.run(70_000).warnings(0)).containsExactly("ingest-disk-filling");
+        site.world.runUntil(() -> site.machine(0).disk().usedBytes() > 56_000_000, Duration.ofSeconds(600));
+        assertThat(site.run(60_000).warnings(0)).contains("ingest-disk-full");
+        assertThat(site.machine(0).disk().usedBytes()).isBetween(56_000_000L, 62_400_000L);
     }
 
     private void startWithTwoShards() {

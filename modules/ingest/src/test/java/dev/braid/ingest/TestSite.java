@@ -100,6 +100,9 @@ final class TestSite {
     /** How long each node's requests wait for its parsers. */
     final long[] parseMillis;
 
+    /** Each node's heap, from its next start on. */
+    final long[] heapBytes;
+
     private final Map<Integer, ArrayDeque<Long>> unparsed = new HashMap<>();
     private boolean hasStarted;
     private final Map<Integer, Loop> loops = new HashMap<>();
@@ -118,6 +121,8 @@ final class TestSite {
         wires = new Wires(world);
         races = new Races(this, seed);
         parseMillis = new long[nodes];
+        heapBytes = new long[nodes];
+        Arrays.fill(heapBytes, Shard.HEAP_BYTES);
         for (int i = 0; i < nodes; i++) {
             int index = i;
             ids.add(new NodeId("ams-" + i));
@@ -128,7 +133,8 @@ final class TestSite {
                                 platform,
                                 ids.get(index),
                                 new OverlayRelay(platform.loop(), wires.messenger(ids.get(index)))::forLoop,
-                                retentionBytes));
+                                retentionBytes,
+                                heapBytes[index]));
                 var queue = new ArrayDeque<Long>();
                 unparsed.put(index, queue);
                 loops.put(index, platform.loop());

@@ -64,9 +64,12 @@ class ClientsTest {
             record = load.finish();
         }
 
+        Map<Long, String> attempts = record.sources().getFirst().lateAttempts();
+        assertThat(attempts).containsOnlyKeys(clock.firstWindow());
+        assertThat(attempts.get(clock.firstWindow())).contains("batch 2", ", written at ", ", got 200 at ");
         assertThat(record.sources())
-                .containsExactly(
-                        new LoadRecord.Sent(0, 5, true, 7, Map.of(2, List.of(clock.firstWindow())), List.of()));
+                .containsExactly(new LoadRecord.Sent(
+                        0, 5, true, 7, Map.of(2, List.of(clock.firstWindow())), attempts, List.of()));
         assertThat(record.findings()).extracting(Finding::promise).containsExactly(Promise.RECEIPT, Promise.SAVED);
         assertThat(record.findings().getFirst().examples().getFirst()).contains("batch 3", "wrong count");
     }

@@ -39,7 +39,7 @@ public record NodeCore(
     public static NodeCore start(Platform platform, ClusterFile file, NodeId self, Planner planner, long heapBytes) {
         var overlay = new Overlay(platform, self, file.topology(), file.secrets(), file.relayBytesPerSecond());
         var siteMessengers = new SiteMessengers(platform.loop(), self, file.topology(), file.secrets(), overlay);
-        var ingest = new TrioIngest(platform, self, siteMessengers::forLoop, file.retentionBytes());
+        var ingest = new TrioIngest(platform, self, siteMessengers::forLoop, file.retentionBytes(), heapBytes);
         var ceilings = new Ceilings(platform.loop(), self);
         var gated = new GatedStreams(overlay, ceilings);
         var replicas = new ReplicaHost(platform, self, overlay, gated, ingest, Engine::compile, heapBytes);
@@ -67,6 +67,7 @@ public record NodeCore(
             overlay.topology(catalog.topology());
             overlay.catalog(control.clusterId(), catalog.version());
             siteMessengers.topology(catalog.topology());
+            ingest.belongTo(control.clusterId());
             ingest.catalog(catalog);
             replicas.catalog(catalog);
             results.catalog(catalog);

@@ -5,14 +5,15 @@ import dev.braid.frame.LateRows;
 import dev.braid.operators.plan.KeyRange;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /** Runs a site stage. It keeps nothing between windows, so they may come in any order. One thread at a time. */
 public interface SiteRunner {
     /** The frame for the rows of these batches that fall in the window, whatever the batches' order. */
     byte[] run(long window, List<Batch> batches);
 
-    /** What {@link CompiledQuery#slice} would make of that frame, with no more encoded than those ranges. */
-    List<byte[]> run(long window, List<Batch> batches, List<KeyRange> ranges);
+    /** For each range, what {@link CompiledQuery#slice} would make of that frame. They may run on several threads at once, and don't need the runner. */
+    List<Supplier<byte[]>> encoders(long window, List<Batch> batches, List<KeyRange> ranges);
 
     /** Whether several runners can share a window's batches, and give the very frame that one would. */
     default boolean isDivisible() {

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -92,7 +93,9 @@ final class PlanRun {
             List<Batch> recut = TestRows.recut(batches, random);
             byte[] frame = runner.run(window, recut);
             List<KeyRange> ranges = List.of(new KeyRange(0, 2), new KeyRange(1, 4), new KeyRange(3, 5));
-            List<byte[]> parts = runner.run(window, recut, ranges);
+            List<Supplier<byte[]>> encoders = runner.encoders(window, recut, ranges);
+            runner.encoders(window, List.of(), ranges);
+            List<byte[]> parts = encoders.parallelStream().map(Supplier::get).toList();
             assertThat(parts).containsExactlyElementsOf(query.slice(stage, frame, ranges));
             assertThat(query.slice(stage, parts.getFirst(), ranges.subList(1, 2)))
                     .containsExactly(parts.get(1));

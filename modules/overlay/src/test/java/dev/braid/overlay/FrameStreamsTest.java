@@ -30,6 +30,78 @@ class FrameStreamsTest {
         assertThat(globe.bytes(Globe.AMERICA, Globe.EUROPE)).isLessThan((long) (20 * 200_000 * 1.12));
     }
 
+    @Test
+    void aHeavyFrameThatTheReceiverMakesItselfIsSentOnlyWhileItFailsTo() {
+        var reader = traffic.stream(200_000, "ams-1", "ams-2", "ams-1");
+        globe.run(3.5);
+        long before = globe.bytes("ams-2", "ams-1");
+        globe.run(10);
+        assertThat(globe.bytes("ams-2", "ams-1") - before).isLessThan(20_000);
+
+        traffic.stuck.add("ams-1");
+        globe.run(1);
+        long afterTheFirst = traffic.window();
+        globe.run(10);
+        assertThat(reader.worst(1)).isLessThan(300);
+        assertThat(reader.worst(afterTheFirst)).isLessThan(20);
+    }
+
+    @Test
+    void aBurstOnAWideCableDoesNotWaitForSmallFrames() {
+        var heavy = traffic.stream(2_000_000, "ams-1", "nyc-1");
+        traffic.staggerMillis = 100;
+        var small = traffic.stream(300, "ams-2", "nyc-2");
+        globe.cap("nyc", "ams", 100, 250);
+        globe.run(20.9);
+        // The path takes 55 ms, and the bytes 175.
+        assertThat(heavy.worst(10)).isLessThan(260);
+        assertThat(small.worst(10)).isLessThan(90);
+    }
+
+    @Test
+    void wideBurstsAreSoonQuickAgainAfterOneBadSecond() {
+        var heavy = traffic.stream(2_000_000, "ams-1", "nyc-1");
+        globe.cap("nyc", "ams", 400, 250);
+        globe.run(15.9);
+        globe.cap("nyc", "ams", 30, 250);
+        globe.run(1);
+        globe.cap("nyc", "ams", 400, 250);
+        long next = traffic.window();
+        globe.run(10);
+        assertThat(heavy.worst(next + 2)).isLessThan(200);
+    }
+
+    @Test
+    void alsoIfThatHeldTheirInputUpForAWhile() {
+        var heavy = traffic.stream(2_000_000, "ams-1", "nyc-1");
+        traffic.stream(120_000, "ams-1", "nyc-1");
+        globe.cap("nyc", "ams", 400, 250);
+        heavy.end = traffic.window() + 16;
+        globe.run(19.9);
+        globe.cap("nyc", "ams", 1.5, 250);
+        globe.run(1);
+        globe.cap("nyc", "ams", 400, 250);
+        globe.run(1);
+        heavy.end = Long.MAX_VALUE;
+        globe.on("ams-1", _ -> heavy.subscription.allowBefore(heavy.next + heavy.ahead));
+        long next = traffic.window();
+        globe.run(20);
+        assertThat(heavy.worst(next + 2)).isLessThan(200);
+    }
+
+    @Test
+    void butSettleOnACableThatStaysNarrow() {
+        var heavy = traffic.stream(2_000_000, "ams-1", "nyc-1");
+        globe.cap("nyc", "ams", 400, 250);
+        globe.run(15.9);
+        globe.cap("nyc", "ams", 30, 250);
+        globe.run(10);
+        long before = globe.bytes("nyc", "ams");
+        globe.run(20);
+        assertThat(globe.bytes("nyc", "ams") - before).isLessThan((long) (20 * 2_000_000 * 1.12));
+        assertThat(heavy.worst(1)).isLessThan(1500);
+    }
+
     /** As when its own input is paced over the cable that the far sender would use. */
     @Test
     void aNearSenderThatIsAlwaysLateIsWaitedFor() {

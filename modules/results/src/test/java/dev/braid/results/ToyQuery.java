@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -127,8 +128,10 @@ final class ToyQuery implements CompiledQuery {
             }
 
             @Override
-            public List<byte[]> run(long window, List<Batch> batches, List<KeyRange> ranges) {
-                return slice(stage, run(window, batches), ranges);
+            public List<Supplier<byte[]>> encoders(long window, List<Batch> batches, List<KeyRange> ranges) {
+                return slice(stage, run(window, batches), ranges).stream()
+                        .<Supplier<byte[]>>map(part -> () -> part)
+                        .toList();
             }
         };
     }

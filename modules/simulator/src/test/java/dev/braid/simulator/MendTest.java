@@ -38,8 +38,7 @@ public class MendTest extends TableScenario {
 
     @UserFunction
     public static long failing(boolean fails) {
-        if (fails) throw new StackOverflowError();
-        return 0;
+        return fails ? 1 + failing(fails) : 0;
     }
 
     @Test
@@ -112,6 +111,25 @@ public class MendTest extends TableScenario {
         assertThat(mend().firstWindow())
                 .isGreaterThanOrEqualTo(deliveries.of("q").lastKey() + 1);
         assertThat(cluster.catalog().queries().getFirst().endWindow()).isEqualTo(beyond.nextWindow());
+    }
+
+    @Test
+    void aDropThatBreaksOffLeavesASilentNodeItsWindows() {
+        start("measurements");
+        Query dropped = newest();
+        Predicate<Machine> lost = machine -> machine.name().startsWith("s2-");
+        world.network().cut(lost, lost.negate());
+        run(12);
+        cluster.machine(new NodeId("s1-3")).kill();
+        run(1);
+        cluster.machine(new NodeId("s1-3")).start();
+        run(10);
+        Requests.ok(cluster, ASKED, "DELETE queries/q", "");
+        long promised = newest().endWindow();
+        Requests.ok(cluster, ASKED, "POST sites/s2/suspend", "");
+        await(() -> cluster.catalog().replicasFor(dropped).isEmpty(), 60);
+        assertThat(newest().endWindow()).isLessThan(promised);
+        assertThat(newest().reach()).isEqualTo(promised);
     }
 
     @Test

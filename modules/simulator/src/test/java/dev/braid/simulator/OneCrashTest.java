@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -54,9 +55,23 @@ SELECT SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTOR(ts), DESCRIPTOR(regi
         var bare = new Topology(IntStream.range(0, sites)
                 .mapToObj(index -> site(index, nodes, index < consoleSites))
                 .toList());
-        var topology = new Topology(bare.sites().stream()
+        crashEachNode(withTrios(bare), nodes);
+    }
+
+    @Test
+    void norWithTwoSitesAndAThirdThatIngestsNothing() {
+        var bare = new Topology(List.of(site(0, 3, true), site(1, 3, true)));
+        Site third = site(2, 1, false);
+        crashEachNode(withTrios(bare).with(third.withStreams(List.of(), third.gainedStreams())), 3);
+    }
+
+    private static Topology withTrios(Topology bare) {
+        return new Topology(bare.sites().stream()
                 .map(site -> Trios.form(site, List.of(List.of()), bare))
                 .toList());
+    }
+
+    private static void crashEachNode(Topology topology, int nodes) {
         var world = new World(1);
         var cluster = new SimulatedCluster(world, ClusterFile.of(topology, new byte[32], SQL), PLANNER, 150);
         world.machines().forEach(Machine::start);
@@ -64,6 +79,7 @@ SELECT SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTOR(ts), DESCRIPTOR(regi
         var deliveries = new Deliveries();
         var consoles = new ArrayList<Console>();
         for (Site site : topology.sites()) {
+            if (site.streams().isEmpty()) continue;
             new SimulatedSource(
                             cluster,
                             site,

@@ -4,18 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Query;
 import dev.braid.cluster.NodeId;
-import dev.braid.results.ResultSeries;
-import dev.braid.results.ResultWindow;
 import dev.braid.simulator.cluster.DrawnGeography;
-import dev.braid.simulator.cluster.SimulatedCluster;
-import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -31,9 +25,10 @@ class RandomMendsTest extends TableScenario {
             "(SELECT * FROM measurements WHERE site = 's1')",
             "HOP(TABLE measurements, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '30' SECOND)");
 
-    private final Map<NodeId, Reader> readers = new TreeMap<>();
     private final List<Runnable> repairs = new ArrayList<>();
     private RandomGenerator random;
+    private NodeReaders readers;
+    private String count = "COUNT(*)";
     private String input;
     private long first;
     private int texts;
@@ -45,24 +40,47 @@ class RandomMendsTest extends TableScenario {
     @ParameterizedTest
     @MethodSource("seeds")
     void noWindowChangesAndTheLastMendCatchesUp(int seed) {
+        play(seed, 2 + seed % 2, "", this::act);
+    }
+
+    /** With few sites, one node often has all of the query's input. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void norWhenNodesLoseOnlyDatagramsOrFailAlone(int seed) {
+        count = "frail(COUNT(*))";
+        play(seed, 1 + seed % 2, FrailFunction.DECLARATION, () -> {
+            switch (random.nextInt(8)) {
+                case 0, 1 -> cutDatagrams(any(world.machines())::equals);
+                case 2 -> FrailFunction.overflowAtCall(1 + random.nextInt(3));
+                default -> act();
+            }
+        });
+    }
+
+    private void play(int seed, int sites, String declarations, Runnable action) {
         random = new SplittableRandom(seed);
-        input = any(INPUTS);
-        startScript(query("n", input), PLANNER, DrawnGeography.draw(2 + seed % 2, random));
+        input = any(INPUTS).replace("s1", sites == 1 ? "s0" : "s1");
+        FrailFunction.reset();
+        startScript(
+                declarations + text("n"),
+                PLANNER,
+                sites == 1 ? DrawnGeography.ofSize(3 + random.nextInt(2), random) : DrawnGeography.draw(sites, random));
         first = newest().firstWindow();
         cluster.topology.sites().forEach(site -> feed(site.name()));
-        readEverywhere();
+        readers = new NodeReaders(cluster, "q", first, deliveries);
         for (int step = 0; step < 25; step++) {
             world.runFor(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 1000 : 10_000)));
-            act();
+            action.run();
         }
+        FrailFunction.reset();
         repair();
         for (int tries = 0; tries < 3; tries++) {
             world.runFor(Duration.ofSeconds(20));
             ask("POST sites/s1/resume", "");
             if (!newest().isOpen()) replace();
         }
-        world.runUntil(this::allAreOnTime, Duration.ofSeconds(60));
-        assertThat(allAreOnTime())
+        world.runUntil(readers::areOnTime, Duration.ofSeconds(60));
+        assertThat(readers.areOnTime())
                 .as(() -> cluster.complaints() + readers + versions())
                 .isTrue();
     }
@@ -100,6 +118,11 @@ class RandomMendsTest extends TableScenario {
         }
     }
 
+    private void cutDatagrams(Predicate<Machine> away) {
+        repairs.add(world.network().cutDatagrams(away, away.negate()));
+        if (random.nextBoolean()) repairs.add(world.network().cutDatagrams(away.negate(), away));
+    }
+
     private void repair() {
         repairs.forEach(Runnable::run);
         repairs.clear();
@@ -107,7 +130,11 @@ class RandomMendsTest extends TableScenario {
 
     private void replace() {
         texts += random.nextInt(4) == 0 ? 0 : 1;
-        ask("POST queries", query("n" + texts, input));
+        ask("POST queries", text("n" + texts));
+    }
+
+    private String text(String column) {
+        return query(column, input).replace("COUNT(*)", count);
     }
 
     private void ask(String line, String body) {
@@ -119,10 +146,6 @@ class RandomMendsTest extends TableScenario {
         return choices.get(random.nextInt(choices.size()));
     }
 
-    private boolean allAreOnTime() {
-        return readers.values().stream().allMatch(reader -> reader.next > Windows.of(world.millis()) - 3);
-    }
-
     private List<String> versions() {
         return cluster.catalog().queries().stream()
                 .map(query -> "%n%d: %d to %d, %s"
@@ -132,44 +155,5 @@ class RandomMendsTest extends TableScenario {
                                 query.endWindow() - first,
                                 query.stoppedBecause()))
                 .toList();
-    }
-
-    private void readEverywhere() {
-        for (var node : cluster.topology.nodes())
-            if (site(node.site()).consoles() && cluster.running(node.id()) instanceof SimulatedCluster.Running life) {
-                Reader reader = readers.compute(
-                        node.id(), (_, old) -> old != null && old.life.equals(life) ? old : new Reader(life));
-                life.loop().schedule(0, reader::read);
-            }
-        world.after(Duration.ofMillis(50), this::readEverywhere);
-    }
-
-    private final class Reader {
-        final SimulatedCluster.Running life;
-        long next = first;
-        boolean reading;
-
-        Reader(SimulatedCluster.Running life) {
-            this.life = life;
-        }
-
-        void read() {
-            if (reading || !(life.member().results().feed("q") instanceof ResultSeries series)) return;
-            next = Math.max(next, series.oldestKeptFor(next));
-            if (next >= series.nextWindow()) return;
-            reading = true;
-            series.read(next, this::take, () -> reading = false);
-        }
-
-        private void take(List<ResultWindow> windows) {
-            for (ResultWindow window : windows) deliveries.add("q", life.id().name(), window, world.millis());
-            next += windows.size();
-            reading = false;
-        }
-
-        @Override
-        public String toString() {
-            return (next - first) + (reading ? " being read" : "");
-        }
     }
 }

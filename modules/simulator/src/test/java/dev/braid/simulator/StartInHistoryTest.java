@@ -67,6 +67,19 @@ class StartInHistoryTest extends TableScenario {
         new ResultCheck(cluster, sources, deliveries).run();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {TABLE, DERIVED_TABLE})
+    void aTableThatBeganBeforeTheClusterDidLacksNoPast(String table) {
+        String select = "SELECT COUNT(*) AS n FROM " + table;
+        gatherHistory(SLIDE + "; CREATE QUERY waits WITH (allowed_lateness = '6 s') AS " + select);
+        Console reader = startInThePast(select);
+        record(60);
+
+        assertThat(reader.isLagging()).as("%s", reader).isFalse();
+        assertThat(deliveries.of("past").firstKey()).isEqualTo(from);
+        new ResultCheck(cluster, sources, deliveries).run();
+    }
+
     @Test
     void itHoldsNoLogBackAndADropEndsItWhereItIs() {
         gatherHistory(SLIDE);

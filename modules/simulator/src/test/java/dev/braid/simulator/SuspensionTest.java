@@ -26,7 +26,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,6 +70,19 @@ CREATE QUERY slowest AS SELECT site, rtt_us FROM measurements WHERE rtt_us > 250
         start(4);
         world.runFor(Duration.ofMillis(1000 - world.millis() % 1000 + millisAfterItsEnd));
         Runnable heal = world.network().cut(inside, inside.negate());
+        world.runFor(Duration.ofSeconds(15));
+        assertThat(suspend(false).status()).isEqualTo(200);
+        assertGoesOnWithoutTheSite(heal);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "20, false", "60, false", "100, false", "140, false"})
+    void oneOfTwoSitesNeedsNoForceBesideAThirdThatIngestsNothing(int millisAfterItsEnd, boolean siteHears) {
+        start(4, random -> DrawnGeography.withWitnessSite(DrawnGeography.draw(2, random), random));
+        world.runFor(Duration.ofMillis(1000 - world.millis() % 1000 + millisAfterItsEnd));
+        Runnable heal = siteHears
+                ? world.network().cutOneWay(inside, inside.negate())
+                : world.network().cut(inside, inside.negate());
         world.runFor(Duration.ofSeconds(15));
         assertThat(suspend(false).status()).isEqualTo(200);
         assertGoesOnWithoutTheSite(heal);
@@ -250,16 +265,21 @@ CREATE QUERY slowest AS SELECT site, rtt_us FROM measurements WHERE rtt_us > 250
     }
 
     private void start(long seed) {
+        start(seed, random -> DrawnGeography.draw(5, random));
+    }
+
+    private void start(long seed, Function<RandomGenerator, Topology> geography) {
         world = new World(seed);
         deliveries = new Deliveries();
         consoles.clear();
-        Topology topology = DrawnGeography.draw(5, world.forkRandom());
+        Topology topology = geography.apply(world.forkRandom());
         cluster = new SimulatedCluster(world, ClusterFile.of(topology, new byte[32], SQL), PLANNER, 150);
         world.machines().forEach(Machine::start);
         world.runFor(Duration.ofSeconds(10));
         for (Site site : topology.sites()) {
             StreamDefinition stream = cluster.catalog().findStream(DrawnGeography.MEASUREMENTS);
-            new SimulatedSource(cluster, site, stream, 0, SimulatedSource.Manner.HEDGING).start();
+            if (!site.streams().isEmpty())
+                new SimulatedSource(cluster, site, stream, 0, SimulatedSource.Manner.HEDGING).start();
             for (Query query : cluster.catalog().queries())
                 for (int node = 0; site.consoles() && node < site.nodes().size(); node++)
                     consoles.add(new Console(cluster, site, node, query.name(), query.firstWindow(), deliveries));

@@ -423,7 +423,7 @@ class TableCustodyTest extends TableScenario {
         assertThat(keysAfter(30)).isEqualTo(keys);
         var window = deliveries.of("q").lastEntry().getValue();
         assertThat(window.leftOutSites()).isEmpty();
-        assertThat(window.tablesLackSites()).containsExactly("s1");
+        assertThat(window.tablesLackSites()).isEmpty();
     }
 
     @Test

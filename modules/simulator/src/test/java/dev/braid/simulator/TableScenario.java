@@ -59,6 +59,7 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
     SimulatedCluster cluster;
     Console console;
     int cores = 1;
+    NodeId operatorsNode = new NodeId("s1-1");
 
     static String query(String column, String table) {
         return "CREATE OR REPLACE QUERY q AS SELECT COUNT(*) AS " + column + " FROM " + table;
@@ -223,7 +224,7 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
                 words.length > 2 ? Map.of(words[2], words[3]) : Map.of(),
                 body.getBytes(StandardCharsets.UTF_8));
         var responses = new ArrayList<Control.Response>();
-        SimulatedCluster.Running node = cluster.running(new NodeId("s1-1"));
+        SimulatedCluster.Running node = cluster.running(operatorsNode);
         node.loop().schedule(0, () -> node.member().control().handle(request, responses::add));
         world.runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(30));
         return responses.getFirst().status();

@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
-/** Many tenants change their rows from all over the world, and each change counts within two seconds. Through single faults, 99% do. */
+/** Many tenants change their rows from all over the world, and each change counts within two seconds. Through single faults, 99% do, and all within three. */
 class TenantChangeTest extends TableScenario {
     private final List<Long> delaysMillis = new ArrayList<>();
     private int sent;
@@ -54,6 +54,7 @@ class TenantChangeTest extends TableScenario {
         world.runFor(Duration.ofSeconds(3));
         assertThat(delaysMillis)
                 .hasSize(sent)
+                .allMatch(millis -> millis < 3000)
                 .filteredOn(millis -> millis > 2000)
                 .hasSizeLessThan(sent / 100);
     }

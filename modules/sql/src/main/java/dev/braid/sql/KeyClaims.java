@@ -16,11 +16,14 @@ import java.util.stream.IntStream;
 /**
  * Keeps a tenant from taking a key that another tenant or an admin takes at the same time. Each saves a claim, and then reads again before
  * it inserts, so at least one sees the other. A tenant then gives way, and an admin waits, so that its row comes later. A claim is a deletion
- * with the least number, which changes no row. See journal/tenants.md.
+ * with the least number, which changes no row. A large insertion claims its keys in any table, so that {@link RecentWrites} can count them.
+ * See journal/tenants.md.
  */
 final class KeyClaims {
+    static final int WRITER = TableDefinition.NUMBER + 1;
+
     private static final long NUMBER = 0;
-    private static final int WRITER = TableDefinition.NUMBER + 1, STEP = TableDefinition.NUMBER + 2;
+    private static final int STEP = WRITER + 1;
 
     /** What a step means here. A release ends all of its writer's claims, and is saved with that one's changes. */
     private static final long TENANTS_CLAIM = 0, RELEASE = 1, ADMINS_CLAIM = 2;
@@ -46,9 +49,22 @@ final class KeyClaims {
         keyColumns = Lists.map(table.key(), column -> TableDefinition.FIRST_COLUMN + column);
     }
 
+    static boolean isTenantsClaim(Rows changes, int row) {
+        return isStep(TENANTS_CLAIM, changes, row);
+    }
+
+    static boolean isRelease(Rows changes, int row) {
+        return isStep(RELEASE, changes, row);
+    }
+
+    private static boolean isStep(long step, Rows changes, int row) {
+        return changes.longs(TableDefinition.NUMBER).get(row) == NUMBER
+                && changes.longs(STEP).get(row) == step;
+    }
+
     /** Takes saved changes. If they have this writer's claims, it adds the release to {@code changes}. */
     void follow(Rows saved, Rows changes) {
-        if (!table.hasContestedKeys()) return;
+        if (table.tenantColumn() == null) return;
         for (int row = 0; row < saved.size(); row++) {
             if (saved.longs(TableDefinition.NUMBER).get(row) != NUMBER) continue;
             long itsWriter = saved.longs(WRITER).get(row);

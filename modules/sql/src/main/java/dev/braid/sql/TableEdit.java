@@ -4,6 +4,7 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.Column;
 import dev.braid.frame.OneOff;
 import dev.braid.frame.Rows;
+import dev.braid.frame.TextColumn;
 import dev.braid.operators.Engine;
 import dev.braid.operators.QueryLimitException;
 import dev.braid.operators.SiteRunner;
@@ -41,6 +42,7 @@ public final class TableEdit implements TableView {
     }
 
     final TableDefinition table;
+    final RecentWrites recentWrites;
 
     private final long window;
     private final long writer;
@@ -63,6 +65,7 @@ public final class TableEdit implements TableView {
         this.writer = writer;
         changeOrder = new ChangeOrder(table, arrivedMillis);
         claims = new KeyClaims(table, window, writer);
+        recentWrites = new RecentWrites(table, arrivedMillis, writer);
         changes = new Rows(table.changes());
         runner = Engine.compileUnreplicated(table.plan())
                 .siteRunner(TableBranch.of(table.plan()).getFirst().siteStage(), "", "");
@@ -83,6 +86,7 @@ public final class TableEdit implements TableView {
         batch.appendTo(saved);
         changeOrder.follow(saved);
         claims.follow(saved, changes);
+        recentWrites.follow(saved);
         frames.add(frameOf(batch));
     }
 
@@ -155,6 +159,17 @@ public final class TableEdit implements TableView {
 
     int changeCount() {
         return changes.size();
+    }
+
+    /** By the statements so far. */
+    Amount inserted(String tenant) {
+        TextColumn tenants = changes.texts(
+                TableDefinition.FIRST_COLUMN + table.plan().tenantIndex().orElseThrow());
+        return IntStream.range(0, changes.size())
+                .filter(row -> changes.longs(TableDefinition.LIVE).get(row) != 0
+                        && tenants.get(row).equals(tenant))
+                .mapToObj(row -> Amount.of(changes, row))
+                .reduce(Amount.NONE, Amount::plus);
     }
 
     /** Whether nobody else is taking a key that was inserted after so many changes. */

@@ -11,8 +11,23 @@ import java.util.List;
 
 /** One tenant's rows of a table. A condition is given no others, so it can neither delete them nor tell of them. */
 public final class TenantView implements TableView {
-    /** A quota on rows alone would let a few long texts make the table too large for everyone. */
-    private static final int CHARACTERS_PER_ROW = 200;
+    /**
+     * A tenant may replace all its rows once in so many windows, so its edit needs their changes. A row costs work after it has gone,
+     * in the windows that look back on it and as a deleted key.
+     */
+    public static final int RECENT_WINDOWS = 10;
+
+    /** It may insert this much more in that time. */
+    private static final Amount CORRECTIONS = Amount.roomFor(500);
+
+    /** A change that the tenant may make a little later. */
+    public static final class TooSoonException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        TooSoonException(String message) {
+            super(message + "; try again in " + RECENT_WINDOWS + " s");
+        }
+    }
 
     /** A change that the tenant may not make. */
     public static final class ForbiddenException extends RuntimeException {
@@ -27,12 +42,12 @@ public final class TenantView implements TableView {
     private final TableDefinition table;
     private final int tenantColumn;
     private final String tenant;
-    private final int mostRows;
+    private final Amount quota;
 
     public TenantView(TableEdit edit, String tenant, int mostRows) {
         this.edit = edit;
         this.tenant = tenant;
-        this.mostRows = mostRows;
+        quota = Amount.roomFor(mostRows);
         table = edit.table;
         tenantColumn = table.plan().tenantIndex().orElseThrow();
     }
@@ -47,16 +62,20 @@ public final class TenantView implements TableView {
         if (table.tenantAccess() == TableDefinition.TenantAccess.READ)
             throw new ForbiddenException("tenants may only read it");
         return edit.wholeOrNothing(() -> {
-            Rows before = ownRows();
+            Amount before = Amount.of(ownRows());
+            Amount insertedBefore = edit.inserted(tenant);
             int firstChange = edit.changeCount();
             int exposedBefore = exposedRows();
             List<Integer> counts = Lists.map(changes, this::apply);
             if (exposedRows() < exposedBefore) throw new ForbiddenException("a row's key is taken");
-            Rows after = ownRows();
-            checkQuota(before.size(), after.size(), mostRows, "rows");
-            checkQuota(
-                    characters(before), characters(after), (long) CHARACTERS_PER_ROW * mostRows, "characters of text");
-            if (!table.hasTenantInKey() && !edit.claimKeys(firstChange))
+            Amount inserted = edit.inserted(tenant);
+            if (inserted.equals(insertedBefore)) return counts;
+            // An admin may have given it more than its quota, and it can still replace those.
+            Amount room = quota.atLeast(before);
+            checkRoom(Amount.of(ownRows()), before, room);
+            checkPace(inserted, room.plus(CORRECTIONS));
+            boolean needsClaims = !table.hasTenantInKey() || !inserted.fitsIn(RecentWrites.UNCLAIMED);
+            if (needsClaims && !edit.claimKeys(firstChange))
                 throw new ForbiddenException("a row's key is being taken by another request; try again");
             return counts;
         });
@@ -92,19 +111,17 @@ public final class TenantView implements TableView {
         return own;
     }
 
-    /** An admin may have given it more, and then it can still replace and delete. */
-    private void checkQuota(long before, long after, long most, String what) {
-        if (after > Math.max(most, before))
-            throw new QueryLimitException("the quota of " + tenant + " is " + most + " " + what
-                    + " in each table, and it would have " + after);
+    private void checkRoom(Amount after, Amount before, Amount room) {
+        String rule = "the quota of " + tenant + " is " + quota + " in each table";
+        if (!after.fitsIn(room)) throw new QueryLimitException(rule + ", and it would have " + after);
+        if (!after.fitsIn(before)
+                && !after.plus(edit.recentWrites.underWay(tenant)).fitsIn(room))
+            throw new TooSoonException(rule + ", and its other requests are taking that room");
     }
 
-    private static long characters(Rows rows) {
-        long characters = 0;
-        for (int column = 0; column < rows.schema().size(); column++)
-            if (rows.column(column) instanceof TextColumn texts)
-                for (int row = 0; row < rows.size(); row++)
-                    characters += texts.get(row).length();
-        return characters;
+    private void checkPace(Amount inserted, Amount most) {
+        String rule = "the quota of " + tenant + " is to insert " + most + " in " + RECENT_WINDOWS + " s";
+        if (!inserted.fitsIn(most)) throw new QueryLimitException(rule + ", and these are " + inserted);
+        if (!inserted.plus(edit.recentWrites.written(tenant)).fitsIn(most)) throw new TooSoonException(rule);
     }
 }

@@ -54,6 +54,19 @@ class CustomerRulesTest {
     }
 
     @Test
+    void nestedRulesEachSeeAllThePathsWithinThem() throws IOException {
+        String rules = """
+                ('c1', 'all', 'loss', '10.1.0.0/16', 0, NULL, 1, 1), ('c1', 'half', 'loss', '10.1.0.0/17', 0, NULL, 1, 1),
+                ('c1', 'most', 'loss', '10.1.0.0/18', 0, NULL, 1, 1), ('c1', 'one', 'loss', '10.1.1.0/24', 0, NULL, 1, 1)""";
+        assertThat(changes(rules, _ -> {
+                    ping("europe", "10.1.1.1", "null");
+                    for (String target : List.of("10.1.2.1", "10.1.200.1", "10.1.201.1"))
+                        ping("europe", target, "9000");
+                }))
+                .containsExactly("0 all opened 25", "0 half opened 50", "0 most opened 50", "0 one opened 100");
+    }
+
+    @Test
     void aRouteStaysAnAlertForAsLongAsItIsWithdrawnOrHijacked() throws IOException {
         String rules = """
                 ('c1', 'gone', 'withdrawn', '10.1.0.0/20', NULL, NULL, 2, 1), ('c1', 'stolen', 'origin', '10.1.0.0/20', NULL, 64500, 1, 1),

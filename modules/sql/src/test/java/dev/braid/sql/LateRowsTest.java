@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A late row reaches a table when it arrives, unless its key has a newer one. */
@@ -67,6 +68,25 @@ class LateRowsTest {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT MAX(ts) AS ts, n, 'any' AS kind, COUNT(*) AS c FROM r GROUP BY n                       | any 3
+            SELECT MIN(ts) AS ts, n, ARG_MAX(tag, ts) AS kind, COUNT(*) AS c FROM r GROUP BY n            | up 3
+            SELECT MAX(ts) AS ts, n, ARG_MAX(tag, ts) AS kind, COUNT(*) AS c FROM r GROUP BY n            | down 3
+            SELECT MAX(ts) AS ts, n, UPPER(ARG_MAX(tag, ts)) AS kind, 2 * SUM(n) AS c FROM r GROUP BY n   | DOWN 6
+            SELECT MAX(ts) AS ts, n, MAX(tag) AS kind, COUNT(*) AS c FROM r GROUP BY n                    | up 3
+            SELECT MAX(ts) AS ts, n, tag AS kind, COUNT(*) AS c FROM r GROUP BY n, tag                    | up 2
+            SELECT MAX(ts) AS ts, n, region AS kind, COUNT(*) AS c FROM r GROUP BY n, region              | europe 3
+            SELECT MAX(ts) AS ts, n, 'any' AS kind, ARG_MAX(c, ts) AS c FROM (SELECT MAX(ts) AS ts, n, COUNT(*) AS c FROM r GROUP BY n, site) GROUP BY n | any 3
+            """)
+    void norDoesOneThatIsTheNewestOfItsSecond(String view, String expected) {
+        start(view, "kind || ' ' || CAST(c AS VARCHAR)", "");
+        next(onTime(0.1, 1, "down"), onTime(0.2, 1, "up"), onTime(0.3, 1, "up"));
+        next(late("ams", 0.9, 1, "down"));
+        assertThat(next(late("ams", 0.5, 1, "up"))).isEqualTo("[[1, " + expected + "]]");
+        assertThat(next()).isEqualTo("[[1, " + expected + "]]");
+    }
+
+    @ParameterizedTest
     @ValueSource(
             strings = {
                 COUNTS + " HAVING COUNT(*) < 2",
@@ -80,8 +100,12 @@ class LateRowsTest {
     }
 
     private void start(String view, String filter) {
-        QueryPlan plan = Agreement.plan("CREATE QUERY q AS WITH v AS (" + view
-                + ") SELECT n, tag FROM LATEST(TABLE v, DESCRIPTOR(ts), DESCRIPTOR(n)) " + filter);
+        start(view, "tag", filter);
+    }
+
+    private void start(String view, String shown, String filter) {
+        QueryPlan plan = Agreement.plan("CREATE QUERY q AS WITH v AS (" + view + ") SELECT n, " + shown
+                + " FROM LATEST(TABLE v, DESCRIPTOR(ts), DESCRIPTOR(n)) " + filter);
         runs.add(new ReferenceRun(plan, TestData.REGIONS, TestData.FIRST));
         runs.add(new ReferenceRun(plan, Engine.compile(plan), TestData.REGIONS, TestData.FIRST, 3));
         for (StageTable table : StageTable.all(plan))
@@ -95,22 +119,22 @@ class LateRowsTest {
         return rows.toString();
     }
 
-    private static ReferenceRun.Input onTime(long second, long key, String tag) {
+    private static ReferenceRun.Input onTime(double second, long key, String tag) {
         return new ReferenceRun.Input("ams", "europe", "r", List.of(batch(second, key, tag)));
     }
 
-    private static ReferenceRun.Input late(String site, long second, long key, String tag) {
-        var rows = new LateRows(batch(second, key, tag), List.of(TestData.FIRST + second));
+    private static ReferenceRun.Input late(String site, double second, long key, String tag) {
+        var rows = new LateRows(batch(second, key, tag), List.of(TestData.FIRST + (long) Math.floor(second)));
         return new ReferenceRun.Input(site, site.equals("ams") ? "europe" : "oceania", "r", List.of(), List.of(rows));
     }
 
-    private static Batch batch(long second, long key, String tag) {
-        long millis = (TestData.FIRST + second) * 1000;
+    private static Batch batch(double second, long key, String tag) {
+        long millis = TestData.FIRST * 1000 + Math.round(second * 1000);
         var rows = new Rows(SCHEMA);
         rows.longs(0).add(millis);
         rows.column(1).addNull();
         rows.texts(2).add(tag);
         rows.longs(3).add(key);
-        return Batch.of("collector", millis, millis + 1000, false, rows);
+        return Batch.of("collector", millis, millis + 1, false, rows);
     }
 }

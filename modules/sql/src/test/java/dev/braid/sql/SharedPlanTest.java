@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** A fused plan must send each query's final stage the very bytes that its own stages would. */
@@ -181,7 +182,9 @@ class SharedPlanTest {
             for (ReferenceRun.Input input : data.inputs(TestData.FIRST)) {
                 if (!input.stream().equals(fused.stages().get(stage).stream())) continue;
                 SiteRunner runner = query.siteRunner(stage, input.region(), input.site());
-                List<byte[]> parts = runner.run(TestData.FIRST, input.batches(), KeyRange.ALL.split(3));
+                List<byte[]> parts = runner.encoders(TestData.FIRST, input.batches(), KeyRange.ALL.split(3)).stream()
+                        .map(Supplier::get)
+                        .toList();
                 byte[] whole = runner.run(TestData.FIRST, input.batches());
                 assertThat(parts).containsExactlyElementsOf(query.slice(stage, whole, 3));
                 assertThat(query.slice(stage, parts.getFirst(), new KeyRange(0, 3).split(2)))

@@ -58,6 +58,18 @@ public final class VirtualNetwork {
         };
     }
 
+    /** Cuts one direction for datagrams alone, as a firewall may, and returns what heals it. */
+    public Runnable cutDatagrams(Predicate<Machine> from, Predicate<Machine> to) {
+        change(from, to, path -> path.datagramCuts++);
+        return () -> change(from, to, path -> path.datagramCuts--);
+    }
+
+    /** The same for TCP alone. */
+    public Runnable cutConnections(Predicate<Machine> from, Predicate<Machine> to) {
+        change(from, to, path -> path.connectionCuts++);
+        return () -> change(from, to, path -> path.connectionCuts--);
+    }
+
     public VirtualPath path(Machine from, Machine to) {
         return paths.computeIfAbsent(from.index * 1_000_003L + to.index, _ -> {
             var path = new VirtualPath(from, to);
@@ -103,6 +115,7 @@ public final class VirtualNetwork {
     /** Whether a part of a TCP connection gets through this time. */
     boolean carriesSegment(VirtualPath path, int bytes) {
         return path.cuts == 0
+                && path.connectionCuts == 0
                 && Math.min(bytes, Network.MAX_DATAGRAM_BYTES) <= path.largestBytes
                 && !path.losesNext(random);
     }
@@ -118,7 +131,7 @@ public final class VirtualNetwork {
         path.packets++;
         path.bytes += datagram.length + HEADER_BYTES;
         if (tap != null) tap.accept(path, datagram.clone());
-        if (path.cuts > 0) drop(path, Effect.DATAGRAM_CUT_OFF);
+        if (path.dropsDatagrams()) drop(path, Effect.DATAGRAM_CUT_OFF);
         else if (datagram.length > path.largestBytes) drop(path, Effect.DATAGRAM_TOO_LARGE);
         else if (path.losesNext(random)) drop(path, Effect.DATAGRAM_LOST);
         else carry(path, datagram);
@@ -145,7 +158,7 @@ public final class VirtualNetwork {
         if (datagram.length > 0 && strikes(path.corruption, Effect.DATAGRAM_CORRUPTED))
             datagram[random.nextInt(datagram.length)] ^= (byte) (1 << random.nextInt(8));
         world.afterNanos(delayNanos, () -> {
-            if (path.cuts > 0) drop(path, Effect.DATAGRAM_CUT_OFF);
+            if (path.dropsDatagrams()) drop(path, Effect.DATAGRAM_CUT_OFF);
             else path.to.receive(datagram);
         });
     }

@@ -33,6 +33,12 @@ public final class VirtualPath {
     /** How many cuts lie on it. Any cut drops everything, packets in flight too. */
     public int cuts;
 
+    /** The same for cuts that spare TCP. */
+    int datagramCuts;
+
+    /** The same for cuts that spare datagrams. */
+    int connectionCuts;
+
     public @Nullable CappedLink bottleneck;
 
     /** What was offered, headers and dropped packets included. */
@@ -47,6 +53,10 @@ public final class VirtualPath {
     VirtualPath(Machine from, Machine to) {
         this.from = from;
         this.to = to;
+    }
+
+    boolean dropsDatagrams() {
+        return cuts > 0 || datagramCuts > 0;
     }
 
     boolean losesNext(RandomGenerator random) {

@@ -7,6 +7,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +41,11 @@ public final class Fping implements Format {
     private static final String NOT_FPING = "this is not the output of fping with -c, -C or -l, and without -J or -N";
 
     private final TextValues values;
+    private final BooleanSupplier isCumulative;
 
-    public Fping(TextValues values) {
+    /** @param isCumulative whether the command of a running fping asks for cumulative reports */
+    public Fping(TextValues values, BooleanSupplier isCumulative) {
+        this.isCumulative = isCumulative;
         this.values = values;
     }
 
@@ -68,7 +72,11 @@ public final class Fping implements Format {
 
         Reading(Sink sink) {
             this.sink = sink;
-            run = new FpingRun(sink, () -> millis);
+            run = newRun();
+        }
+
+        private FpingRun newRun() {
+            return new FpingRun(sink, () -> millis, () -> sink.isLive() && isCumulative.getAsBoolean());
         }
 
         void line(String written) throws IOException {
@@ -83,7 +91,7 @@ public final class Fping implements Format {
 
         void finish() throws IOException {
             run.reports.close(true);
-            run.inputRunsDry();
+            run.inputEnds();
             run.check();
             if (anyRemark && !anyReport) sink.bad(new MalformedException("it has no ping; " + NOT_FPING));
         }
@@ -114,7 +122,7 @@ public final class Fping implements Format {
             run.reports.close(false);
             if (!run.hasEnded()) return run;
             FpingRun ended = run;
-            run = new FpingRun(sink, () -> millis);
+            run = newRun();
             ended.check();
             return run;
         }

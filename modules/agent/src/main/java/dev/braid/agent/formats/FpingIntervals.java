@@ -2,11 +2,15 @@ package dev.braid.agent.formats;
 
 import dev.braid.agent.formats.FpingReports.Entry;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * Finds the new pings in each of a run's reports. A report that can't include the one before it is all new. One that can
@@ -24,8 +28,6 @@ final class FpingIntervals {
 
     /** A ping at an interval's edge may count on either side of it. */
     private static final int MOST_WOBBLE = 2;
-
-    private static final int SECONDS_A_DAY = 86_400;
 
     /** Ends the input, whose further lines would be of no use either. */
     static final class Cumulative extends IOException {
@@ -45,6 +47,14 @@ final class FpingIntervals {
         ORDINARY
     }
 
+    private record Report(FpingClock.Gaps gaps, Map<Entry, FpingSummary> lines) {}
+
+    private final BooleanSupplier isCumulative;
+    private final FpingClock clock = new FpingClock();
+
+    /** They wait until the clock can tell whether the first follows an extra report. */
+    private final Queue<Report> untimed = new ArrayDeque<>();
+
     private final List<FpingSummary> held = new ArrayList<>();
     private final Map<Entry, Integer> growths = new HashMap<>();
     private Map<Entry, FpingSummary> last = Map.of();
@@ -60,35 +70,65 @@ final class FpingIntervals {
     /** The last report had too few pings for a whole interval. That tells of an extra one until the period is known. */
     private boolean lastWasShort;
 
-    private int lastSecond = -1;
-    private int lastGap = -1;
-    private int equalGaps;
-
-    /** The seconds between regular reports, or zero until they show. */
-    private int period;
+    /** @param isCumulative whether fping's command says so */
+    FpingIntervals(BooleanSupplier isCumulative) {
+        this.isCumulative = isCumulative;
+    }
 
     /** Takes a report, and returns the lines whose pings are now known to be new. It leaves out entries' first lines. */
-    List<FpingSummary> next(int secondOfDay, Map<Entry, FpingSummary> report) throws Cumulative {
-        var steps = new ArrayList<Step>();
-        report.forEach((entry, line) -> {
-            if (last.get(entry) instanceof FpingSummary before) steps.add(new Step(entry, before, line));
-            leaps |= line.sent() > 1 + (last.get(entry) instanceof FpingSummary before ? before.sent() : 0);
-        });
-        boolean grew = any(steps, (before, now) -> now.sent() > before.sent());
-        boolean followsExtraReport = period > 0 ? lastGap + gapTo(secondOfDay) <= period : lastWasShort && grew;
-        learnPeriod(secondOfDay);
-        lastWasShort = any(steps, (before, now) -> now.sent() < before.sent() - MOST_WOBBLE);
-        last = report;
+    List<FpingSummary> next(int secondOfDay, Map<Entry, FpingSummary> lines) throws Cumulative {
+        untimed.add(new Report(clock.next(secondOfDay), lines));
+        return judgeWhile(report -> !clock.isLearning() || !couldRepeat(stepsTo(report)));
+    }
 
-        boolean allNew = any(steps, (before, now) -> !now.couldInclude(before));
-        if (allNew) reading = Reading.ORDINARY;
+    /** The same for the reports that wait for the clock, when no more will come. */
+    List<FpingSummary> end() throws Cumulative {
+        return judgeWhile(_ -> true);
+    }
+
+    private List<FpingSummary> judgeWhile(Predicate<Report> isDue) throws Cumulative {
+        var fresh = new ArrayList<FpingSummary>();
+        while (!untimed.isEmpty() && isDue.test(untimed.element())) fresh.addAll(judge(untimed.remove()));
+        return fresh;
+    }
+
+    private List<FpingSummary> judge(Report report) throws Cumulative {
+        List<Step> steps = stepsTo(report);
+        report.lines()
+                .forEach((entry, line) -> leaps |=
+                        line.sent() > 1 + (last.get(entry) instanceof FpingSummary before ? before.sent() : 0));
+        boolean grew = any(steps, (before, now) -> now.sent() > before.sent());
+        boolean inDoubt = couldRepeat(steps) && followsExtraReport(report, steps, grew);
+        lastWasShort = any(steps, (before, now) -> now.sent() < before.sent() - MOST_WOBBLE);
+        last = report.lines();
+
+        if (any(steps, (before, now) -> !now.couldInclude(before))) reading = Reading.ORDINARY;
         for (Step step : steps) {
-            boolean inDoubt = followsExtraReport && !allNew;
             held.add(inDoubt ? step.now().beyond(step.before()) : step.now());
             if (inDoubt) doubtfulPings += step.before().sent();
         }
-        if (reading == Reading.ORDINARY || !any(steps, (before, _) -> before.sent() > 0)) return release();
+        if (reading == Reading.ORDINARY || !couldRepeat(steps)) return release();
         return whileTotalsArePossible(steps, grew);
+    }
+
+    private boolean followsExtraReport(Report report, List<Step> steps, boolean grew) {
+        if (clock.showsExtraReport(report.gaps())) return true;
+        // The clock can't show one that came in the second in which fping started.
+        if (report.gaps().followFirstReport())
+            return any(steps, (before, now) -> before.received() > 0 && before.sent() < now.sent() - MOST_WOBBLE);
+        return !clock.knowsPeriod() && lastWasShort && grew;
+    }
+
+    private List<Step> stepsTo(Report report) {
+        var steps = new ArrayList<Step>();
+        report.lines().forEach((entry, line) -> {
+            if (last.get(entry) instanceof FpingSummary before) steps.add(new Step(entry, before, line));
+        });
+        return steps;
+    }
+
+    private static boolean couldRepeat(List<Step> steps) {
+        return any(steps, (before, _) -> before.sent() > 0) && !any(steps, (before, now) -> !now.couldInclude(before));
     }
 
     /** The pings that were left out because they may have been counted already. */
@@ -110,6 +150,7 @@ final class FpingIntervals {
     }
 
     private List<FpingSummary> whileTotalsArePossible(List<Step> steps, boolean grew) throws Cumulative {
+        if (reading == Reading.OPEN && isCumulative.getAsBoolean()) throw new Cumulative(assumedPings);
         if (reading == Reading.ASSUMED_ORDINARY && mostGrowths > 0) throw new Cumulative(assumedPings);
         int growthsBefore = mostGrowths;
         for (Step step : steps)
@@ -134,18 +175,5 @@ final class FpingIntervals {
     private List<FpingSummary> releaseAssumed() {
         assumedPings += held.stream().mapToLong(FpingSummary::sent).sum();
         return release();
-    }
-
-    private int gapTo(int secondOfDay) {
-        return lastSecond < 0 ? -1 : Math.floorMod(secondOfDay - lastSecond, SECONDS_A_DAY);
-    }
-
-    private void learnPeriod(int secondOfDay) {
-        int gap = gapTo(secondOfDay);
-        equalGaps = gap == lastGap ? equalGaps + 1 : 1;
-        // An extra report in the middle of an interval makes two equal gaps.
-        if (equalGaps > 2 || (period == 0 && equalGaps == 2 && gap > 0)) period = gap;
-        lastSecond = secondOfDay;
-        lastGap = gap;
     }
 }

@@ -3,10 +3,12 @@ package dev.braid.agent.formats;
 import dev.braid.frame.Net;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +29,14 @@ final class FpingRun implements FpingReports.Listener {
 
     private final Format.Sink sink;
     private final Supplier<@Nullable Long> millis;
-    private final FpingIntervals intervals = new FpingIntervals();
+    private final FpingIntervals intervals;
     private final Map<Net, Counted> counted = new HashMap<>();
     private boolean byLines;
     private boolean ended;
+    private long remarkedPings;
 
-    FpingRun(Format.Sink sink, Supplier<@Nullable Long> millis) {
+    FpingRun(Format.Sink sink, Supplier<@Nullable Long> millis, BooleanSupplier isCumulative) {
+        intervals = new FpingIntervals(isCumulative);
         this.sink = sink;
         this.millis = millis;
     }
@@ -57,11 +61,24 @@ final class FpingRun implements FpingReports.Listener {
     @Override
     public void report(int secondOfDay, Map<FpingReports.Entry, FpingSummary> lines) throws IOException {
         if (byLines) return;
-        long doubtful = intervals.doubtfulPings();
         for (FpingSummary line : intervals.next(secondOfDay, lines)) count(line);
-        if (intervals.doubtfulPings() > doubtful)
-            sink.remark("fping reported between two intervals, as on SIGQUIT, so "
-                    + (intervals.doubtfulPings() - doubtful) + " pings that it may have repeated are left out");
+        remarkOnDoubts();
+    }
+
+    /** The lines that still wait, for a final summary to settle. */
+    private List<FpingSummary> unsettled() throws IOException {
+        var lines = new ArrayList<>(intervals.end());
+        lines.addAll(intervals.release());
+        remarkOnDoubts();
+        return lines;
+    }
+
+    private void remarkOnDoubts() {
+        long doubtful = intervals.doubtfulPings() - remarkedPings;
+        remarkedPings += doubtful;
+        if (doubtful > 0)
+            sink.remark("fping reported between two intervals, as on SIGQUIT, so " + doubtful
+                    + " pings that it may have repeated are left out");
     }
 
     /**
@@ -71,7 +88,7 @@ final class FpingRun implements FpingReports.Listener {
     @Override
     public void finalLine(FpingSummary total) throws IOException {
         Counted before = countedOf(total.target());
-        List<FpingSummary> held = intervals.release();
+        List<FpingSummary> held = unsettled();
         int heldPings = held.stream()
                 .filter(line -> line.target().equals(total.target()))
                 .mapToInt(FpingSummary::sent)
@@ -89,7 +106,7 @@ final class FpingRun implements FpingReports.Listener {
 
     /** The final summary of {@code -C}, which also has the pings of any intervals that were held back. */
     void everyTime(Net target, String[] times) throws IOException {
-        intervals.release();
+        unsettled();
         for (int i = accountFor(countedOf(target), times.length); i < times.length; i++)
             row(target, byLines || times[i].equals("-") ? null : times[i]);
     }
@@ -97,6 +114,11 @@ final class FpingRun implements FpingReports.Listener {
     /** Nothing more can be read just now, so the rows that wait for more evidence may have to go without it. */
     void inputRunsDry() throws IOException {
         for (FpingSummary line : intervals.assume()) count(line);
+    }
+
+    void inputEnds() throws IOException {
+        for (FpingSummary line : intervals.end()) count(line);
+        inputRunsDry();
     }
 
     /** Complains unless the rows are known to be right. */

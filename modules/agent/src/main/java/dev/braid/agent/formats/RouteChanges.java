@@ -42,12 +42,15 @@ public final class RouteChanges {
         checked = new Rows(withPeer ? SCHEMA : WITHOUT_PEER);
     }
 
-    /** Withdraws every route that is announced, and returns how many there were. */
+    /**
+     * Withdraws every announced route, and returns how many there were. Their path is "unknown", so that a query can tell them
+     * from changes of the routing.
+     */
     public long withdrawAll(long millis, Format.Sink sink) throws IOException {
         long withdrawn = 0;
         for (String peer : sessions.peers())
             for (BgpRoute route : sessions.of(peer)) {
-                sink.row(row(millis, peer, route, "withdraw", null, null));
+                sink.row(row(millis, peer, route, "withdraw", null, "unknown"));
                 sessions.remove(peer, route);
                 withdrawn++;
             }

@@ -8,6 +8,7 @@ import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
@@ -36,9 +37,12 @@ final class Tenure {
     TopicPosition begin() throws IOException, ExecutionException, InterruptedException {
         TopicDescription topic = describe();
         String id = topic.topicId().toString();
-        TopicPosition position = TopicPosition.parse(writer.spooledPosition())
-                .filter(kept -> kept.topicId().equals(id) && kept.group().equals(options.group))
-                .orElse(new TopicPosition(id, options.group, UUID.randomUUID().toString(), new TreeMap<>()));
+        Optional<TopicPosition> lastRun = TopicPosition.parse(writer.spooledPosition())
+                .filter(kept ->
+                        options.topic.equals(kept.topic()) && kept.group().equals(options.group));
+        TopicPosition position = lastRun.filter(kept -> kept.topicId().equals(id))
+                .orElse(new TopicPosition(
+                        options.topic, id, options.group, UUID.randomUUID().toString(), new TreeMap<>()));
         Map<Integer, Committed> offsets = group.read();
         for (Map.Entry<Integer, Committed> entry : offsets.entrySet()) {
             Committed committed = entry.getValue();
@@ -54,8 +58,8 @@ final class Tenure {
             if (own == null || own.isBefore(committed.place()) || committed.state() == State.SET)
                 position.partitions().put(entry.getKey(), committed.place());
         }
-        // A partition that was added since the last run has only new records.
-        boolean skipsThePast = position.partitions().isEmpty() && !options.fromBeginning;
+        // A partition or topic that was made since the last run has only new records.
+        boolean skipsThePast = lastRun.isEmpty() && position.partitions().isEmpty() && !options.fromBeginning;
         for (int partition = 0; partition < topic.partitions().size(); partition++)
             if (!position.partitions().containsKey(partition))
                 position.partitions()
@@ -64,21 +68,29 @@ final class Tenure {
         writer.keepPosition(position::text);
         var saved = new TreeMap<>(position.partitions());
         offsets.forEach((partition, committed) -> saved.put(partition, committed.place()));
-        group.commit(new TopicPosition(id, options.group, position.reader(), saved), State.READING);
+        group.commit(new TopicPosition(options.topic, id, options.group, position.reader(), saved), State.READING);
         return position;
     }
 
     /** Commits what has been saved, and returns how many partitions the topic has. */
     int renew(TopicPosition position) throws IOException, ExecutionException, InterruptedException {
-        TopicDescription topic = describe();
-        if (!topic.topicId().toString().equals(position.topicId()))
-            throw new MalformedException(options.topic + " was deleted and made again; start with --from-beginning");
+        TopicDescription topic = checkTopic(position);
         commitSaved(position, State.READING);
         return topic.partitions().size();
     }
 
+    /** Kafka takes offsets by a topic's name, so they would skip the first records of a new one with that name. */
+    TopicDescription checkTopic(TopicPosition position) throws ExecutionException, InterruptedException {
+        TopicDescription topic = describe();
+        if (!topic.topicId().toString().equals(position.topicId()))
+            throw new MalformedException(
+                    options.topic + " was deleted and made again; start the agent again to read it from its beginning");
+        return topic;
+    }
+
     /** Comes after the writer is closed. */
     void end(TopicPosition position) throws IOException, ExecutionException, InterruptedException {
+        checkTopic(position);
         commitSaved(position, writer.savedPosition().equals(writer.spooledPosition()) ? State.STOPPED : State.READING);
     }
 

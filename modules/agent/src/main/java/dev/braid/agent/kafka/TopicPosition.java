@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param topicId differs for a topic that was deleted and made again
  * @param reader a random name for the spool that keeps this position
  */
-record TopicPosition(String topicId, String group, String reader, Map<Integer, Place> partitions) {
+record TopicPosition(String topic, String topicId, String group, String reader, Map<Integer, Place> partitions) {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /**

@@ -75,6 +75,8 @@ public final class TopicReader {
         this.feed = feed;
         settings = PropertiesFile.read(options.settings);
         settings.setProperty("bootstrap.servers", options.brokers);
+        // Each poll costs a round trip to check the topic.
+        settings.putIfAbsent("max.poll.records", "10000");
         settings.putIfAbsent("request.timeout.ms", "10000");
         settings.putIfAbsent("default.api.timeout.ms", settings.getProperty("request.timeout.ms"));
         tenure = new Tenure(patiently(() -> Admin.create(settings)), options, writer);
@@ -131,22 +133,35 @@ public final class TopicReader {
             seek(consumer, each, position.partitions().getOrDefault(each.partition(), new Place(0, 0, null)));
     }
 
-    private void poll(KafkaConsumer<byte[], byte[]> consumer) throws IOException {
+    private void poll(KafkaConsumer<byte[], byte[]> consumer) throws IOException, InterruptedException {
         try {
             try {
                 ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
                 // A poll is empty alike for a quiet topic and for dead brokers.
                 if (records.isEmpty()) consumer.endOffsets(consumer.assignment(), SILENCE);
+                else checkTopic();
                 feed.heard(true);
                 for (ConsumerRecord<byte[], byte[]> record : records) take(record);
                 // Past the markers of transactions, so that the group shows no lag.
                 records.nextOffsets().forEach((partition, next) -> move(partition.partition(), placeOf(next)));
             } catch (OffsetOutOfRangeException e) {
+                checkTopic();
                 for (TopicPartition partition : e.partitions()) passLoss(consumer, partition, e);
             }
         } catch (TimeoutException _) {
             feed.heard(false);
         }
+    }
+
+    private void checkTopic() throws IOException, InterruptedException {
+        patiently(() -> {
+            try {
+                return tenure.checkTopic(position);
+            } catch (ExecutionException e) {
+                feed.heard(false);
+                throw e;
+            }
+        });
     }
 
     private void passLoss(

@@ -131,6 +131,7 @@ final class NodeChanges {
                             draft.topology = draft.topology.with(
                                     trio.withSeat(old, heir).remembering(canGoBack ? trio.members() : List.of()));
                         }
+                        draft.draining.remove(heir);
                         drain(draft, old);
                     },
                     () -> call.confirm(heir + " has the seats of " + old

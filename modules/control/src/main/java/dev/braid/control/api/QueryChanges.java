@@ -168,7 +168,8 @@ final class QueryChanges {
                 call,
                 draft -> {
                     String name = Call.query(context.state(), call.name()).name();
-                    draft.queries.replaceAll(query -> query.name().equals(name) ? query.with(priority) : query);
+                    draft.queries.replaceAll(
+                            query -> query.name().equals(name) ? query.reprioritized(priority) : query);
                 },
                 () -> call.confirm("The priority of " + call.name() + " is " + priority.label()));
     }

@@ -104,7 +104,7 @@ final class Restore {
             if (!isNew(name, restored) || !saved.has("priority")) continue;
             Priority priority = QueryChanges.priority(saved);
             draft.queries.replaceAll(
-                    query -> query.name().equals(name) && query.isOpen() ? query.with(priority) : query);
+                    query -> query.name().equals(name) && query.isOpen() ? query.reprioritized(priority) : query);
         }
         for (JsonNode saved : ApiJson.items(backup, "slices")) {
             var order = new SliceOrder(

@@ -5,7 +5,6 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.SharedJob;
-import dev.braid.catalog.TrioInput;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
@@ -114,12 +113,8 @@ public record ClusterState(
 
     /** With an allowed lateness it may begin before the cluster did, since late rows can reach those windows. */
     public long oldestInput(long presentWindow, long latenessWindows) {
-        long formed = catalog.inputs().stream()
-                .mapToLong(TrioInput::firstWindow)
-                .min()
-                .orElse(0);
         long kept = presentWindow - catalog.keepWindows() + Math.min(600, catalog.keepWindows() / 2);
-        return Math.max(Math.max(formed - latenessWindows, expiredBeforeWindow), kept);
+        return Math.max(Math.max(catalog.firstInput() - latenessWindows, expiredBeforeWindow), kept);
     }
 
     /** Whether some operation waits only for the nodes' next reports. */

@@ -10,6 +10,7 @@ import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.TrioInput;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.Planner;
@@ -146,7 +147,7 @@ public final class Draft {
         for (String trio : Zones.trios(topology, plan))
             leftOut.add(topology.trio(trio).site());
         leftOut.removeIf(site -> !suspendedSites.contains(site) && !silentSites.contains(site));
-        return new Query(
+        var version = new Query(
                 takeQueryId(),
                 name,
                 sql,
@@ -158,6 +159,22 @@ public final class Draft {
                 inputFromWindow,
                 triosFor(plan, silentSites),
                 List.copyOf(leftOut));
+        return version.withThirdSite(hasThirdSiteFor(version));
+    }
+
+    /** See {@link Query#hasThirdSite}. A feed must do without other sites. */
+    public boolean hasThirdSiteFor(Query version) {
+        List<String> read = version.trios().stream()
+                .map(trio -> topology.trio(trio).site())
+                .distinct()
+                .limit(3)
+                .toList();
+        if (read.size() != 2 || version.isRegionalFeed()) return false;
+        return topology.sites().stream()
+                .map(Site::name)
+                .anyMatch(site -> !read.contains(site)
+                        && !suspendedSites.contains(site)
+                        && !version.leftOutSites().contains(site));
     }
 
     /** Gives a version the past of the one before it. Half of the retention time is slack for nodes to copy that. */
@@ -226,6 +243,13 @@ public final class Draft {
                 .toList();
         if (read.isEmpty() || !read.stream().allMatch(TrioInput::isHeld))
             safeBeforeWindow = Math.min(safeBeforeWindow, fromWindow);
+    }
+
+    /** Keeps one trio's input from a window on. */
+    public void holdInput(String trio, long fromWindow) {
+        if (fromWindow < safeBeforeWindow)
+            inputs.replaceAll(feed ->
+                    feed.trio().equals(trio) ? feed.heldFrom(Math.min(feed.heldFromWindow(), fromWindow)) : feed);
     }
 
     public void begin(Move move) {

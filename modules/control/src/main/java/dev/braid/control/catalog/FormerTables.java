@@ -106,6 +106,7 @@ record FormerTables(
                 checkpoints,
                 List.of(),
                 origin.lackingSites(),
-                false);
+                false,
+                List.of());
     }
 }

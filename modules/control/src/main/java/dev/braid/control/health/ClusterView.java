@@ -52,6 +52,10 @@ public final class ClusterView {
     private static final class Seen {
         long mentionedNanos;
         long aliveNanos;
+
+        /** When another member of its trios last had a session with it. */
+        OptionalLong sessionNanos = OptionalLong.empty();
+
         long upSinceNanos;
         long reportNanos;
 
@@ -191,6 +195,19 @@ public final class ClusterView {
                 : ~(long) node.code();
     }
 
+    /** How many cores each node that has reported can count on, and at least one. Nodes that share a machine share its cores. */
+    public Map<NodeId, Integer> cores(Topology topology) {
+        var sharers = new HashMap<Long, Integer>();
+        for (Node node : topology.nodes()) sharers.merge(machineOf(node.id()), 1, Integer::sum);
+        var cores = new HashMap<NodeId, Integer>();
+        for (Node node : topology.nodes())
+            if (lastReport(node.id()) instanceof NodeReport report) {
+                int share = report.hardware().machineCores() / sharers.getOrDefault(machineOf(node.id()), 1);
+                cores.put(node.id(), Math.max(1, Math.min(report.hardware().cores(), share)));
+            }
+        return cores;
+    }
+
     /** How many machines the running ones of some nodes are on. */
     public long machinesOf(Collection<NodeId> some) {
         return some.stream()
@@ -224,6 +241,13 @@ public final class ClusterView {
                 && state.findSilence(state.topology().node(node).site()) instanceof SiteSilence silence)
             return Math.max(nanos, (millis() - silence.sinceMillis()) * 1_000_000);
         return nanos;
+    }
+
+    /** For how long its trios have missed it too. One that has lost only its datagrams still gets their input. */
+    public long isolatedNanos(NodeId node) {
+        return nodes.get(node) instanceof Seen seen && seen.sessionNanos.isPresent()
+                ? Math.min(silentNanos(node), loop.nanos() - seen.sessionNanos.getAsLong())
+                : silentNanos(node);
     }
 
     /** For how long a node has been up with no restart and no absence, as far as this term has seen. */
@@ -423,10 +447,17 @@ public final class ClusterView {
             absorb(liveness.node(), seen, ReportCodec.read(liveness.report()), thenNanos);
     }
 
+    private void noteSession(NodeId node, long awayMillis) {
+        long nanos = loop.nanos() - awayMillis * 1_000_000;
+        if (nodes.get(node) instanceof Seen seen && nanos - seen.sessionNanos.orElse(nanos) >= 0)
+            seen.sessionNanos = OptionalLong.of(nanos);
+    }
+
     private void absorb(NodeId node, Seen seen, NodeReport report, long thenNanos) {
         seen.load += (report.loadPercent() / 100.0 - seen.load) / (seen.report == null ? 1 : 4);
         seen.report = report;
         seen.reportNanos = thenNanos;
+        report.peersAwayMillis().forEach(this::noteSession);
         foremostOriginMillis = OptionalLong.empty();
         seen.originsMillis.addLast(report.wallMillis() - Seconds.toMillis(thenNanos));
         if (seen.originsMillis.size() > KEPT_ORIGINS) seen.originsMillis.removeFirst();

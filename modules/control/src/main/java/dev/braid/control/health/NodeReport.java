@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param settledTrios those that are settled, if not all are
  * @param release the version of Braid that it runs
  * @param buckets for those of its trios that have something to say of theirs
+ * @param peersAwayMillis see {@link Ingest#peersAwayMillis}
  */
 public record NodeReport(
         long version,
@@ -59,7 +60,8 @@ public record NodeReport(
         String release,
         SortedMap<String, BucketNews> buckets,
         Hardware hardware,
-        Ingest.LogSpace logSpace) {
+        Ingest.LogSpace logSpace,
+        SortedMap<NodeId, Long> peersAwayMillis) {
 
     /** No version has this id. Its standing is for all that have no replicas, and is there only if the node lacks some of their windows. */
     public static final long ENDED_VERSIONS = 0;

@@ -185,7 +185,8 @@ public final class ReportBuilder {
                 Release.VERSION,
                 buckets,
                 platform.host().hardware(),
-                ingest.logSpace());
+                ingest.logSpace(),
+                ingest.peersAwayMillis());
     }
 
     /** A member's loads are of the batches that it takes itself, and its peers probably take as many. */

@@ -67,6 +67,10 @@ final class ReportCodec {
                 .varint(report.hardware().cores())
                 .varint(report.hardware().machineCores());
         out.varint(report.logSpace().usedBytes()).varint(report.logSpace().spareBytes());
+        out.list(report.peersAwayMillis().entrySet(), (_, peer) -> {
+            Fields.writeNode(out, peer.getKey());
+            out.varint(peer.getValue());
+        });
         return out.toBytes();
     }
 
@@ -123,7 +127,8 @@ final class ReportCodec {
                 release,
                 buckets,
                 new Hardware(in.i64(), Fields.readInt(in), Fields.readInt(in)),
-                new Ingest.LogSpace(in.varint(), in.varint()));
+                new Ingest.LogSpace(in.varint(), in.varint()),
+                readMap(in, Fields::readNode, WireReader::varint));
     }
 
     private static void writeBuckets(WireWriter out, NodeReport.BucketNews news) {

@@ -9,12 +9,9 @@ import dev.braid.control.health.ClusterView;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Cuts a query's versions where its handover was agreed, and starts those that follow. */
 final class ChainCut {
-    private static final Logger LOG = LoggerFactory.getLogger(ChainCut.class);
 
     private final ClusterView view;
     private final ClusterState state;
@@ -87,7 +84,6 @@ final class ChainCut {
             draft.removeReplicas(query.id());
         }
         draft.changeVersion(last.id(), query -> query.endingAt(end, reason));
-        LOG.info("The present version of {} ends before window {}", last.name(), end);
         return later;
     }
 }

@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * can't vouch for are at one site, since no site finishes a window for its consoles alone (see {@link Dataflow#guards}).
  */
 final class Cutovers {
-    /** A node that fell silent this long before a window never asked for it, since none asks for over 64 windows ahead. */
+    /** A node that lost all touch this long before a window never asked for it, since none asks for over 64 windows ahead. */
     private static final long LOOK_AHEAD_MILLIS = 66_000;
 
     private static final int MOST_NAMED = 6;
@@ -255,7 +255,7 @@ final class Cutovers {
         long windowMillis = Windows.startMillis(window);
         NodeReport report = view.report(node);
         if (report == null)
-            return view.latestMillis() - Seconds.toMillis(view.silentNanos(node)) > windowMillis - LOOK_AHEAD_MILLIS;
+            return view.latestMillis() - Seconds.toMillis(view.isolatedNanos(node)) > windowMillis - LOOK_AHEAD_MILLIS;
         return reportedMillis(node) - report.upMillis() > windowMillis;
     }
 

@@ -112,7 +112,9 @@ public final class HandoverJudge {
         long doubtedBefore = chain.getLast().lineage().doubtedBefore();
         if (doubtedBefore <= known && cutovers.allConsolesRemember(state, chain, known)) return OptionalLong.of(known);
         for (Query failed : chain)
-            if (state.failures().get(failed.id()) instanceof PendingStop stop && failed.firstWindow() <= known) {
+            if (state.failures().get(failed.id()) instanceof PendingStop stop
+                    && failed.firstWindow() <= known
+                    && !failed.lineage().limitsChanged()) {
                 long impossible = Math.max(stop.impossibleWindow(), failed.firstWindow());
                 // A console that has passed the window shows that its input was not to blame.
                 if (known <= impossible && stop.impossibleWindow() < failed.endWindow())

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -116,7 +117,11 @@ public final class Handovers {
                 giveUpIfHopeless(state, draft, group);
             else if (!mayAdmit(draft, group) || !scripts.canComplete(state, draft, group))
                 group.forEach(handover -> giveUp(draft, handover));
-            else {
+            else if (rehearse(state, draft, group, ends) instanceof String obstacle) {
+                LOG.warn("A change of {} queries is called off, since {}", group.size(), obstacle);
+                patience.noteGivenUp(group);
+                group.forEach(handover -> giveUp(draft, handover));
+            } else {
                 boolean hadScript = scripts.complete(state, draft, group);
                 concludeAll(state, draft, group, ends);
                 // The next script must see this one's queries in the catalog.
@@ -168,9 +173,27 @@ public final class Handovers {
         return draft.readersOf(group.getFirst().admits()).stream().allMatch(query -> names.contains(query.name()));
     }
 
+    /** Why some table could not go on, once the group's script, its new trios and the cuts before it have taken effect. */
+    private @Nullable String rehearse(ClusterState state, Draft draft, List<Handover> group, long[] ends) {
+        var trial = new Draft(draft.asChanged(state), draft.version);
+        scripts.complete(state, trial, group);
+        admit(state, trial, group, ends);
+        for (int i = 0; i < ends.length; i++) {
+            if (new Successors(view, state, trial, group.get(i), ends[i]).obstacle() instanceof String reason)
+                return reason;
+            release(trial, group.get(i));
+            new ChainCut(view, state, trial, group.get(i)).at(ends[i]);
+        }
+        return null;
+    }
+
+    private void admit(ClusterState state, Draft draft, List<Handover> group, long[] ends) {
+        for (String trio : group.getFirst().admits()) draft.open(trio, firstWindowOfNewcomers(state, group, ends));
+    }
+
     private void concludeAll(ClusterState state, Draft draft, List<Handover> group, long[] ends) {
         patience.noteAgreed(group, draft.queries.stream().filter(Query::isOpen).count());
-        for (String trio : group.getFirst().admits()) draft.open(trio, firstWindowOfNewcomers(state, group, ends));
+        admit(state, draft, group, ends);
         for (int i = 0; i < ends.length; i++) conclude(state, draft, group.get(i), ends[i]);
     }
 
@@ -190,6 +213,7 @@ public final class Handovers {
             release(draft, handover);
             new ChainCut(view, state, draft, handover).at(agreedEnd);
         });
+        LOG.info("The present version of {} ends before window {}", handover.name(), agreedEnd);
     }
 
     private static void giveUp(Draft draft, Handover handover) {

@@ -24,11 +24,16 @@ import java.util.Map;
 public final class Pauses {
     private static final int LONGEST_PAUSE_WINDOWS = 3600;
 
+    /** A want of CPU usually passes by itself, as after a restart. A short retention would leave nobody the time for a mend. */
+    private static final int LEAST_CPU_PAUSE_WINDOWS = 600;
+
     /** A rerun holds up the text that mends it. */
     private static final int LONGEST_RERUN_PAUSE_WINDOWS = 30;
 
     /** A paused stage is tried again now and then, and its node reports nothing meanwhile. */
     private static final long TRIAL_NANOS = Seconds.nanos(30);
+
+    private record Pause(String reason, boolean isForCpu) {}
 
     private final Loop loop;
     private final ClusterView view;
@@ -43,12 +48,13 @@ public final class Pauses {
     }
 
     public void review(ClusterState state, Draft draft) {
-        Map<Long, String> reasons = reported(state);
+        Map<Long, Pause> reasons = reported(state);
         reportedNanos.values().removeIf(nanos -> loop.nanos() - nanos > TRIAL_NANOS);
         for (long query : reasons.keySet()) reportedNanos.put(query, loop.nanos());
         leastBehind.keySet().retainAll(reportedNanos.keySet());
         for (Query query : state.catalog().queries()) {
-            String reason = reasons.get(query.id());
+            Pause pause = reasons.get(query.id());
+            String reason = pause == null ? null : pause.reason();
             if (reason == null && query.pausedBecause() == null) continue;
             long behind = query.stoppedBecause() == null ? windowsBehind(state, query) : 0;
             boolean paused = behind > Lag.ON_TIME_WINDOWS && reportedNanos.containsKey(query.id());
@@ -56,28 +62,36 @@ public final class Pauses {
             long lost = paused ? behind - leastBehind.merge(query.id(), behind, Math::min) : 0;
             if (paused != (query.pausedBecause() != null))
                 draft.changeVersion(query.id(), version -> version.pausedBecause(paused ? reason : null));
-            else if (reason != null && query.priority() != Priority.PROTECTED && lost > longestPause(state, query))
+            else if (pause != null
+                    && query.priority() != Priority.PROTECTED
+                    && lost > longestPause(state, query, pause))
                 Stops.note(state, draft, query.id(), "it was paused for too long, since " + reason);
         }
     }
 
-    private long longestPause(ClusterState state, Query query) {
+    private long longestPause(ClusterState state, Query query, Pause pause) {
         long longest = query.isRerun() ? LONGEST_RERUN_PAUSE_WINDOWS : LONGEST_PAUSE_WINDOWS;
         return Lag.replaysHistory(view, state, query)
                 ? longest
-                : Math.min(longest, state.catalog().keepWindows() / 4);
+                : Math.min(
+                        longest,
+                        Math.max(state.catalog().keepWindows() / 4, pause.isForCpu() ? LEAST_CPU_PAUSE_WINDOWS : 0));
     }
 
-    private Map<Long, String> reported(ClusterState state) {
-        var reasons = new HashMap<Long, String>();
+    private Map<Long, Pause> reported(ClusterState state) {
+        var reasons = new HashMap<Long, Pause>();
         for (Node node : state.topology().nodes())
             if (view.report(node.id()) instanceof NodeReport report)
                 for (Replicas.Report replica : report.replicas())
                     if (replica.failure() instanceof Failure failure && failure.isPause())
-                        reasons.putIfAbsent(replica.partition().query(), "on " + node.id() + ", " + failure.reason());
+                        reasons.putIfAbsent(
+                                replica.partition().query(),
+                                new Pause(
+                                        "on " + node.id() + ", " + failure.reason(),
+                                        failure.kind() == Failure.Kind.SHORT_OF_CPU));
         for (SharedJob job : state.catalog().sharedJobs())
-            if (reasons.get(job.id()) instanceof String reason)
-                for (long member : job.served()) reasons.putIfAbsent(member, reason);
+            if (reasons.get(job.id()) instanceof Pause pause)
+                for (long member : job.served()) reasons.putIfAbsent(member, pause);
         return reasons;
     }
 

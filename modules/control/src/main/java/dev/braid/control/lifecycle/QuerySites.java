@@ -71,6 +71,7 @@ public final class QuerySites {
             boolean outdated = !wanted.equals(query.trios())
                     || missesAStream(state, query, wanted)
                     || omitsASuspendedSite(state, query)
+                    || query.hasThirdSite() != draft.hasThirdSiteFor(query)
                     || new TableChoice(view, state, draft, query).findsOlderTable();
             if (outdated && handovers.mayPlan(state, query, List.of()) && keepUp(state, wanted, query))
                 renewAhead(state, draft, query.leavingOut(silent), List.of());

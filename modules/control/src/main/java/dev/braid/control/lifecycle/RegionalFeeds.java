@@ -145,7 +145,8 @@ public final class RegionalFeeds {
 
     private void update(ClusterState state, Draft draft, Query parent, Query feed, QueryPlan plan) {
         if (feed.priority() != parent.priority())
-            draft.queries.replaceAll(query -> query.name().equals(feed.name()) ? query.with(parent.priority()) : query);
+            draft.queries.replaceAll(
+                    query -> query.name().equals(feed.name()) ? query.reprioritized(parent.priority()) : query);
         else if ((!PlanIdentity.isSame(feed.plan(), plan) || !hasHistoryOf(feed, parent))
                 && handovers.mayPlan(state, feed, List.of()))
             new Replacements(view).follow(state, draft, feed, parent, plan);

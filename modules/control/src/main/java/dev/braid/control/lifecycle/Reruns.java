@@ -1,13 +1,16 @@
 package dev.braid.control.lifecycle;
 
+import dev.braid.catalog.Baseline;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
+import dev.braid.catalog.TableUse;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.control.table.Baselines;
+import dev.braid.control.table.Rewinds;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +55,9 @@ final class Reruns {
     private boolean canRunOn(Query stopped) {
         if (StopReasons.isStateLost(stopped.stoppedBecause())) return false;
         if (!stopped.trios().stream().allMatch(this::canBeRead)) return false;
+        for (TableUse use : stopped.tables())
+            if (use.baseline() instanceof Baseline baseline
+                    && !new Rewinds(view, state).canBeFollowed(stopped.plan(), use, baseline)) return false;
         // A copy would read a stream that some site has gained since.
         if (QuerySites.missesAStream(state, stopped, stopped.trios())) return false;
         long kept = Math.max(

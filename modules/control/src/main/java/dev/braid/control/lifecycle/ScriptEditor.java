@@ -219,7 +219,7 @@ public final class ScriptEditor {
         Query created = draft.newVersion(name, declared.sql(), start.plan(), first, start.inputFromWindow());
         if (from.isPresent() && first < view.present(plan))
             created = created.with(created.lineage().createdIn(view.present(plan)));
-        if (startsInHistory) checkTablesHaveAPast(created.withTables(start.tables()), inHistory);
+        if (startsInHistory) checkTablesHaveAPast(created.withTables(start.tables()));
         else if (stopped == null
                 && first < draft.safeBeforeWindow
                 && !start.tables().isEmpty()) checkInputStays(created);
@@ -227,7 +227,8 @@ public final class ScriptEditor {
     }
 
     /** Shares are kept only as of the log's windows, so older ones are built again from the table's beginning. */
-    private static void checkTablesHaveAPast(Query query, long historyFrom) {
+    private void checkTablesHaveAPast(Query query) {
+        long historyFrom = state.catalog().historyWholeFrom(Windows.of(view.millis()), query.plan());
         if (query.tables().stream()
                 .anyMatch(use -> use.table().hasShares() && use.table().firstWindow() < historyFrom))
             throw new Refusal(
@@ -241,7 +242,7 @@ public final class ScriptEditor {
         long first = window;
         for (Query version : state.catalog().queries())
             if (version.name().equals(name) && version.firstWindow() <= Math.max(first, view.present(version.plan())))
-                first = Math.max(first, version.endWindow() + 1);
+                first = Math.max(first, version.reach() + 1);
         return first;
     }
 

@@ -7,6 +7,7 @@ import dev.braid.cluster.Trio;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ public final class BucketBalance {
 
     /** A shard that weighs this share of another takes nothing from it. */
     private static final double CLOSE_ENOUGH = 0.75;
+
+    /** A sample that misses its weight by less leaves two shards close enough. */
+    private static final double SAMPLE_TOLERANCE = 0.1;
 
     /** The loop of a trio's first shard also passes every batch and receipt on. */
     private static final int RELAYED_FOR_ONE_FILED = 8;
@@ -83,8 +87,23 @@ public final class BucketBalance {
         }
         long own = weight(shard);
         if (lightest >= CLOSE_ENOUGH * own) return List.of();
-        List<Integer> toTheMean = fitting(movable, Math.min(own - mean, mean - lightest));
+        long room = Math.min(own - mean, mean - lightest);
+        if (lightest == 0 && crossSection(movable, room) instanceof List<Integer> sample) return sample;
+        List<Integer> toTheMean = fitting(movable, room);
         return toTheMean.isEmpty() ? fitting(movable, (own - lightest) / 2) : toTheMean;
+    }
+
+    /**
+     * Heavy and light buckets alike, so that a new shard gets its share of the sources too, and stays even when their loads change. Null if
+     * a few buckets are so heavy that such a sample misses the weight.
+     */
+    private @Nullable List<Integer> crossSection(List<Integer> heaviestFirst, long room) {
+        int size = heaviestFirst.size();
+        int count = Math.clamp(Math.round((double) size * room / Math.max(1, weight(heaviestFirst))), 0, size);
+        List<Integer> sample = IntStream.range(0, count)
+                .mapToObj(i -> heaviestFirst.get((2 * i + 1) * size / (2 * count)))
+                .toList();
+        return Math.abs(weight(sample) - room) < SAMPLE_TOLERANCE * room ? sample : null;
     }
 
     /** The first of some buckets that fit into a weight together. */
@@ -109,6 +128,10 @@ public final class BucketBalance {
 
     private long weightOfBuckets(String shard) {
         return buckets.ownedBy(shard).mapToLong(this::weight).sum();
+    }
+
+    private long weight(List<Integer> some) {
+        return some.stream().mapToLong(this::weight).sum();
     }
 
     private long weight(int bucket) {

@@ -72,7 +72,7 @@ public final class Families {
                     queries.stream().mapToLong(Query::inputFromWindow).min().orElseThrow(),
                     first.trios(),
                     first.leftOutSites());
-            return new SharedJob(query.with(first.priority()), ids(), List.of());
+            return new SharedJob(query.with(first.priority()).withThirdSite(first.hasThirdSite()), ids(), List.of());
         }
     }
 
@@ -116,7 +116,12 @@ public final class Families {
         for (Query query : queries)
             if (candidate(query) instanceof Candidate candidate && candidate.family() instanceof String family)
                 families.computeIfAbsent(
-                                List.of(family, query.trios(), query.priority(), alsoEqual.apply(query)),
+                                List.of(
+                                        family,
+                                        query.trios(),
+                                        query.priority(),
+                                        query.hasThirdSite(),
+                                        alsoEqual.apply(query)),
                                 _ -> new ArrayList<>())
                         .add(new Member(query, candidate));
         return families.values().stream()

@@ -43,6 +43,9 @@ final class Loads {
     /** A heap with less in it is as good as any for a state that would fill it. */
     private static final double EMPTY_SHARE_OF_HEAP = 0.05;
 
+    /** The weight of a state that takes a twentieth of a heap. */
+    private static final double SMALL_STATE = 0.1;
+
     private static final double OVERFULL_MILLIS = 2000;
 
     /** One failure only breaks ties, so that it is not followed by a round of moves. */
@@ -101,7 +104,7 @@ final class Loads {
 
     /** Takes a running replica out of its node's reported load, so that adding it doesn't count it twice. */
     private void discount(NodeId node, Partition partition) {
-        busy.merge(node, -busyOf(partition), Double::sum);
+        busy.merge(node, -busyOf(node, partition), Double::sum);
     }
 
     /** Gives a new slice its share of what the old ones that have its keys weigh. */
@@ -117,20 +120,33 @@ final class Loads {
 
     void add(NodeId node, Query query, Partition partition) {
         streams.merge(node, streamsOf(node, query, partition), Integer::sum);
-        crowding.merge(node, weightOf(query, partition), Double::sum);
-        busy.merge(node, busyOf(partition), Double::sum);
+        crowding.merge(node, shareOf(node, query, partition), Double::sum);
+        busy.merge(node, busyOf(node, partition), Double::sum);
         heapsUsed.merge(node, heapShareOf(partition), Double::sum);
     }
 
     void remove(NodeId node, Query query, Partition partition) {
         streams.merge(node, -streamsOf(node, query, partition), Integer::sum);
-        crowding.merge(node, -weightOf(query, partition), Double::sum);
+        crowding.merge(node, -shareOf(node, query, partition), Double::sum);
         heapsUsed.merge(node, -heapShareOf(partition), Double::sum);
         discount(node, partition);
     }
 
     boolean hasRoom(NodeId node, Partition partition) {
-        return busy.getOrDefault(node, 0.0) + busyOf(partition) <= ROOMY && hasHeap(node, partition);
+        return busy.getOrDefault(node, 0.0) + busyOf(node, partition) <= ROOMY && hasHeap(node, partition);
+    }
+
+    /** Whether a whole core would still be idle, on a node that is not overloaded. */
+    boolean hasIdleCore(NodeId node, Partition partition) {
+        double after = busy.getOrDefault(node, 0.0) + busyOf(node, partition);
+        return after <= Math.min(PlacementInput.OVERLOADED, 1 - 1.0 / facts.coresOf(node)) && hasHeap(node, partition);
+    }
+
+    /** How many slices like this a node can run at once. Those with much state each want a heap of their own. */
+    int slicesAtOnce(NodeId node, Query query, Partition slice) {
+        return stateWeightOf(query, slice) < SMALL_STATE
+                ? Math.max(1, (int) (BUSY_PER_WEIGHT * facts.coresOf(node)))
+                : 1;
     }
 
     /** While a zone is sliced anew, its old slices still hold their state too. */
@@ -142,7 +158,7 @@ final class Loads {
 
     /** Whether a node would still be clearly less busy than each of some others is now. */
     boolean wouldRelieve(NodeId node, Partition partition, List<NodeId> others) {
-        double after = busy.getOrDefault(node, 0.0) + busyOf(partition) + PlacementInput.LOAD_NOISE;
+        double after = busy.getOrDefault(node, 0.0) + busyOf(node, partition) + PlacementInput.LOAD_NOISE;
         return hasHeap(node, partition)
                 && others.stream().allMatch(other -> after < facts.loads().getOrDefault(other, 0.0));
     }
@@ -155,18 +171,34 @@ final class Loads {
     /** The {@code fellows} are replicas like this one on the node, which it is no worse for being with. */
     double costMillis(NodeId node, Query query, Partition partition, int fellows) {
         double weight = weightOf(query, partition);
-        double load = Math.max(0, crowding.getOrDefault(node, 0.0) - fellows * weight);
-        double excess = Math.max(
-                load + weight - 1,
-                (busy.getOrDefault(node, 0.0) + busyOf(partition) - PlacementInput.OVERLOADED) / BUSY_PER_WEIGHT);
+        double share = shareOf(node, query, partition);
+        double load = Math.max(0, crowding.getOrDefault(node, 0.0) - fellows * share);
+        // On a node that is full, a stage waits as long as it works, however many cores there are.
+        double excess = facts.coresOf(node)
+                * Math.max(
+                        load + share - 1,
+                        (busy.getOrDefault(node, 0.0) + busyOf(node, partition) - PlacementInput.OVERLOADED)
+                                / BUSY_PER_WEIGHT);
         double failures = Math.min(MOST_FAILURES, facts.condition(node).failures());
         int added = streamsOf(node, query, partition);
         int excessStreams = added == 0 ? 0 : Math.max(0, streams.getOrDefault(node, 0) + added - ROOMY_STREAMS);
-        return SHARING_MILLIS * load * weight
+        return SHARING_MILLIS * load * share
                 + MILLIS_PER_EXCESS_STREAM * excessStreams
                 + OVERFULL_MILLIS * (hasHeap(node, partition) ? Math.clamp(excess, 0, weight) : weight)
                 + FIRST_FAILURE_MILLIS * Math.min(1, failures)
                 + FAILURE_MILLIS * Math.max(0, failures - 1);
+    }
+
+    /** How much of this node a replica takes. More cores make its work lighter, but not its state. */
+    private double shareOf(NodeId node, Query query, Partition partition) {
+        double weight = weightOf(query, partition);
+        return Math.clamp(stateWeightOf(query, partition), weight / facts.coresOf(node), weight);
+    }
+
+    /** A state that has not been measured may be large: it is new, or has outgrown its heap. */
+    private double stateWeightOf(Query query, Partition partition) {
+        if (measured.containsKey(partition)) return heapShareOf(partition) / PlacementInput.CAPACITY_SHARE_OF_HEAP;
+        return weightOf(query, partition);
     }
 
     /** A guess from the plan, until the measured weight exceeds it. */
@@ -190,7 +222,7 @@ final class Loads {
         return heapShares.getOrDefault(partition, 0.0);
     }
 
-    private double busyOf(Partition partition) {
-        return BUSY_PER_WEIGHT * measured.getOrDefault(partition, 0.0);
+    private double busyOf(NodeId node, Partition partition) {
+        return BUSY_PER_WEIGHT * measured.getOrDefault(partition, 0.0) / facts.coresOf(node);
     }
 }

@@ -73,7 +73,7 @@ public final class MovePlanner {
                     if (leaveBecause == null
                             && !kept.isEmpty()
                             && slot.copies() > 1
-                            && !areApart(query, kept.getFirst(), node)) leaveBecause = "is at its twin's site";
+                            && !areApart(slot, kept.getFirst(), node)) leaveBecause = "is at its twin's site";
                     if (leaveBecause == null) kept.add(node);
                     else reason = node + " " + leaveBecause;
                     needed |= facts.condition(node).mustLeave();
@@ -276,9 +276,9 @@ public final class MovePlanner {
                 .toList();
     }
 
-    private boolean areApart(Query query, NodeId one, NodeId other) {
+    private boolean areApart(Slot slot, NodeId one, NodeId other) {
         return layout.mayHoldTwins(
-                query, layout.topology().siteOf(one), layout.topology().siteOf(other));
+                slot, layout.topology().siteOf(one), layout.topology().siteOf(other));
     }
 
     private void note(Move move) {

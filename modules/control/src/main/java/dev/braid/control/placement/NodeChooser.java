@@ -38,7 +38,7 @@ final class NodeChooser {
     private static final double AWAY_FROM_CONSOLES = 30;
     private static final double TWINS_IN_ONE_REGION = 15;
 
-    /** Only a lone site holds both twins, and it does so on two machines if it has them. */
+    /** A site that holds both twins does so on two machines if it has them. */
     private static final double TWINS_ON_ONE_MACHINE = ON_A_WEAK_POINT;
 
     /**
@@ -47,14 +47,17 @@ final class NodeChooser {
      */
     private static final double FINAL_WITH_PRODUCER = 20;
 
-    /** Slices on one node take turns at its core and share its heap, which undoes their split. */
+    /** Slices that take turns at a core, or fill one heap, undo their split. */
     private static final double WITH_ANOTHER_SLICE = 100;
 
-    /** When few nodes have room, more slices than this on each add streams at every producer and no speed. */
-    private static final int MOST_SLICES_ON_A_NODE = 2;
+    /** When few nodes have room, more slices than this on a core add streams at every producer and no speed. */
+    private static final int MOST_SLICES_ON_A_CORE = 2;
 
     /** The final replicas of one job have the same producers and consumers, so on one node they share their packets. */
     private static final double BESIDE_ITS_JOBS_FINALS = -5;
+
+    /** A busy site's frames then cross no network. */
+    private static final double BESIDE_ITS_INPUT = -15;
 
     /** Among near equals, a replica stays where it is. */
     private static final double STAYING = 3;
@@ -75,6 +78,7 @@ final class NodeChooser {
     private final Map<NodeId, Integer> fellowFinals;
     private final Map<String, String> starvingPairs;
     private final WeakPoints weakPoints;
+    private final BusyInput busyInput;
 
     /** The slot's present replicas must already have been taken out of the loads. */
     NodeChooser(WorkingPlacement layout, Slot slot, List<NodeId> present) {
@@ -88,6 +92,7 @@ final class NodeChooser {
         otherInputs = layout.otherInputsOfTheFinal(slot);
         starvingPairs = layout.starvingPairs(slot);
         weakPoints = new WeakPoints(layout, slot);
+        busyInput = layout.busyInputOf(slot);
     }
 
     /** Nodes for a slot that has been taken out, with fewer {@link WeakPoints} than its present ones, or else those. */
@@ -141,16 +146,17 @@ final class NodeChooser {
     private Choice chooseAmong(List<NodeId> kept, Predicate<NodeId> fits) {
         return choose(
                 kept,
-                node -> present.contains(node)
-                        || (fits.test(node) && Collections.frequency(otherSlices, node) < MOST_SLICES_ON_A_NODE));
+                node -> present.contains(node) || (fits.test(node) && slicesOnItsCore(node) < MOST_SLICES_ON_A_CORE));
     }
 
-    /** For a slice of what runs on these nodes. */
+    /** For a slice of what runs on these nodes. It was too much for one core, so an idle core is all that it needs. */
     Choice chooseToRelieve(List<NodeId> old) {
-        Choice roomy = chooseWithRoom(List.of());
+        Loads loads = layout.loads();
+        Choice roomy = chooseAmong(
+                List.of(), node -> loads.hasRoom(node, slot.partition()) || loads.hasIdleCore(node, slot.partition()));
         return roomy.nodes().size() == slot.copies()
                 ? roomy
-                : chooseAmong(List.of(), node -> layout.loads().wouldRelieve(node, slot.partition(), old));
+                : chooseAmong(List.of(), node -> loads.wouldRelieve(node, slot.partition(), old));
     }
 
     Choice choose(List<NodeId> kept, Predicate<NodeId> allowed) {
@@ -171,8 +177,7 @@ final class NodeChooser {
         for (int i = 0; i < firsts.size() && slot.copies() > 1; i++) {
             Candidate one = firsts.get(i);
             for (Candidate other : candidates.subList(kept.isEmpty() ? i + 1 : 0, candidates.size())) {
-                if (one.node().equals(other.node()) || !layout.mayHoldTwins(slot.query(), one.site(), other.site()))
-                    continue;
+                if (one.node().equals(other.node()) || !layout.mayHoldTwins(slot, one.site(), other.site())) continue;
                 double cost = cost(one, other);
                 if (cost - one.bonus() - other.bonus() >= least) continue;
                 cost += weakness(List.of(one.node(), other.node()));
@@ -210,7 +215,9 @@ final class NodeChooser {
             if (!usable.isEmpty()) usableBySite.add(usable);
         }
         usableBySite = atHome(usableBySite);
-        int perSite = wide ? MOST_TRIED_AT_A_SITE : usableBySite.size() > 1 ? 1 : Integer.MAX_VALUE;
+        int perSite = wide || busyInput.home() != null
+                ? MOST_TRIED_AT_A_SITE
+                : usableBySite.size() > 1 ? 1 : Integer.MAX_VALUE;
         var candidates = new ArrayList<Candidate>();
         for (List<NodeId> usable : usableBySite) {
             usable.sort(Comparator.<NodeId>comparingDouble(this::loadMillis).thenComparing(node -> node));
@@ -235,8 +242,14 @@ final class NodeChooser {
         int fellows = fellowFinals.getOrDefault(node, 0);
         return layout.loads().costMillis(node, slot.query(), slot.partition(), fellows)
                 + (fellows > 0 ? BESIDE_ITS_JOBS_FINALS : 0)
+                + (busyInput.makers().contains(node) ? BESIDE_ITS_INPUT : 0)
                 + (neighbours.contains(node) ? FINAL_WITH_PRODUCER : 0)
-                + WITH_ANOTHER_SLICE * Collections.frequency(otherSlices, node);
+                + WITH_ANOTHER_SLICE * slicesOnItsCore(node);
+    }
+
+    private int slicesOnItsCore(NodeId node) {
+        return Collections.frequency(otherSlices, node)
+                / layout.loads().slicesAtOnce(node, slot.query(), slot.partition());
     }
 
     private Candidate candidate(NodeId node) {

@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
  * What placement goes by. Immutable, so that it can leave the loop.
  *
  * @param conditions nodes that are not listed are sound
- * @param weights the measured share of a node that each partition takes, where known
+ * @param weights the measured share of a one-core node that each partition takes, where known
  * @param heapShares the measured share of a heap that each partition's state takes, where known
  * @param loads how busy each node is, from 0 to 1, where known
  * @param machines a number that is equal for the nodes on one machine, where known
+ * @param cores how many each node has to itself, where known
  */
 public record PlacementInput(
         ClusterState state,
@@ -22,9 +23,13 @@ public record PlacementInput(
         Map<Partition, Double> weights,
         Map<Partition, Double> heapShares,
         Map<NodeId, Double> loads,
-        Map<NodeId, Long> machines) {
+        Map<NodeId, Long> machines,
+        Map<NodeId, Integer> cores) {
     /** The load above which a node sheds work. */
     public static final double OVERLOADED = 0.8;
+
+    /** Queries may have this much of a heap. */
+    public static final double CAPACITY_SHARE_OF_HEAP = 0.5;
 
     /** Loads that differ by less are alike. */
     public static final double LOAD_NOISE = 0.1;
@@ -51,15 +56,20 @@ public record PlacementInput(
 
     /** Before anything has been measured. */
     public static PlacementInput guess(ClusterState state) {
-        return new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
+        return new PlacementInput(
+                state, (_, _) -> Double.NaN, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
     }
 
     public PlacementInput of(ClusterState other) {
-        return new PlacementInput(other, delays, conditions, weights, heapShares, loads, machines);
+        return new PlacementInput(other, delays, conditions, weights, heapShares, loads, machines, cores);
     }
 
     boolean shareAMachine(NodeId one, NodeId other) {
         return machines.containsKey(one) && machines.get(one).equals(machines.get(other));
+    }
+
+    int coresOf(NodeId node) {
+        return cores.getOrDefault(node, 1);
     }
 
     Condition condition(NodeId node) {

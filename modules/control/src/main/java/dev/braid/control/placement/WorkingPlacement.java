@@ -54,6 +54,7 @@ public final class WorkingPlacement {
 
     private final Map<Partition, List<NodeId>> nodes = new HashMap<>();
     private final Map<Long, DelayModel> paths = new HashMap<>();
+    private final Map<StageZone, BusyInput> busyInputs = new HashMap<>();
 
     public WorkingPlacement(PlacementInput facts) {
         this.facts = facts;
@@ -409,9 +410,15 @@ public final class WorkingPlacement {
         return paths.computeIfAbsent(query.id(), _ -> new DelayModel(this, query, slots.consoles()));
     }
 
-    /** Twins share a site only if no other is left, and a final replica there may read them. */
-    boolean mayHoldTwins(Query query, Site one, Site other) {
-        return !one.name().equals(other.name()) || (hasOneSite() && !Dataflow.guards(topology(), query, one.name()));
+    BusyInput busyInputOf(Slot slot) {
+        return busyInputs.computeIfAbsent(StageZone.of(slot.partition()), _ -> BusyInput.of(topology(), slot));
+    }
+
+    /** Twins share a site if it is their {@linkplain BusyInput#home home}, or if no other is left and a final replica there may read them. */
+    boolean mayHoldTwins(Slot slot, Site one, Site other) {
+        return !one.name().equals(other.name())
+                || one.name().equals(busyInputOf(slot).home())
+                || (hasOneSite() && !Dataflow.guards(topology(), slot.query(), one.name()));
     }
 
     boolean shareAMachine(NodeId one, NodeId other) {

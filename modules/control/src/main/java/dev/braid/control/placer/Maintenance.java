@@ -18,6 +18,7 @@ import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.table.Baselines;
+import dev.braid.control.table.Rewinds;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.Horizons;
@@ -49,12 +50,8 @@ final class Maintenance {
     /** Only as often as retention calls for, since every version is written on every node. */
     void advanceSafeWindow(ClusterState state, Draft draft) {
         long now = Windows.of(view.millis());
-        long fitsFrom = 0;
-        for (Trio trio : state.topology().trios())
-            for (NodeId member : trio.members()) {
-                NodeReport report = view.report(member);
-                if (report != null) fitsFrom = Math.max(fitsFrom, report.logFitsFromWindow());
-            }
+        long fitsFrom =
+                state.topology().trios().stream().mapToLong(this::fitsFrom).reduce(0, Math::max);
         long keepWindows = Math.min(draft.keepWindows, Math.max(now - fitsFrom, ClusterFile.LEAST_KEEP_WINDOWS));
         // A log that is nearly at its size limit keeps less than the retention time, and no new query may count on
         // more.
@@ -94,6 +91,35 @@ final class Maintenance {
             }
             feeds.set(feed.heldFrom(held < draft.safeBeforeWindow ? held : Query.OPEN));
         }
+        holdForRewinds(state, draft);
+    }
+
+    /** A region that is away, like a query that nobody mends, holds its logs only while they have room. */
+    private void holdForRewinds(ClusterState state, Draft draft) {
+        for (Query version : draft.queries) {
+            boolean isNew = state.findQuery(version.id()) == null;
+            if (!version.hasUnboundedHistory() || !(isNew || state.catalog().keepsTables(version))) continue;
+            for (Rewinds.Need need : Rewinds.underWay(version, draft.topology, draft.inputs))
+                if (version.stoppedBecause() == null || canKeep(state, need))
+                    draft.holdInput(need.trio(), need.fromWindow());
+        }
+        for (Query version : state.catalog().queries())
+            if (version.hasUnboundedHistory() && state.catalog().keepsTables(version))
+                for (Rewinds.Need need : new Rewinds(view, state).toCome(version))
+                    if (canKeep(state, need)) draft.holdInput(need.trio(), need.fromWindow());
+    }
+
+    private boolean canKeep(ClusterState state, Rewinds.Need need) {
+        Trio trio = state.topology().trio(need.trio());
+        return need.fromWindow() >= Math.max(fitsFrom(trio), state.catalog().safeBeforeWindow(List.of(need.trio())))
+                && !isFillingUp(trio);
+    }
+
+    /** The oldest window for which every member's log has room. */
+    private long fitsFrom(Trio trio) {
+        return trio.members().stream()
+                .mapToLong(member -> view.report(member) instanceof NodeReport report ? report.logFitsFromWindow() : 0)
+                .reduce(0, Math::max);
     }
 
     private boolean isSilent(Trio trio) {
@@ -134,7 +160,7 @@ final class Maintenance {
         for (Query query : running) lookBack = Math.max(lookBack, Horizons.lookBack(query.plan()));
         safe -= lookBack;
         for (Query query : running) safe = Math.min(safe, Baselines.inputNeeded(query));
-        if (isSomeTrioFillingUp(state)) return safe;
+        if (state.topology().trios().stream().anyMatch(this::isFillingUp)) return safe;
 
         for (Query query : running)
             for (TableUse use : query.tables())
@@ -166,11 +192,9 @@ final class Maintenance {
     }
 
     /** It takes batches for as long as two members have room. */
-    private boolean isSomeTrioFillingUp(ClusterState state) {
-        return state.topology().trios().stream()
-                .anyMatch(trio ->
-                        trio.members().stream().filter(this::isRunningOutOfRoom).count()
-                                >= Math.min(2, trio.members().size()));
+    private boolean isFillingUp(Trio trio) {
+        return trio.members().stream().filter(this::isRunningOutOfRoom).count()
+                >= Math.min(2, trio.members().size());
     }
 
     /** A forecast alone may come from one burst, and what is let go is gone for good. */

@@ -43,10 +43,8 @@ public final class NodeFitness {
     private static final double FORGOTTEN_SCORE = 0.05;
     private static final int MOST_MISHAPS = 200;
 
-    /** A node has this much time for stages in each window, and this share of its heap. */
+    /** A node has this much of each core for stages in a window. */
     private static final double CAPACITY_NANOS = 5e8;
-
-    private static final double CAPACITY_SHARE_OF_HEAP = 0.5;
 
     private final Loop loop;
     private final CatalogStore store;
@@ -156,8 +154,9 @@ public final class NodeFitness {
             Replicas.Report report = node == null ? null : node.replica(replica.partition());
             if (node == null || report == null || (!report.caughtUp() && report.workNanosPerWindow() == 0)) continue;
             double heapShare = (double) report.stateBytes() / (double) node.heapBytes();
-            double weight =
-                    Math.max((double) report.workNanosPerWindow() / CAPACITY_NANOS, heapShare / CAPACITY_SHARE_OF_HEAP);
+            double weight = Math.max(
+                    (double) report.workNanosPerWindow() / CAPACITY_NANOS,
+                    heapShare / PlacementInput.CAPACITY_SHARE_OF_HEAP);
             heapShares.merge(replica.partition(), heapShare, Math::max);
             weights.merge(replica.partition(), Math.min(1, weight), Math::min);
         }
@@ -167,7 +166,15 @@ public final class NodeFitness {
             loads.put(node.id(), view.load(node.id()));
             machines.put(node.id(), view.machineOf(node.id()));
         }
-        return new PlacementInput(state, view.links().snapshot(), conditions(), weights, heapShares, loads, machines);
+        return new PlacementInput(
+                state,
+                view.links().snapshot(),
+                conditions(),
+                weights,
+                heapShares,
+                loads,
+                machines,
+                view.cores(state.topology()));
     }
 
     /** The failures worth remembering, worst first. */

@@ -166,7 +166,7 @@ final class Reconciler {
         if (backoffs.get(StageZone.of(keys)) instanceof Backoff backoff && loop.nanos() - backoff.untilNanos() < 0)
             return false;
         return switch (resize.motive()) {
-            case FULL, ORDERED -> true;
+            case FULL, OVERLOADED, ORDERED -> true;
             case HOT -> !incidents.wasStrained();
             case COOL -> incidents.isCalm();
         };
@@ -187,7 +187,7 @@ final class Reconciler {
                 case FULL -> MovePlanner.Hosts.WITH_HEAP;
                 case ORDERED -> MovePlanner.Hosts.ANY;
                 case HOT -> MovePlanner.Hosts.WITH_ROOM;
-                case COOL -> MovePlanner.Hosts.NO_BUSIER;
+                case OVERLOADED, COOL -> MovePlanner.Hosts.NO_BUSIER;
             };
             if (planner.reslice(resize.query(), resize.keys(), resize.parts(), resize.reason(), hosts)
                     instanceof Move move) resizes.add(new Needed(move, needOf(resize)));

@@ -129,12 +129,14 @@ final class Retirement {
     }
 
     /**
-     * Its consoles would wait for the suspended site's nodes to say that they lack the rest. No other rows take those windows'
+     * Its consoles would wait for the suspended site's nodes to say that they lack the rest. A silent node may have given some, so no other rows take their
      * place. It is held first, since that site may return and give more while the reports are on their way.
      */
     private void endWhereItBrokeOff(ClusterState state, Draft draft, Query held) {
         if (!standings(state, held).allMatch(Results.Standing::held)) return;
-        draft.queries.set(draft.queries.indexOf(held), held.endingAt(nextWindow(state, held), held.stoppedBecause()));
+        draft.queries.set(
+                draft.queries.indexOf(held),
+                held.doubtedBefore(held.reach()).endingAt(nextWindow(state, held), held.stoppedBecause()));
         draft.removeReplicas(held.id());
     }
 

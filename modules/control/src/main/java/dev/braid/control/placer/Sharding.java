@@ -9,7 +9,8 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
-import dev.braid.platform.Hardware;
+import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,17 +24,18 @@ final class Sharding {
     /** Filing is two fifths of a node's work, so each shard's loop is half idle when the machine is full. */
     private static final double SHARDS_PER_CORE = 0.75;
 
-    /** Each has the caches and limits of a whole member, which are made to fit in this. */
-    private static final long HEAP_BYTES_PER_SHARD = 384 << 20;
-
     private Sharding() {}
 
     static void advance(ClusterState state, Draft draft, ClusterView view) {
-        for (Site site : state.topology().sites()) {
-            if (site.trios().stream().noneMatch(trio -> isBusy(trio, view))) continue;
+        List<Site> busy = state.topology().sites().stream()
+                .filter(site -> site.trios().stream().anyMatch(trio -> isBusy(trio, view)))
+                .toList();
+        if (busy.isEmpty()) return;
+        Map<NodeId, Integer> cores = view.cores(state.topology());
+        for (Site site : busy) {
             for (Trio trio : site.activeTrios()) {
                 int room = trio.members().stream()
-                        .mapToInt(member -> roomAt(member, state, view))
+                        .mapToInt(member -> roomAt(member, cores.getOrDefault(member, 1), view))
                         .min()
                         .orElseThrow();
                 if (room <= site.buckets().shardsOf(trio.name()).size()
@@ -53,16 +55,10 @@ final class Sharding {
                         && report.newsOf(trio.name()).isBusy());
     }
 
-    /** Nodes that share a machine share its cores. */
-    private static int roomAt(NodeId member, ClusterState state, ClusterView view) {
+    private static int roomAt(NodeId member, int cores, ClusterView view) {
         if (!(view.report(member) instanceof NodeReport report)) return 0;
-        Hardware hardware = report.hardware();
-        long sharers = state.topology().nodes().stream()
-                .filter(node -> view.machineOf(node.id()) == hardware.machine())
-                .count();
-        long cores = Math.min(hardware.cores(), hardware.machineCores() / sharers);
         return Math.clamp(
-                Math.min((long) ((double) cores * SHARDS_PER_CORE), report.heapBytes() / HEAP_BYTES_PER_SHARD),
+                Math.min((long) ((double) cores * SHARDS_PER_CORE), report.heapBytes() / Shard.HEAP_BYTES),
                 1,
                 Shard.MOST);
     }

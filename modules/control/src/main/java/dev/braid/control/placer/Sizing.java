@@ -43,6 +43,12 @@ public final class Sizing {
     /** A window waits for each stage in turn, so twice this much is already as long as the longest path. */
     private static final double HOT_NANOS = 1e8;
 
+    /** With this much work, a stage is spread over the cores of a large node, while that is still cheap and no window is late. */
+    private static final double WARM_WORK = 0.5;
+
+    /** The others are for the site stages and the other queries, whose windows end at the same moment. */
+    private static final int CORES_PER_SLICE = 2;
+
     /** Queries may have half of a heap, and a window's tables and the site stages need theirs beside twice this. */
     private static final double HOT_SHARE_OF_HEAP = 1.0 / 6;
 
@@ -51,6 +57,8 @@ public final class Sizing {
     private static final double MERGED_HEAT = 0.4;
     /** A replica that needs over a second for each second's window never catches up. */
     private static final long HOPELESS_WORK_NANOS = Seconds.nanos(1);
+
+    private static final long OVERLOADED_WORK_NANOS = HOPELESS_WORK_NANOS / 2;
     /** A slice that has given up has no size to measure. It had reached three times its share, and was growing. */
     private static final double OUTGROWN_HEAT = 4;
 
@@ -62,6 +70,8 @@ public final class Sizing {
 
         /** Hot for its state. Waiting for calm or for idle nodes would only let it outgrow its heap. */
         FULL,
+        /** It has no time left to catch up in, so it would stay behind even when the trouble around it has passed. */
+        OVERLOADED,
         ORDERED,
         HOT,
         COOL
@@ -70,7 +80,7 @@ public final class Sizing {
     /** A range of a zone's keys that should run as so many slices. With one, it is a merge. */
     record Resize(Query query, Partition keys, int parts, Motive motive, double heat, String reason) {}
 
-    private record Effort(Replicas.Report report, long heapBytes, boolean awaitsLateInput) {
+    private record Effort(Replicas.Report report, long heapBytes, int cores, boolean awaitsLateInput) {
         SliceHeat.Sample sample() {
             double shareOfHeap = (double) report.stateBytes() / (double) heapBytes;
             return new SliceHeat.Sample(
@@ -207,11 +217,12 @@ public final class Sizing {
         SliceHeat history = heatOf(slice);
         SliceHeat.Sample now = history.latest();
         double heat = history.lasting();
-        if (heat <= 1) return null;
-        Motive motive = now.size() > now.work() ? Motive.FULL : Motive.HOT;
+        int spread = heat > WARM_WORK && now.work() >= now.size() ? partsForCores(effort.cores(), slice) : 1;
+        if (heat <= 1 && spread == 1) return null;
+        Motive motive = motiveOf(now, heat);
         // Its producers are then the bottleneck, and more slices would only give them more to do.
         if (motive == Motive.HOT && (effort.awaitsLateInput() || readsLateTrio(state, query, slice))) return null;
-        int parts = history.mayGainBySplit() ? partsFor(heat, slice, mostSlices(state)) : 1;
+        int parts = history.mayGainBySplit() ? Math.max(spread, partsFor(heat, slice, mostSlices(state))) : 1;
         if (parts > 1 && query.plan().stages().get(slice.stage()).splittable())
             return new Resize(query, slice, parts, motive, heat, effort.describe());
         if (effort.report().workNanosPerWindow() > HOPELESS_WORK_NANOS && isOnProbation(query))
@@ -221,6 +232,18 @@ public final class Sizing {
                     query.id(),
                     state.describe(slice) + " can't keep up or be split further: " + effort.describe());
         return null;
+    }
+
+    private static Motive motiveOf(SliceHeat.Sample now, double heat) {
+        if (now.size() > now.work()) return Motive.FULL;
+        return heat * HOT_NANOS >= OVERLOADED_WORK_NANOS ? Motive.OVERLOADED : Motive.HOT;
+    }
+
+    /** As many as one node runs at once, for a stage that is still whole. */
+    private static int partsForCores(int cores, Partition slice) {
+        return slice.slices() > 1
+                ? 1
+                : Math.clamp(Integer.highestOneBit(cores / CORES_PER_SLICE), 1, LARGEST_SPLIT_FACTOR);
     }
 
     /** Enough to leave none hot, or fewer if those would be smaller than one of so many slices needs to be. */
@@ -234,7 +257,7 @@ public final class Sizing {
     private @Nullable Resize forMerge(ClusterState state, Partition slice) {
         if (slice.slices() == 1 || !(state.findQuery(slice.query()) instanceof Query query) || !query.isOpen())
             return null;
-        if (heatOf(slice).latest().heat() > MERGED_HEAT) return null;
+        if (heatOf(slice).latest().heatForMerge() > MERGED_HEAT) return null;
         for (KeyRange wider : slice.range().ancestors()) {
             List<Partition> merged = slicesWithin(state, slice.with(wider)).toList();
             double heat =
@@ -348,20 +371,25 @@ public final class Sizing {
     /** Twins that are equally slow are level with each other too, so one that works for half of the time is late by itself. */
     private boolean awaitsLateInput(Replica replica, Replicas.Report report) {
         return report.caughtUp()
-                && report.workNanosPerWindow() < HOPELESS_WORK_NANOS / 2
+                && report.workNanosPerWindow() < OVERLOADED_WORK_NANOS
                 && view.windowsBehind(ReplicaId.of(replica), report.nextWindow()) > Lag.ON_TIME_WINDOWS;
     }
 
     /** A slice is as hot as its cooler twin, since one slow machine is another matter. */
     private Map<Partition, Effort> efforts(ClusterState state) {
         var slices = new LinkedHashMap<Partition, Effort>();
+        Map<NodeId, Integer> cores = view.cores(state.topology());
         for (Replica replica : state.catalog().replicas()) {
             NodeReport node = replica.serving() ? view.report(replica.node()) : null;
             Replicas.Report report = node == null ? null : node.replica(replica.partition());
             if (node != null && report != null && (report.workNanosPerWindow() > 0 || report.caughtUp()))
                 slices.merge(
                         replica.partition(),
-                        new Effort(report, node.heapBytes(), awaitsLateInput(replica, report)),
+                        new Effort(
+                                report,
+                                node.heapBytes(),
+                                cores.getOrDefault(replica.node(), 1),
+                                awaitsLateInput(replica, report)),
                         (a, b) -> a.sample().heat() <= b.sample().heat() ? a : b);
         }
         return slices;

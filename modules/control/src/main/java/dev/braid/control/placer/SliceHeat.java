@@ -23,10 +23,17 @@ final class SliceHeat {
     /** So much more is another load, for which a split is worth trying again. */
     private static final int ANOTHER_LOAD = 2;
 
+    /** Size swings less than CPU time, and slices repeat some of it, so it needs a smaller margin against splitting again. */
+    private static final double SIZE_IN_A_MERGE = 0.6;
+
     /** @param inputBytes of a window */
     record Sample(double work, double size, long inputBytes) {
         double heat() {
             return Math.max(work, size);
+        }
+
+        double heatForMerge() {
+            return Math.max(work, SIZE_IN_A_MERGE * size);
         }
     }
 
@@ -35,7 +42,7 @@ final class SliceHeat {
     /** What the slice that it was split from showed last. */
     private final @Nullable Sample parent;
 
-    private final List<Double> heats = new ArrayList<>();
+    private final List<Sample> samples = new ArrayList<>();
     private Sample latest = new Sample(0, 0, 0);
     private double peak = Double.POSITIVE_INFINITY;
     private int lessWorkSeconds;
@@ -49,9 +56,10 @@ final class SliceHeat {
     /** @param parentsInputBytes what its parent's keys bring now, so that growth since the split doesn't hide its gain */
     void add(Sample sample, long parentsInputBytes) {
         latest = sample;
-        heats.add(sample.heat());
-        if (heats.size() > KEPT_SECONDS) heats.removeFirst();
-        if (heats.size() == KEPT_SECONDS) peak = Collections.max(heats);
+        samples.add(sample);
+        if (samples.size() > KEPT_SECONDS) samples.removeFirst();
+        if (samples.size() == KEPT_SECONDS)
+            peak = samples.stream().mapToDouble(Sample::heatForMerge).max().orElseThrow();
         if (parent == null) return;
         double growth = (double) Math.max(1, parentsInputBytes) / (double) Math.max(1, parent.inputBytes());
         if (sample.work() < MOST_LEFT * parent.work() * growth) lessWorkSeconds++;
@@ -60,7 +68,8 @@ final class SliceHeat {
 
     /** Takes the peak of the slices that it was merged from for its past, so that it can soon be merged again. */
     void assume(double earlierPeak) {
-        if (Double.isFinite(earlierPeak)) heats.addAll(Collections.nCopies(KEPT_SECONDS, earlierPeak));
+        if (Double.isFinite(earlierPeak))
+            samples.addAll(Collections.nCopies(KEPT_SECONDS, new Sample(earlierPeak, 0, 0)));
     }
 
     /** Its own, if it was not split from another. */
@@ -74,15 +83,20 @@ final class SliceHeat {
 
     /** The least heat of the last seconds, or 0 if it is younger. */
     double least(int seconds) {
-        return heats.size() < seconds ? 0 : Collections.min(heats.subList(heats.size() - seconds, heats.size()));
+        if (samples.size() < seconds) return 0;
+        return samples.reversed().stream()
+                .limit(seconds)
+                .mapToDouble(Sample::heat)
+                .min()
+                .orElseThrow();
     }
 
     /** The heat to size for, which no spike and no cold start is. */
     double lasting() {
-        return heats.size() < SETTLING_SECONDS ? 0 : least(LASTING_SECONDS);
+        return samples.size() < SETTLING_SECONDS ? 0 : least(LASTING_SECONDS);
     }
 
-    /** The most heat of the last five minutes, or infinite if it is younger. */
+    /** The most heat of the last five minutes, as a merge counts it, or infinite if it is younger. */
     double peak() {
         return peak;
     }

@@ -36,6 +36,7 @@ final class BaselineChoice {
 
     private final ClusterState state;
     private final CheckpointHolders holders;
+    private final Rewinds rewinds;
     private final @Nullable Query follows;
     private final QueryPlan plan;
     private final List<String> trios;
@@ -50,6 +51,7 @@ final class BaselineChoice {
         this.plan = plan;
         this.trios = trios;
         holders = new CheckpointHolders(view, state);
+        rewinds = new Rewinds(view, state);
 
         Topology topology = state.topology();
         List<String> opened =
@@ -60,7 +62,7 @@ final class BaselineChoice {
                 .map(trio -> topology.site(topology.trio(trio).site()))
                 .distinct()
                 .toList();
-        historyFrom = state.catalog().oldestHistory(Windows.of(view.millis()), plan);
+        historyFrom = state.catalog().historyWholeFrom(Windows.of(view.millis()), plan);
         keptFrom = Math.max(
                 Math.min(
                         state.catalog().inputKeptFrom(plan),
@@ -90,6 +92,8 @@ final class BaselineChoice {
             if (use.baseline() == null) continue;
             inputFrom =
                     Math.min(inputFrom, Math.max(needed, baselineOf(use, chosen).inputFromWindow()));
+            for (Baseline.Rewind rewind : baselineOf(use, chosen).rewinds())
+                inputFrom = Math.min(inputFrom, rewind.inputFromWindow());
             // With the same input as the owner's, it can do without the checkpoints for as long as the owner could.
             if (chosen.get(use) instanceof Offer(Baseline baseline, Query owner)
                     && baseline.replayable()
@@ -140,10 +144,15 @@ final class BaselineChoice {
                 .min(Comparator.comparingLong((Offer offer) -> keptSites(use, offer.baseline()))
                         .thenComparingLong(offer -> lackedSites(offer.baseline()))
                         .thenComparing(offer -> !waitsAlike(offer))
+                        .thenComparingInt(offer -> offer.baseline().rewinds().size())
                         .thenComparingLong(offer -> -offer.baseline().fromWindow()))
                 .orElse(null);
-        boolean canRebuild = isKept(Objects.requireNonNull(use.baseline()));
-        return best != null && canRebuild && !(isExact(use, best.baseline()) && waitsAlike(best)) ? null : best;
+        if (best == null || !isKept(Objects.requireNonNull(use.baseline()))) return best;
+        return isExact(use, best.baseline())
+                        && waitsAlike(best)
+                        && best.baseline().rewinds().isEmpty()
+                ? best
+                : null;
     }
 
     private boolean waitsAlike(Offer offer) {
@@ -169,6 +178,8 @@ final class BaselineChoice {
                 .flatMap(owner -> baselinesOf(owner, use.table()).map(baseline -> offer(use, baseline, owner)))
                 .filter(offer -> !offer.baseline().isBeginning() && canBeRead(offer.baseline()))
                 .filter(offer -> offer.baseline().regional() || !regional)
+                .filter(offer -> rewinds.canBeFollowed(plan, use, offer.baseline()))
+                .map(offer -> new Offer(rewinds.complete(offer.baseline(), plan, use, trios), offer.owner()))
                 .filter(offer ->
                         offer.baseline().checkpointsFor(regions).stream().allMatch(holders::canBeFetched));
     }
@@ -232,7 +243,8 @@ final class BaselineChoice {
                         .toList(),
                 absentSites(use, source),
                 source.lackingSites(),
-                source.replayable() && sameRows);
+                source.replayable() && sameRows,
+                source.rewinds());
     }
 
     private List<String> absentSites(TableUse use, Baseline source) {
@@ -259,6 +271,8 @@ final class BaselineChoice {
                     .toList();
             parked.addAll(more);
             more.forEach(checkpoint -> covered.add(checkpoint.zone()));
+            // A rewind fits only the checkpoints that it was made for.
+            source.rewinds().forEach(rewind -> covered.add(rewind.region()));
         }
         return List.copyOf(parked);
     }

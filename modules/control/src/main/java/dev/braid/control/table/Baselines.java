@@ -151,18 +151,23 @@ public final class Baselines {
                         state.topology().findSite(name) instanceof Site site && use.isFedBy(site, version.plan()))
                 .toList();
 
+        List<String> notParked = leftOut.stream()
+                .filter(site -> !parkedZones(version, use)
+                        .contains(state.topology().site(site).region()))
+                .toList();
         return new Baseline(
                 from,
                 found.stream().mapToLong(Checkpoint::window).max().orElse(from),
                 Math.max(version.inputFromWindow(), inputFrom),
                 last.regional(),
                 Stream.concat(found.stream(), parked).toList(),
-                last.isBeginning() ? leftOut : last.absentSites(),
+                last.isBeginning() ? notParked : last.absentSites(),
                 Stream.concat(last.lackingSites().stream(), leftOut.stream())
                         .distinct()
                         .sorted()
                         .toList(),
-                last.replayable());
+                last.replayable(),
+                List.of());
     }
 
     /** The regions that a version leaves out whole, and of which its baseline has checkpoints. */

@@ -36,7 +36,7 @@ public final class CheckpointHolders {
     /** Whether a new replica of a partition could start without those that it has. That fails only if baselines have been lost. */
     public boolean canStartAfresh(Partition partition) {
         if (!(state.findQuery(partition.query()) instanceof Query version)) return true;
-        long inHistory = state.catalog().oldestHistory(Windows.of(view.millis()), version.plan());
+        long inHistory = state.catalog().historyWholeFrom(Windows.of(view.millis()), version.plan());
         long kept = Math.min(state.catalog().safeBeforeWindow(version.trios()), inHistory);
         List<Baseline> baselines = version.tables().stream()
                 .filter(use -> use.stage() == partition.stage())

@@ -46,8 +46,11 @@ public final class TableChoice {
             implements Outcome {
         /** Adds a version that has this plan and input. */
         public void add(Draft draft, Query version) {
-            draft.queries.add(version.withTables(tables));
+            Query added = version.withTables(tables);
+            draft.queries.add(added);
             draft.keepInput(plan, replayFromWindow);
+            for (Rewinds.Need need : Rewinds.underWay(added, draft.topology, draft.inputs))
+                draft.holdInput(need.trio(), need.fromWindow());
         }
     }
 
@@ -87,7 +90,7 @@ public final class TableChoice {
         Outcome outcome = choose(planned, trios, firstWindow, inputFromWindow);
         long now = Windows.of(view.millis());
         if (!(outcome instanceof Start start)
-                || start.replayFromWindow() < state.catalog().oldestHistory(now, planned)) return outcome;
+                || start.replayFromWindow() < state.catalog().historyWholeFrom(now, planned)) return outcome;
         // The logs can't be told to keep what they have let go.
         long inLogs = Math.min(state.catalog().inputKeptFrom(planned), state.oldestInput(now));
         return new Start(

@@ -32,7 +32,10 @@ final class TableSession {
     private static final long READ_PATIENCE_NANOS = Seconds.nanos(6);
 
     /** A trio takes no batch from over 10 s ahead. */
-    private static final long MOST_LEAD_WINDOWS = 7;
+    private static final long MOST_LEAD_MILLIS = 7000;
+
+    /** About the way to a far trio, and on to a second member. */
+    private static final long LEAD_STEP_MILLIS = 250;
 
     /** A write lands within so many windows of its request, if it claimed keys. Rivals look back further, to allow for clocks. */
     private static final long CLAIM_WINDOWS = 30;
@@ -40,6 +43,7 @@ final class TableSession {
     private static final long CLAIMS_REACH_NANOS = Seconds.nanos(45);
 
     private final TableAccess.Parts node;
+    private final TenantReads tenantReads;
     private final KeyedTable table;
     private final List<TableAccess.Request> requests;
     private final boolean wantsRows;
@@ -60,7 +64,11 @@ final class TableSession {
     private LongConsumer onSaved = this::confirm;
 
     private long computedFor;
-    private long leadWindows;
+    private long leadMillis;
+
+    /** The earliest that the first request can have arrived by the trio's clock, and the latest. The reading's way here is not known. */
+    private long arrivedFromMillis, arrivedByMillis;
+
     private boolean mayBeSaved;
     private boolean done;
 
@@ -72,6 +80,7 @@ final class TableSession {
             long deadlineNanos,
             Consumer<List<TableAccess.Outcome>> reply) {
         this.node = node;
+        this.tenantReads = tenantReads;
         this.table = table;
         this.requests = requests;
         wantsRows = requests.getFirst().isRead();
@@ -85,14 +94,18 @@ final class TableSession {
                 .schedule(
                         Math.min(deadlineNanos - node.loop().nanos(), wantsRows ? READ_PATIENCE_NANOS : PATIENCE_NANOS),
                         this::giveUp);
-        if (requests.getFirst().soleTenant() instanceof String tenant)
-            cancelRead =
-                    tenantReads.read(table, tenant, arrivedNanos, this::compute, reason -> fail(refusal(422, reason)));
-        else read();
+        read();
     }
 
     private void read() {
         if (done) return;
+        if (requests.getFirst().soleTenant() instanceof String tenant)
+            cancelRead =
+                    tenantReads.read(table, tenant, arrivedNanos, this::compute, reason -> fail(refusal(422, reason)));
+        else readWholeTable();
+    }
+
+    private void readWholeTable() {
         long sinceNanos = claimedAtMillis.isPresent() ? arrivedNanos - CLAIMS_REACH_NANOS : arrivedNanos;
         cancelRead =
                 new OpenChanges(node, table, sinceNanos, reason -> trouble = reason, this::readEarlierRows)::cancel;
@@ -114,6 +127,8 @@ final class TableSession {
     }
 
     private void compute(OpenChanges.Found changes, List<byte[]> parts) {
+        arrivedFromMillis = claimedAtMillis.orElse(changes.arrivedMillis());
+        arrivedByMillis = arrivedFromMillis + Math.min(elapsedMillis(), Windows.LENGTH_MILLIS);
         node.loop().offload(Loop.Priority.PROTECTED_QUERY, () -> edit(changes, parts), Runnable::run);
     }
 
@@ -157,6 +172,8 @@ final class TableSession {
                     : new TableAccess.Done(window + 1, view.applyAll(request.changes()), null);
         } catch (TableEdit.OvertakenException e) {
             return new TableAccess.Refused(refusal(503, e));
+        } catch (TenantView.TooSoonException e) {
+            return new TableAccess.Refused(refusal(429, e));
         } catch (TenantView.ForbiddenException e) {
             return new TableAccess.Refused(refusal(403, e));
         } catch (QueryLimitException | MalformedException e) {
@@ -177,7 +194,7 @@ final class TableSession {
             onSaved = this::confirm;
             claimedAtMillis = OptionalLong.of(claimedAtMillis.orElse(arrivedMillis));
             mayBeSaved = false;
-            leadWindows = 0;
+            leadMillis = 0;
             read();
         };
         begin(claims, List.of());
@@ -192,7 +209,7 @@ final class TableSession {
                     new Refusal(
                             503,
                             "this node has just stood still, so the request may be an old one; nothing was changed, so try again"));
-        else save(batch);
+        else saveFrom(computedFor, batch);
     }
 
     /** The same batch counts once, however often it is sent. */
@@ -223,15 +240,23 @@ final class TableSession {
 
     /** A further try of a large batch shares the pieces of the first. Each aims further ahead, for a trio that is far away. */
     private void saveLater(Batch batch, long openWindow) {
-        // Only after a long pause. The table may have forgotten a deletion that these changes must lose to.
-        if (openWindow + leadWindows - computedFor > TableDefinition.MOST_DELAY_WINDOWS / 2) {
-            giveUp();
-            return;
-        }
-        Batch later = batch.stampedAt(Windows.startMillis(openWindow + leadWindows));
-        leadWindows = Math.min(2 * leadWindows + 1, MOST_LEAD_WINDOWS);
+        leadMillis = Math.min(2 * leadMillis + LEAD_STEP_MILLIS, MOST_LEAD_MILLIS);
         trouble = "it is too slow to save these changes in the present window";
-        node.loop().defer(() -> save(later));
+        node.loop().defer(() -> saveFrom(openWindow, batch));
+    }
+
+    /** Skips the windows that will be over when the batch gets there. See journal/rules-as-rows.md. */
+    private void saveFrom(long firstWindow, Batch batch) {
+        long elapsed = elapsedMillis();
+        long trioMillis = Math.clamp(node.loop().wallMillis(), arrivedFromMillis + elapsed, arrivedByMillis + elapsed);
+        long window = Math.max(firstWindow, Windows.of(trioMillis + leadMillis));
+        // Only after a long pause. The table may have forgotten a deletion that these changes must lose to.
+        if (window - computedFor > TableDefinition.MOST_DELAY_WINDOWS / 2) giveUp();
+        else save(window == Windows.of(batch.from()) ? batch : batch.stampedAt(Windows.startMillis(window)));
+    }
+
+    private long elapsedMillis() {
+        return (node.loop().nanos() - arrivedNanos) / 1_000_000;
     }
 
     private void retry(String reason, Runnable step) {

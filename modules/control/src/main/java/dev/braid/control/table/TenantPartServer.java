@@ -10,6 +10,7 @@ import dev.braid.frame.Batch;
 import dev.braid.operators.QueryLimitException;
 import dev.braid.platform.Loop;
 import dev.braid.sql.TenantParts;
+import dev.braid.sql.TenantView;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
@@ -32,8 +33,8 @@ final class TenantPartServer {
     /** A reading takes a round trip to a peer, and serves only the requests that came before it. */
     private static final int MOST_ROUNDS = 4;
 
-    /** Changes are read from this long before a request. That allows for its way here, and for rows that were cut up as long ago. */
-    private static final long REACH_NANOS = Seconds.nanos(10);
+    /** Changes are read from this long before a request, for its quota. That also allows for its way here, and for rows that were cut up as long ago. */
+    private static final long REACH_NANOS = Seconds.nanos(TenantView.RECENT_WINDOWS);
 
     /** Those who wait have asked the other members by then. */
     private static final long PATIENCE_NANOS = Seconds.nanos(5);

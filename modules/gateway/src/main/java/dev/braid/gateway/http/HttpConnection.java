@@ -10,6 +10,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -349,6 +350,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (hasMoved()) return true;
         HttpLoop next = conversation.needsNodesLoop() ? server.own : destination;
         if (next == null || next.equals(loop) || arriving || closing || !conversation.canMove()) return false;
+        // A handshake's work on another thread resumes on the loop that began it.
+        if (channel.pipeline().get(SslHandler.class) instanceof SslHandler tls
+                && !tls.handshakeFuture().isDone()) return false;
         flush();
         if (channel.bytesBeforeUnwritable() <= channel.config().getWriteBufferHighWaterMark()) {
             retryMoveSoon();

@@ -9,6 +9,7 @@ import dev.braid.history.job.Effort;
 import dev.braid.history.job.Job;
 import dev.braid.history.job.QuestionInputs;
 import dev.braid.history.job.Split;
+import dev.braid.history.job.Unanswered;
 import dev.braid.history.sites.Sites;
 import dev.braid.history.store.Scratch;
 import java.io.IOException;
@@ -22,6 +23,17 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
 
     /** Of the progress of a question that reads raw rows. */
     private static final double SHARE_OF_SITES = 0.9;
+
+    /** Only raw rows can lack room, and no tenant reads those. */
+    Answer answerOrRefer(Job.Text text, Questions.Wanted wanted) throws IOException, InterruptedException {
+        try {
+            return answer(text, wanted);
+        } catch (Unanswered refusal) {
+            if (refusal.why() != Unanswered.Cause.NO_ROOM || asker.isTenant()) throw refusal;
+        }
+        Catalog catalog = relations.requireReady();
+        return effort.await(() -> sites.refer(text, relations.live().self(), catalog));
+    }
 
     Answer answer(Job.Text text, Questions.Wanted wanted) throws IOException, InterruptedException {
         Catalog catalog = relations.requireReady();

@@ -4,6 +4,7 @@ import dev.braid.history.job.Answer;
 import dev.braid.history.job.Effort;
 import dev.braid.history.job.Unanswered;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 
 /** A question that is under way. Any thread may use it. */
 public final class Question {
@@ -20,6 +21,14 @@ public final class Question {
     /** The same, with a reason. */
     public void refuse(Unanswered reason) {
         if (answer.completeExceptionally(reason)) effort.cancel();
+    }
+
+    Answer await() throws InterruptedException {
+        try {
+            return answer.get();
+        } catch (ExecutionException _) {
+            throw (Unanswered) answer.exceptionNow();
+        }
     }
 
     /** How long this node's engines have worked on it. */

@@ -1,12 +1,19 @@
 package dev.braid.history.ask;
 
+import dev.braid.history.job.Answer;
 import dev.braid.history.job.Caps;
+import dev.braid.history.job.Effort;
 import dev.braid.history.job.Engines;
 import dev.braid.history.job.Job;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
 import dev.braid.history.sites.Sites;
+import dev.braid.history.store.Scratch;
+import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +34,10 @@ public final class Questions implements AutoCloseable {
     public enum Wanted {
         COLUMNS,
         ROWS
+    }
+
+    private interface Steps {
+        Answer take(Inquiry inquiry) throws IOException, InterruptedException;
     }
 
     private final Relations relations;
@@ -52,7 +63,26 @@ public final class Questions implements AutoCloseable {
     }
 
     /** Returns at once. Any thread may call it. */
-    public synchronized Question ask(String sql, Wanted wanted, Asker asker) {
+    public Question ask(String sql, Wanted wanted, Asker asker) {
+        var text = new Job.Text(sql, relations.live().wallMillis().getAsLong());
+        return admit(asker, inquiry -> inquiry.answerOrRefer(text, wanted));
+    }
+
+    /** Answers a question that another node has {@linkplain Sites#refer referred} here. */
+    public Path answerReferred(WireReader wish, Scratch scratch, Effort effort)
+            throws IOException, InterruptedException {
+        var text = new Job.Text(wish.text(), wish.i64());
+        Question question = admit(Asker.STAFF, inquiry -> inquiry.answer(text, Wanted.ROWS));
+        try {
+            var answer = new WireWriter();
+            effort.await(question::await).writeTo(answer);
+            return Files.write(scratch.file("answer"), answer.toBytes());
+        } finally {
+            question.cancel();
+        }
+    }
+
+    private synchronized Question admit(Asker asker, Steps steps) {
         var question = new Question();
         if (!hasRoomFor(asker)) {
             question.answer.completeExceptionally(Engines.busy());
@@ -68,8 +98,7 @@ public final class Questions implements AutoCloseable {
                 : new Seat(engines, List.of(), question.effort, caps.time());
         // One that is cancelled gives up its place at once.
         question.answer.whenComplete((_, _) -> forget(question));
-        var text = new Job.Text(sql, relations.live().wallMillis().getAsLong());
-        workers.execute(() -> settle(question, seat, text, wanted, asker));
+        workers.execute(() -> settle(question, seat, asker, steps));
         return question;
     }
 
@@ -92,10 +121,9 @@ public final class Questions implements AutoCloseable {
         tenantTurns.keySet().retainAll(open.values());
     }
 
-    private void settle(Question question, Seat seat, Job.Text text, Wanted wanted, Asker asker) {
+    private void settle(Question question, Seat seat, Asker asker, Steps steps) {
         try (seat) {
-            question.answer.complete(
-                    new Inquiry(relations, sites, seat, question.effort, asker, caps).answer(text, wanted));
+            question.answer.complete(steps.take(new Inquiry(relations, sites, seat, question.effort, asker, caps)));
         } catch (Unanswered refusal) {
             question.answer.completeExceptionally(refusal);
         } catch (IOException | InterruptedException | RuntimeException e) {

@@ -30,8 +30,8 @@ final class Catalogs {
 
     private static final List<String> SCRIPTS = List.of("postgres.sql", "addresses.sql", "times.sql");
 
-    /** Our own is quicker, but only with DuckDB's does a condition skip files. */
-    private static final String TRUNCATION = "date_trunc";
+    /** Our own are quicker, but only with DuckDB's does a condition skip files. */
+    private static final Set<String> OF_TIMES = Set.of("date_trunc", "epoch");
 
     private static final Map<String, String> TABLES = read("VIEW|TABLE");
     private static final Map<String, String> FUNCTIONS = read("MACRO");
@@ -49,7 +49,7 @@ final class Catalogs {
     /** Creates those that a question names. */
     static void create(Database database, Syntax question, List<Job.Relation> relations) throws SQLException {
         var functions = new HashSet<>(question.functions());
-        if (question.callsInACondition(TRUNCATION)) functions.remove(TRUNCATION);
+        functions.removeIf(function -> OF_TIMES.contains(function) && question.callsInACondition(function));
         List<String> statements = Stream.concat(
                         question.catalogNames().stream().map(TABLES::get), macrosFor(functions).stream())
                 .filter(Objects::nonNull)

@@ -29,6 +29,8 @@ final class Database implements AutoCloseable {
         var settings = new Properties();
         settings.setProperty("memory_limit", memoryBytes + "B");
         settings.setProperty("threads", Integer.toString(threads));
+        // By default 128 more threads read ahead. They would pass the cap, and cost a look-up a fifth of its time.
+        settings.setProperty("async_threads", "0");
         settings.setProperty("temp_directory", "");
         settings.setProperty("autoinstall_known_extensions", "false");
         settings.setProperty("autoload_known_extensions", "false");
@@ -40,6 +42,7 @@ final class Database implements AutoCloseable {
                 SET default_null_order = 'nulls_last_on_asc_first_on_desc';
                 SET parquet_metadata_cache = true;
                 SET enable_external_file_cache = false;
+                SET read_ahead_depth = 0;
                 SET enable_progress_bar = true;
                 SET enable_progress_bar_print = false;
                 SET progress_bar_time = 0;

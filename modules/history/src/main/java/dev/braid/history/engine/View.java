@@ -43,7 +43,8 @@ final class View {
             case RESULTS -> "* EXCLUDE (" + notes + ")";
             case TABLE -> "* EXCLUDE (" + Scans.TIME + ", " + notes + ")";
             case RAW_ROWS ->
-                "* EXCLUDE (" + RawColumns.ARRIVAL + "), " + RawColumns.ARRIVAL + " IS NOT NULL AS " + RawColumns.LATE;
+                "* EXCLUDE (" + RawColumns.OTHER_FIELDS + ", " + RawColumns.ARRIVAL + "), " + RawColumns.ARRIVAL
+                        + " IS NOT NULL AS " + RawColumns.LATE;
         };
         for (Scans.Scan scan : Scans.of(relation.kind(), relation.files(), relation.span())) {
             String rows = "SELECT " + shown + " FROM (" + scan.sql() + ")";

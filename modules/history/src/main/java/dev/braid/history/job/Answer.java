@@ -41,7 +41,7 @@ public record Answer(List<Column> columns, int rowCount, byte[] values) {
         out.varint(rowCount).bytes(values);
     }
 
-    static Answer readFrom(WireReader in) {
+    public static Answer readFrom(WireReader in) {
         List<Column> columns = in.list(_ -> new Column(in.text(), in.oneOf(ValueType.values())));
         return new Answer(columns, in.bounded(Integer.MAX_VALUE), in.bytes());
     }

@@ -23,6 +23,8 @@ public final class Unanswered extends RuntimeException {
         UNSEALED(503, "58030"),
         /** Another member would be quicker. */
         BEHIND(503, "57P03"),
+        /** Another console node may have the room. */
+        NO_ROOM(503, "53100"),
         UNAVAILABLE(503, "57P03");
 
         public final int status;

@@ -35,8 +35,9 @@ public final class PeerRequests implements AutoCloseable {
         PIECE_BYTES,
         LACKING,
         PART,
-        PART_BYTES,
-        PART_END
+        QUESTION,
+        ORDER_BYTES,
+        ORDER_END
     }
 
     /** Answers requests of one kind, on a thread that all kinds share. */

@@ -1,6 +1,7 @@
 package dev.braid.history.rows;
 
 import dev.braid.catalog.Catalog;
+import dev.braid.catalog.TrioInput;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.history.store.Archive;
@@ -63,7 +64,7 @@ public final class Replays implements ExpiredWindows, AutoCloseable {
         }
         thread.execute(() -> {
             try {
-                SealedLog.SealedWindow window = find(read, stream.schema());
+                SealedLog.SealedWindow window = find(read, stream.schema(), firstWindowOf(catalog, read.trio()));
                 logs.loop().execute(window == null ? lacking : () -> reply.accept(window));
             } catch (IOException | MalformedException e) {
                 LOG.warn(
@@ -80,17 +81,19 @@ public final class Replays implements ExpiredWindows, AutoCloseable {
         thread.shutdownNow();
     }
 
-    private SealedLog.@Nullable SealedWindow find(Read read, Schema schema) throws IOException, InterruptedException {
+    private SealedLog.@Nullable SealedWindow find(Read read, Schema schema, long firstWindow)
+            throws IOException, InterruptedException {
         var shelf = new Shelf(read.stream(), read.trio());
         Archive archive = archives.of(shelf);
-        var arrivals = new Span(read.window(), read.window() + read.latenessWindows() + 1);
+        // A query that waits reads windows from before the trio began, since their rows can arrive afterwards.
+        var arrivals = new Span(Math.max(read.window(), firstWindow), read.window() + read.latenessWindows() + 1);
         List<Span> lacking = without(arrivals, archive.piecesIn(arrivals));
-        if (!lacking.isEmpty() && lacking.getFirst().from() > read.window()) writeFromLog(shelf, arrivals);
+        if (!lacking.isEmpty() && lacking.getFirst().from() > arrivals.from()) writeFromLog(shelf, arrivals);
         List<Piece> pieces = archive.piecesIn(arrivals);
-        if (!without(arrivals, pieces).isEmpty()) return null;
+        if (pieces.isEmpty() || !without(arrivals, pieces).isEmpty()) return null;
 
         PieceCache cache = CACHES.get();
-        var window = new StoredWindow(cache, read.window(), read.latenessWindows());
+        var window = new StoredWindow(cache, schema, read.window(), read.latenessWindows());
         for (Piece piece : pieces)
             try {
                 if (!(cache.open(archive, piece, schema) instanceof PieceCache.Opened opened)) return null;
@@ -100,6 +103,14 @@ public final class Replays implements ExpiredWindows, AutoCloseable {
                 throw e;
             }
         return window.sealed();
+    }
+
+    private static long firstWindowOf(Catalog catalog, String trio) {
+        return catalog.inputs().stream()
+                .filter(input -> input.trio().equals(trio))
+                .mapToLong(TrioInput::firstWindow)
+                .min()
+                .orElse(0);
     }
 
     private static List<Span> without(Span span, List<Piece> pieces) {

@@ -5,6 +5,7 @@ import dev.braid.frame.Column;
 import dev.braid.frame.LateRows;
 import dev.braid.frame.LongColumn;
 import dev.braid.frame.NetColumn;
+import dev.braid.frame.OtherFields;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.frame.TextColumn;
@@ -18,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Decoded rows that wait to become a row group. */
 final class RowBuffer {
@@ -28,6 +30,7 @@ final class RowBuffer {
     private final Rows own;
     private final Rows unsifted;
     private final TextColumn sources;
+    private final TextColumn otherFields;
     private final LongColumn arrivals;
     private final List<NetColumn> addresses = new ArrayList<>();
     private final AddressOrder order = new AddressOrder();
@@ -40,7 +43,8 @@ final class RowBuffer {
                 IntStream.range(0, stream.size()).mapToObj(stored::column).toArray(Column[]::new));
         unsifted = new Rows(stream);
         sources = stored.texts(stream.size());
-        arrivals = stored.longs(stream.size() + 1);
+        otherFields = stored.texts(stream.size() + 1);
+        arrivals = stored.longs(stream.size() + 2);
         for (int c = 0; c < stream.size(); c++) if (own.column(c) instanceof NetColumn nets) addresses.add(nets);
     }
 
@@ -54,8 +58,10 @@ final class RowBuffer {
     /** Adds the rows that one source's batch has in a window, and returns about how many of its bytes those are. */
     long add(Batch batch, long window) {
         int first = stored.size();
-        if (Windows.of(batch.from()) == window && Windows.of(batch.until() - 1) == window) batch.appendTo(own);
-        else sift(batch, each -> each == window);
+        TextColumn others = OtherFields.of(batch, own.schema());
+        boolean isWithin = Windows.of(batch.from()) == window && Windows.of(batch.until() - 1) == window;
+        if (isWithin && others == null) batch.appendTo(own);
+        else sift(batch, others, each -> each == window);
         long bytes = complete(batch, first);
         if (stored.size() == first) return 0;
         Arrays.fill(arrivals.nulls(), first, stored.size(), true);
@@ -65,7 +71,10 @@ final class RowBuffer {
 
     long add(LateRows late, long arrival) {
         int first = stored.size();
-        sift(late.batch(), each -> Collections.binarySearch(late.windows(), each) >= 0);
+        sift(
+                late.batch(),
+                OtherFields.of(late.batch(), own.schema()),
+                each -> Collections.binarySearch(late.windows(), each) >= 0);
         long bytes = complete(late.batch(), first);
         Arrays.fill(arrivals.values(), first, stored.size(), Windows.startMillis(arrival));
         return bytes;
@@ -89,10 +98,13 @@ final class RowBuffer {
         batchBytes = 0;
     }
 
-    private void sift(Batch batch, LongPredicate wantedWindow) {
+    private void sift(Batch batch, @Nullable TextColumn others, LongPredicate wantedWindow) {
         batch.appendTo(unsifted);
-        for (int row = 0; row < unsifted.size(); row++)
-            if (wantedWindow.test(Windows.of(unsifted.longs(0).get(row)))) own.addFrom(unsifted, row);
+        for (int row = 0; row < unsifted.size(); row++) {
+            if (!wantedWindow.test(Windows.of(unsifted.longs(0).get(row)))) continue;
+            own.addFrom(unsifted, row);
+            if (others != null) otherFields.addFrom(others, row);
+        }
         unsifted.truncate(0);
     }
 
@@ -100,6 +112,7 @@ final class RowBuffer {
         int count = own.size() - first;
         for (NetColumn nets : addresses) nets.unmap(first, count);
         sources.extend(count);
+        otherFields.addNulls(own.size() - otherFields.size());
         arrivals.extend(count);
         Arrays.fill(sources.values(), first, first + count, batch.source());
         long bytes = (long) batch.size() * count / Math.max(1, batch.rowCount());

@@ -1,5 +1,7 @@
 package dev.braid.history.rows;
 
+import dev.braid.frame.LateRows;
+import dev.braid.frame.Schema;
 import dev.braid.history.job.Effort;
 import dev.braid.history.link.OnLoop;
 import dev.braid.history.store.Archive;
@@ -16,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Copies one stream's windows from a trio's log into its archive. Any thread may use it. */
@@ -73,6 +76,7 @@ public final class ShelfWriter {
             if (open == null) open = new OpenPiece(past, gap.from(), archives.newScratch());
             OpenPiece piece = open;
             List<SealedLog.SealedWindow> windows = read(past, gap.within(piece.room()));
+            checkColumns(windows, past.stream().schema());
             append(piece, windows, gap);
             if (windows.isEmpty() || !piece.room().hasWindows()) finish();
             return windows.isEmpty() ? Outcome.EXPIRED : Outcome.MORE;
@@ -129,6 +133,16 @@ public final class ShelfWriter {
         if (span.from() < past.kept().to() - LIVE_WINDOWS && took.compareTo(LONG_READ) > 0)
             Thread.sleep(Math.min(took.toMillis() * (logs.isSealing(past) ? 3 : 1), MOST_REST_MILLIS));
         return windows;
+    }
+
+    /** Another member may hear of a new column first, and a file that is written meanwhile would lack its values. */
+    private static void checkColumns(List<SealedLog.SealedWindow> windows, Schema known) throws IOException {
+        for (SealedLog.SealedWindow window : windows)
+            if (!Stream.concat(
+                            window.batches().stream(),
+                            window.arrivals().stream().map(LateRows::batch))
+                    .allMatch(batch -> batch.fits(known)))
+                throw new IOException("the stream has gained a column that this node has yet to hear of");
     }
 
     private void append(OpenPiece piece, List<SealedLog.SealedWindow> windows, Span gap) throws IOException {

@@ -2,7 +2,9 @@ package dev.braid.history.rows;
 
 import dev.braid.frame.Batch;
 import dev.braid.frame.LateRows;
+import dev.braid.frame.OtherFields;
 import dev.braid.frame.Rows;
+import dev.braid.frame.Schema;
 import dev.braid.frame.TextColumn;
 import dev.braid.history.rows.PieceCache.Index;
 import dev.braid.history.store.Span;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Puts one window together again, from the pieces in which its rows arrived. */
 final class StoredWindow {
     private final PieceCache cache;
+    private final Schema stream;
     private final long window;
     private final long lastArrival;
     private final List<Batch> batches = new ArrayList<>();
@@ -29,7 +32,8 @@ final class StoredWindow {
     private final List<Stretch> gaps = new ArrayList<>();
     private final List<Stretch> filled = new ArrayList<>();
 
-    StoredWindow(PieceCache cache, long window, long latenessWindows) {
+    StoredWindow(PieceCache cache, Schema stream, long window, long latenessWindows) {
+        this.stream = stream;
         this.cache = cache;
         this.window = window;
         lastArrival = window + latenessWindows;
@@ -86,18 +90,31 @@ final class StoredWindow {
             arrivals.add(new LateRows(batch, windows));
     }
 
+    /** The stream had only its first columns when the row was stored. */
+    private void copy(Rows stored, int row, int storedColumns, Rows to) {
+        TextColumn others = stored.texts(storedColumns + 1);
+        for (int c = 0; c < stream.size(); c++) {
+            if (c < storedColumns) to.column(c).addFrom(stored.column(c), row);
+            else if (others.isNull(row)) to.column(c).addNull();
+            else OtherFields.appendValue(others.get(row), stream.field(c), to.column(c));
+        }
+    }
+
     private static boolean has(Span span, long one) {
         return span.from() <= one && one < span.to();
     }
 
-    private static List<Batch> bySource(PieceCache.Opened piece, @Nullable Rows stored, IntPredicate wanted) {
+    private List<Batch> bySource(PieceCache.Opened piece, @Nullable Rows stored, IntPredicate wanted) {
         if (stored == null) return List.of();
         TextColumn sources = stored.texts(piece.stream().size());
         var divided = new LinkedHashMap<String, Rows>();
         for (int row = 0; row < stored.size(); row++)
             if (wanted.test(row))
-                divided.computeIfAbsent(sources.get(row), _ -> new Rows(piece.stream()))
-                        .addFrom(stored, row);
+                copy(
+                        stored,
+                        row,
+                        piece.stream().size(),
+                        divided.computeIfAbsent(sources.get(row), _ -> new Rows(stream)));
         return divided.entrySet().stream()
                 .map(each -> PieceCache.batchOf(each.getKey(), each.getValue()))
                 .toList();

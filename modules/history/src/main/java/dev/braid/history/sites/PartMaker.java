@@ -16,6 +16,7 @@ import dev.braid.history.store.Archives;
 import dev.braid.history.store.Scratch;
 import dev.braid.history.store.Span;
 import dev.braid.wire.Windows;
+import dev.braid.wire.WireReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +26,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Runs a part of a question over the rows that this node has of one trio. */
-public record PartMaker(LiveLogs logs, RowKeeper keeper, Archives archives, Engines engines, Caps caps) {
+public record PartMaker(LiveLogs logs, RowKeeper keeper, Archives archives, Engines engines, Caps caps)
+        implements OrderServer.Maker {
     private static final long MOST_BYTES = 256 << 20;
 
     /** Small answers go on when history has no room. */
@@ -40,7 +42,7 @@ public record PartMaker(LiveLogs logs, RowKeeper keeper, Archives archives, Engi
     private static final long POLL_MILLIS = 20;
 
     /** Waits until every batch that has a receipt by now is sealed, and returns the first window that is not. */
-    long awaitSeals(PartRequest order, Effort effort) throws IOException, InterruptedException {
+    private long awaitSeals(PartRequest order, Effort effort) throws IOException, InterruptedException {
         long present = Windows.of(logs.wallMillis().getAsLong());
         long sinceNanos = System.nanoTime();
         while (true) {
@@ -66,9 +68,10 @@ public record PartMaker(LiveLogs logs, RowKeeper keeper, Archives archives, Engi
         }
     }
 
-    /** Returns the file of its result, in the scratch directory. */
-    Path make(PartRequest order, long sealedBefore, Scratch scratch, Effort effort)
-            throws IOException, InterruptedException {
+    @Override
+    public Path make(WireReader wish, Scratch scratch, Effort effort) throws IOException, InterruptedException {
+        PartRequest order = PartRequest.read(wish);
+        long sealedBefore = awaitSeals(order, effort);
         var tries = new AtomicInteger();
         return Damaged.avoiding(
                 archives, () -> attempt(order, sealedBefore, scratch.inner(tries.getAndIncrement()), effort));

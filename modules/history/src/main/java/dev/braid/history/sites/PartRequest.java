@@ -9,22 +9,14 @@ import dev.braid.wire.WireWriter;
 import java.util.List;
 
 /**
- * Asks a member of a trio for its part of a question. It is sent again and again until the part is ready, which keeps the work alive.
+ * Asks a member of a trio for its part of a question.
  *
  * @param bounds rows with a time outside this span have no effect
  * @param insists whether a member that has much to copy from its log first should do so
  */
-record PartRequest(long id, Shelf shelf, Job.Text text, List<StoredColumn> columns, Span bounds, boolean insists) {
-    /** How a reply begins. After it come the progress, the file's size, or the cause and reason. */
-    enum State {
-        WORKING,
-        READY,
-        REFUSED
-    }
-
+record PartRequest(Shelf shelf, Job.Text text, List<StoredColumn> columns, Span bounds, boolean insists) {
     static PartRequest read(WireReader in) {
         return new PartRequest(
-                in.i64(),
                 Shelf.read(in),
                 new Job.Text(in.text(), in.i64()),
                 in.list(_ -> new StoredColumn(in.text(), in.text())),
@@ -33,8 +25,7 @@ record PartRequest(long id, Shelf shelf, Job.Text text, List<StoredColumn> colum
     }
 
     WireWriter toWire() {
-        WireWriter out =
-                shelf.writeTo(new WireWriter().i64(id)).text(text.sql()).i64(text.nowMillis());
+        WireWriter out = shelf.writeTo(new WireWriter()).text(text.sql()).i64(text.nowMillis());
         out.list(columns, (_, column) -> out.text(column.name()).text(column.type()));
         return bounds.writeTo(out).bool(insists);
     }

@@ -2,14 +2,16 @@ package dev.braid.history.sites;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.TrioInput;
+import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
+import dev.braid.history.job.Answer;
 import dev.braid.history.job.Caps;
 import dev.braid.history.job.Job;
 import dev.braid.history.job.Split;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
-import dev.braid.history.link.Downloads;
 import dev.braid.history.link.PeerRequests;
 import dev.braid.history.rows.RowPast;
 import dev.braid.history.store.Archives;
@@ -20,8 +22,8 @@ import dev.braid.wire.WireWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +33,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleConsumer;
 import java.util.stream.Collectors;
@@ -40,10 +41,12 @@ import java.util.stream.Collectors;
 public final class Sites {
     private static final long MOST_BYTES = 1L << 30;
 
-    private static final Duration SILENCE = PartServer.POLL_TIME.plusMillis(2500);
+    private static final int MOST_REFERRALS = 3;
 
     /** Those that another member may not share. */
     private static final Set<Cause> OF_ONE_MEMBER = Set.of(Cause.UNAVAILABLE, Cause.LACKS_A_SPAN, Cause.BEHIND);
+
+    private static final Set<Cause> OF_ONE_CONSOLE_NODE = Set.of(Cause.UNAVAILABLE, Cause.NO_ROOM, Cause.BUSY);
 
     private final PeerRequests calls;
     private final Archives archives;
@@ -96,6 +99,29 @@ public final class Sites {
         return files;
     }
 
+    /** Has another console node answer an analyst's whole question. Those of this site are tried first. */
+    public Answer refer(Job.Text text, NodeId self, Catalog catalog) throws IOException, InterruptedException {
+        Site home = catalog.topology().siteOf(self);
+        List<NodeId> others = catalog.topology().sites().stream()
+                .filter(Site::consoles)
+                .sorted(Comparator.comparing(site -> !site.equals(home)))
+                .flatMap(site -> site.nodes().stream().map(Node::id))
+                .filter(node -> !node.equals(self))
+                .limit(MOST_REFERRALS)
+                .toList();
+        WireWriter wish = new WireWriter().text(text.sql()).i64(text.nowMillis());
+        for (NodeId other : others)
+            try (var order = new Order(calls, other, caps);
+                    Scratch scratch = archives.newScratch()) {
+                Path file = scratch.file("answer");
+                order.download(order.place(PeerRequests.Kind.QUESTION, wish, _ -> {}), file);
+                return Answer.readFrom(new WireReader(Files.readAllBytes(file)));
+            } catch (Unanswered refusal) {
+                if (!OF_ONE_CONSOLE_NODE.contains(refusal.why())) throw refusal;
+            }
+        throw noRoom();
+    }
+
     private record Gathering(
             long nowMillis, long mostBytes, AtomicLong bytes, List<Errand> errands, DoubleConsumer progress) {}
 
@@ -140,46 +166,18 @@ public final class Sites {
         }
 
         private void fetchFrom(NodeId member, boolean insists) throws IOException, InterruptedException {
-            var order = new PartRequest(
-                    ThreadLocalRandom.current().nextLong(),
+            var request = new PartRequest(
                     new Shelf(part.stream(), trio.name()),
                     new Job.Text(part.sql(), gathering.nowMillis),
                     part.columns(),
                     part.bounds(),
                     insists);
-            try {
-                long size = awaitSize(member, order);
+            try (var order = new Order(calls, member, caps)) {
+                long size = order.place(PeerRequests.Kind.PART, request.toWire(), this::note);
                 if (gathering.bytes.addAndGet(size) > gathering.mostBytes)
                     throw gathering.mostBytes < MOST_BYTES ? noRoom() : PartMaker.tooLarge(MOST_BYTES);
-                download(member, order, size);
+                order.download(size, file);
                 note(1);
-            } finally {
-                calls.tell(member, PeerRequests.Kind.PART_END, new WireWriter().i64(order.id()));
-            }
-        }
-
-        private long awaitSize(NodeId member, PartRequest order) throws InterruptedException {
-            // One that has begun is given longer, since its replies queue behind others' results.
-            for (Duration wait = SILENCE; ; wait = SILENCE.plus(caps.patience())) {
-                if (!(calls.ask(member, PeerRequests.Kind.PART, order.toWire(), wait) instanceof WireReader reply))
-                    throw silent();
-                switch (reply.oneOf(PartRequest.State.values())) {
-                    case WORKING -> note(Double.longBitsToDouble(reply.i64()));
-                    case REFUSED -> throw new Unanswered(reply.oneOf(Cause.values()), reply.text());
-                    case READY -> {
-                        return reply.varint();
-                    }
-                }
-            }
-        }
-
-        private void download(NodeId member, PartRequest order, long size) throws IOException, InterruptedException {
-            var result =
-                    new Downloads.Remote(member, PeerRequests.Kind.PART_BYTES, new WireWriter().i64(order.id()), size);
-            switch (calls.downloads.fetch(result, file, SILENCE.plus(caps.patience()), caps.time())) {
-                case WHOLE -> {}
-                case GONE, SILENCE -> throw silent();
-                case TOO_SLOW -> throw PartMaker.tooLarge(Files.size(file));
             }
         }
 
@@ -194,10 +192,6 @@ public final class Sites {
 
     private static Unanswered noRoom() {
         return new Unanswered(
-                Cause.UNAVAILABLE, "the disk of the node that you asked has no room for its rows; ask another node");
-    }
-
-    private static Unanswered silent() {
-        return new Unanswered(Cause.UNAVAILABLE, "it doesn't answer");
+                Cause.NO_ROOM, "this node's disk has no room for the question's rows, and no other node could take it");
     }
 }

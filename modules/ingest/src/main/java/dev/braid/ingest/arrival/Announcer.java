@@ -211,7 +211,8 @@ public final class Announcer {
 
     private void write(String stream, long stampMillis, long checkedBefore, List<Pending> due) {
         long window = Windows.of(stampMillis);
-        List<Pending> batches = bytesByWindow.getOrDefault(window, 0L) < WINDOW_BYTES ? due : refuseBacklogs(due);
+        List<Pending> batches =
+                bytesByWindow.getOrDefault(window, 0L) < store.heapShare().of(WINDOW_BYTES) ? due : refuseBacklogs(due);
         if (batches.isEmpty()) return;
         Content content = new Notice(
                         checkedBefore, batches.stream().map(batch -> batch.late).toList())

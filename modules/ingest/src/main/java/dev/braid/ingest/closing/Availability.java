@@ -14,10 +14,9 @@ public final class Availability {
     /** Less than a source's timeout, so a request that is abandoned within it came before the member woke. */
     private static final long WAKING_MILLIS = 2000;
 
-    private static final int MEAN_OF_RECEIPTS = 32;
-
     final ReadThrough readThrough;
     final Hearing hearing;
+    final ReceiptTime receiptTime;
 
     /** The time in which it could save nothing. */
     private final Gaps downtime;
@@ -28,14 +27,14 @@ public final class Availability {
     private long shutOutAt;
     private long refusedAt = ReadThrough.NEVER;
     private long stoppedAt = ReadThrough.NEVER;
-    private double receiptMillis;
     private long queueMillis, queueMeasuredAt = ReadThrough.NEVER;
     private long doubtedAt;
     private long troubledAt;
 
-    public Availability(ReadThrough readThrough, Hearing hearing) {
+    public Availability(ReadThrough readThrough, Hearing hearing, ReceiptTime receiptTime) {
         this.readThrough = readThrough;
         this.hearing = hearing;
+        this.receiptTime = receiptTime;
         shutOutAt = doubtedAt = troubledAt = readThrough.nowAt();
         downtime = new Gaps(shutOutAt, 0);
         failures = new Gaps(shutOutAt, PeerWatch.FAILURE_MILLIS);
@@ -75,16 +74,6 @@ public final class Availability {
     /** The gateway has had no room for a live request. So loaded a node may also be leaving connections unaccepted. */
     public void refused() {
         refusedAt = troubledAt = nowAt();
-    }
-
-    /** Notes how long a new batch waited for its answer. */
-    void answered(long heldMillis) {
-        receiptMillis += ((double) heldMillis - receiptMillis) / MEAN_OF_RECEIPTS;
-    }
-
-    /** How long receipts have lately taken. */
-    long receiptMillis() {
-        return (long) receiptMillis;
     }
 
     /**

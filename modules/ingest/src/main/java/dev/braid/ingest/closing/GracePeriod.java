@@ -49,7 +49,6 @@ public final class GracePeriod {
     private Rule rule = Rule.GRACE;
     private final Set<Rule> loggedRules = EnumSet.noneOf(Rule.class);
     private long beganAt;
-    private long askedPastAt = ReadThrough.NEVER;
 
     /** Since when a source has been overdue for this window. */
     private Loop.@Nullable Timer timer;
@@ -245,21 +244,6 @@ public final class GracePeriod {
         if (availability.hearing.isClearlyCutOff(availability.readThrough.at()) && witness.hearsMostSources())
             availability.cutFromSenders();
         outages.survey(ledger.judgedBefore(), peers.siteMillis(), done);
-        askPastQuietPeer();
-    }
-
-    /** Sources that use a peer which is cut off from this member alone look like an outage. The third member hears them. */
-    private void askPastQuietPeer() {
-        if (peers.bothPrompt() || availability.nowAt() - askedPastAt < 2 * LOOK_MILLIS) return;
-        askedPastAt = availability.nowAt();
-        List<Source> sources = outages.overdue();
-        long present = Windows.of(peers.siteMillis());
-        for (TrioPeer peer : peers) {
-            if (!peer.isPrompt() || 2 * sources.size() < roster.awaitedCount() || sources.isEmpty()) continue;
-            polls.askForSpares(peer, present - 1, sources);
-            polls.askForSpares(peer, present, sources);
-            pulse.wake();
-        }
     }
 
     private static List<SourceId> ids(List<Source> sources) {

@@ -51,7 +51,7 @@ final class IdleTime {
 
     /** How long its receipts take, or the other sources' if that is longer. */
     long receiptMillis() {
-        return Math.max(batchesSinceHold <= PEERS_TURNS ? lastHoldMillis : 0, availability.receiptMillis());
+        return Math.max(batchesSinceHold <= PEERS_TURNS ? lastHoldMillis : 0, availability.receiptTime.millis());
     }
 
     boolean isHeld() {
@@ -130,7 +130,7 @@ final class IdleTime {
         long elapsedMillis = availability.nowAt() - markAt;
         boolean wouldHaveKeptUp = idleMillis <= elapsedMillis - lostMillis;
         if (!wouldHaveKeptUp) return false;
-        return lostMillis >= stepMillis || 2 * idleMillis < elapsedMillis || availability.receiptMillis() > stepMillis;
+        return lostMillis >= stepMillis || 2 * idleMillis < elapsedMillis || receiptMillis() > stepMillis;
     }
 
     private void countFrom(long at) {

@@ -1,5 +1,6 @@
 package dev.braid.ingest.closing;
 
+import dev.braid.cluster.NodeId;
 import dev.braid.ingest.store.Page;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
@@ -51,12 +52,15 @@ public final class OutageDetector {
     private final Availability availability;
     private final BooleanSupplier indexIsFull;
     private final Siblings siblings;
+    private final Polls polls;
     private @Nullable Count last;
     private boolean halfMissing;
+    private long askedPastAt = ReadThrough.NEVER;
 
-    public OutageDetector(Roster roster, BooleanSupplier indexIsFull, Siblings siblings) {
+    public OutageDetector(Roster roster, Polls polls, BooleanSupplier indexIsFull, Siblings siblings) {
         this.siblings = siblings;
         this.roster = roster;
+        this.polls = polls;
         this.indexIsFull = indexIsFull;
         availability = roster.availability;
     }
@@ -78,6 +82,8 @@ public final class OutageDetector {
             long queueMillis = tally.delayOfHalf(LEAST_QUEUE);
             availability.measuredQueue(queueMillis == 0 ? 0 : queueMillis + availability.nowAt() - countedAt);
             judge(tally, window, at);
+            if (tally.onlyPromptPeer instanceof NodeId third && halfOrMore(tally.overdue, tally.awaited))
+                askPastQuietPeer(third, at);
             done.run();
         });
     }
@@ -91,6 +97,8 @@ public final class OutageDetector {
     private Tally tally(long window, long at, long throughMillis, long nowMillis) {
         long admittedUntil = admittedUntil(window);
         var tally = new Tally();
+        tally.awaited = roster.awaitedCount();
+        tally.onlyPromptPeer = polls.onlyPromptPeer();
         for (Source source : roster.awaited()) {
             boolean isGone = isGone(source, at);
             if (!isGone) tally.addDelay(source.newestUntil > admittedUntil ? 0 : delayMillis(source, nowMillis));
@@ -110,6 +118,7 @@ public final class OutageDetector {
                 case SILENT -> tally.silent++;
             }
         }
+        roster.finishedSince(window).forEach(tally::addFinished);
         last = new Count(window, at, tally);
         return tally;
     }
@@ -158,9 +167,17 @@ public final class OutageDetector {
         return isBehind(source, window, throughMillis) ? State.BEHIND : State.PUNCTUAL;
     }
 
+    /** Sources that use a peer which is cut off from this member alone look like an outage. The third member hears them. */
+    private void askPastQuietPeer(NodeId third, long at) {
+        if (availability.nowAt() - askedPastAt < SURVEY_MILLIS) return;
+        tellEveryShard(shard -> {
+            shard.askedPastAt = shard.availability.nowAt();
+            shard.polls.askForNewest(third, shard.overdue(at));
+        });
+    }
+
     /** The sources whose next batches are overdue. */
-    List<Source> overdue() {
-        long at = availability.readThrough.at();
+    private List<Source> overdue(long at) {
         var overdue = new ArrayList<Source>();
         for (Source source : roster.awaited()) if (source.overdueMillis(at) > 0) overdue.add(source);
         return overdue;

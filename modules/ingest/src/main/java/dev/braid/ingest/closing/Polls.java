@@ -1,11 +1,13 @@
 package dev.braid.ingest.closing;
 
+import dev.braid.cluster.NodeId;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.link.TrioPeer;
 import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.wire.MalformedException;
+import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.HashMap;
@@ -100,6 +102,21 @@ public final class Polls {
 
     void askForSpares(TrioPeer peer, long window, List<Source> sources) {
         ask(peer, false, window, sources);
+    }
+
+    @Nullable
+    NodeId onlyPromptPeer() {
+        for (TrioPeer peer : peers) if (peer.isPrompt() && !peers.other(peer).isPrompt()) return peer.id();
+        return null;
+    }
+
+    /** Asks a peer for what some sources have sent in this second and the last. */
+    void askForNewest(NodeId asked, List<Source> sources) {
+        if (sources.isEmpty() || !(peers.find(asked) instanceof TrioPeer peer)) return;
+        long present = Windows.of(peers.siteMillis());
+        askForSpares(peer, present - 1, sources);
+        askForSpares(peer, present, sources);
+        pulse.wake();
     }
 
     /** Asks each of the site's other ingest nodes that has answered the last time. */

@@ -54,15 +54,17 @@ public final class RequestWitness {
         if (batch.until() >= source.newestUntil)
             declare(source, failoverMillis > 0 ? failoverMillis : source.stream.failoverMillis(), forwarded != null);
         source.heardAt = Math.max(source.heardAt, now);
-        if (!source.isNext(batch.from(), batch.until(), ledger.judgedBefore())) return reply;
         long forwardingMillis = forwarded == null ? 0 : forwarded.delayMillis();
         long arrivedAt = now - availability.readThrough.lagNanos() / 1_000_000;
+        long sentMillis = peers.siteMillis() - (now - arrivedAt) - forwardingMillis;
+        if (!source.isNext(batch.from(), batch.until(), ledger.judgedBefore())
+                && !source.mayHoldUpNext(batch.until(), sentMillis)) return reply;
         source.idle.hold(forwardingMillis);
         // A hedge's answer comes sooner, and that of a source which is not awaited may wait for a seal.
         boolean isTypical = source.awaited && batch.until() > source.newestUntil;
         return outcome -> {
             long heldMillis = forwardingMillis + availability.nowAt() - arrivedAt;
-            if (isTypical) availability.answered(heldMillis);
+            if (isTypical) availability.receiptTime.add(heldMillis, availability.nowAt());
             answered(source, outcome, heldMillis);
             reply.accept(outcome);
         };

@@ -104,9 +104,10 @@ public final class Roster {
                 && until < arrivalMillis(nowMillis) - definition(id).graceMillis();
     }
 
-    /** The span of a source's next batch, as far as a window waits for that. */
-    public long expectedSpanMillis(SourceId id) {
-        return sources.get(id) instanceof Source source ? source.spans.expectedMillis() : Windows.LENGTH_MILLIS;
+    /** The span of a source's batch after one of this span, as far as a window waits for that. 0 if it is too new to tell. */
+    public long knownSpanMillis(SourceId id, long lastSpanMillis) {
+        if (!(sources.get(id) instanceof Source source) || source.spans.isGuessed()) return 0;
+        return Math.clamp(lastSpanMillis, source.spans.expectedMillis(), Windows.LENGTH_MILLIS);
     }
 
     long judgedBefore() {
@@ -218,6 +219,9 @@ public final class Roster {
             if (label.lastWindow() < first && label.marks().awaitedFrom() >= first) labels.add(label);
         labels.sort(Comparator.comparingLong(Label::from));
         for (Label label : labels) copy(label, UNKNOWN, nowMillis);
+        for (Label label : labels)
+            if (sources.get(label.source()) instanceof Source source && cameJustInTime(source, label))
+                await(source, label);
         // Their next batches may be the backlog of an outage, which must not pass for slow clocks.
         for (Source source : awaited) source.lag.presumeRight();
         // The seals of closed windows are still to come, and may give up on a source that nothing later has vouched
@@ -234,6 +238,16 @@ public final class Roster {
                         source.lapsedInWindow = window;
                         if (source.awaited && source.newestUntil < Windows.endMillis(window)) lapse(source, window);
                     }
+    }
+
+    /** Batches that came between a member's giving up and its closing have no mark, yet keep their source awaited if no seal names it. */
+    private boolean cameJustInTime(Source source, Label earlier) {
+        long markedFrom = earlier.marks().awaitedFrom();
+        if (source.awaited || markedFrom == Marks.NEVER) return false;
+        if (source.newestUntil < openMillis() || source.stopsUntil <= openMillis()) return false;
+        return LongStream.range(
+                        Math.max(markedFrom, ledger.sealedBefore() - Ledger.LOOKBACK_WINDOWS), ledger.sealedBefore())
+                .noneMatch(window -> sealedWithout.names(window, source.id));
     }
 
     /** Whether a source's present run had begun before a window. */
@@ -418,6 +432,14 @@ public final class Roster {
         return awaited;
     }
 
+    /** The sources that have finished, and would still be awaited if this shard too were waiting for an earlier window. */
+    List<Source> finishedSince(long window) {
+        if (window >= ledger.judgedBefore() - 1) return List.of();
+        return sources.values().stream()
+                .filter(source -> !source.awaited && !source.isRunning() && source.lapsedInWindow >= window)
+                .toList();
+    }
+
     private Label hear(Source source, Label batch, int taker, boolean joins, long nowMillis) {
         long open = ledger.closedBefore();
         long countsFrom = ledger.countsFrom();
@@ -479,7 +501,7 @@ public final class Roster {
             source.lag.measure(
                     lagMillis,
                     source.newestUntil == 0 ? 0 : batch.until() - batch.from(),
-                    source.awaited ? source.idle.receiptMillis() : availability.receiptMillis(),
+                    source.awaited ? source.idle.receiptMillis() : availability.receiptTime.millis(),
                     source.stream.graceMillis());
         source.newestUntil = batch.until();
         source.spans.add(batch.from(), batch.until(), prompt);

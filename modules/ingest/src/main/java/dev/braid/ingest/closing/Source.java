@@ -103,6 +103,14 @@ final class Source {
         return !awaited || (from <= reach(window) && until >= progress(window));
     }
 
+    /**
+     * Whether a batch is of the backlog that it left behind when it returned, and was sent before its next one was due. With one batch in
+     * flight, it then can't send that until it has this receipt.
+     */
+    boolean mayHoldUpNext(long until, long nowMillis) {
+        return until <= since && nowMillis <= newestUntil + spans.expectedMillis() + declaration.millis();
+    }
+
     boolean hasSentOnly(long from, long until) {
         return since >= from && newestUntil == until;
     }

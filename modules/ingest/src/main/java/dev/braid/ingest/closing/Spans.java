@@ -61,10 +61,12 @@ final class Spans {
         return Math.max(longestMillis, longestBeforeMillis);
     }
 
+    boolean isGuessed() {
+        return !isInherited && newestUntil - firstUntil < NEW_MILLIS;
+    }
+
     /** The span of its next batch, as far as a window waits for that. */
     long expectedMillis() {
-        return !isInherited && newestUntil - firstUntil < NEW_MILLIS
-                ? Windows.LENGTH_MILLIS
-                : Math.min(longestMillis(), Windows.LENGTH_MILLIS);
+        return isGuessed() ? Windows.LENGTH_MILLIS : Math.min(longestMillis(), Windows.LENGTH_MILLIS);
     }
 }

@@ -1,17 +1,25 @@
 package dev.braid.ingest.closing;
 
+import dev.braid.cluster.NodeId;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a shard's awaited sources stand at one moment. Those of a trio's shards add up, so an outage is the same however it is divided.
  * The counts are of {@link OutageDetector}'s states.
  */
 public final class Tally {
+    int awaited;
+    int overdue;
     int running;
     int behind;
     int heldUp;
     int cutOff;
     int silent;
+
+    /** The one peer that answers, if the other is quiet. Only a shard that is waiting for an answer can tell. */
+    @Nullable
+    NodeId onlyPromptPeer;
 
     private final Long2IntOpenHashMap byDelayMillis = new Long2IntOpenHashMap();
     private int timed;
@@ -46,17 +54,21 @@ public final class Tally {
     }
 
     void addOverdue(Source source) {
+        overdue++;
         long spanMillis = source.spans.expectedMillis();
         outlastedAt = Math.max(outlastedAt, source.heardAt + spanMillis / 2);
         explainedAt(source.heardAt + spanMillis + source.stream.graceMillis() / 5);
     }
 
     void add(Tally other) {
+        awaited += other.awaited;
+        overdue += other.overdue;
         running += other.running;
         behind += other.behind;
         heldUp += other.heldUp;
         cutOff += other.cutOff;
         silent += other.silent;
+        if (onlyPromptPeer == null) onlyPromptPeer = other.onlyPromptPeer;
         timed += other.timed;
         other.byDelayMillis.forEach(byDelayMillis::addTo);
         finished += other.finished;

@@ -28,7 +28,7 @@ public final class Admission {
     /** Allows for the label, in the record and in the index of every page. */
     private static final int OVERHEAD_BYTES = 16 << 10;
 
-    /** A log leaves this part of its size free. Results and checkpoints need room before any input can expire. */
+    /** A trio's logs leave this part of their size free. Results and checkpoints need room before any input can expire. */
     private static final int HEADROOM_DIVISOR = 16;
 
     /** Five seconds. Ticks don't count a pause of the process against its disk. */
@@ -46,6 +46,7 @@ public final class Admission {
     private boolean full;
     private boolean wasRefusing;
     private boolean lendsHeadroom;
+    private long otherShardsBytes;
     private long syncsSeen;
     private int ticksInSync;
 
@@ -75,12 +76,17 @@ public final class Admission {
 
     /** How much more the log may take before it refuses batches. */
     public long spareBytes() {
-        return store.freeBytes() - store.bytes() / HEADROOM_DIVISOR;
+        return store.freeBytes() - headroomBytes();
+    }
+
+    private long headroomBytes() {
+        return (store.bytes() + otherShardsBytes) / HEADROOM_DIVISOR;
     }
 
     /** Call it once a second, since others use the disk too. */
-    public void measureRoom() {
-        long spareBytes = spareBytes(), headroomBytes = store.bytes() / HEADROOM_DIVISOR;
+    public void measureRoom(long bytesOfOtherShards) {
+        otherShardsBytes = bytesOfOtherShards;
+        long spareBytes = spareBytes(), headroomBytes = headroomBytes();
         lendsHeadroom &= spareBytes < headroomBytes;
         writableBytes = store.log().writtenBytes() + spareBytes + (lendsHeadroom ? headroomBytes / 2 : 0);
         if (!leavesHeadroom(0)) full = wasRefusing = true;

@@ -58,6 +58,8 @@ public enum Item {
     RECOPY(false),
     /** The sender has done that, and synced it. */
     RECOPIED(false),
+    /** The size of the sender's heap. */
+    HEAP(false),
     /** The sender's tick has ended, and it is about to sync. */
     END_OF_BLOCK(false, Pace.WITH_THE_BLOCK);
 

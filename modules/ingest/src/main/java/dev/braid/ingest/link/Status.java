@@ -1,5 +1,6 @@
 package dev.braid.ingest.link;
 
+import dev.braid.ingest.store.CatalogMark;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 
@@ -11,17 +12,26 @@ import dev.braid.wire.WireWriter;
  * @param syncedSealsBefore the end of the seals that are on its disk, apart from settled ones that it skipped
  * @param siteMillis the site's clock, or 0 if it is unsure of that
  * @param newestPlan the last move of buckets that it has heard of
+ * @param catalogMark a member with an older catalog may have missed the end of a query
  */
 public record Status(
-        boolean ready, boolean storing, long syncedSealsBefore, long settledBefore, long siteMillis, long newestPlan) {
-    static final Status UNKNOWN = new Status(false, false, 0, 0, 0, 0);
+        boolean ready,
+        boolean storing,
+        long syncedSealsBefore,
+        long settledBefore,
+        long siteMillis,
+        long newestPlan,
+        CatalogMark catalogMark) {
+    static final Status UNKNOWN = new Status(false, false, 0, 0, 0, 0, CatalogMark.NONE);
 
     static Status read(WireReader in) {
-        return new Status(in.bool(), in.bool(), in.varint(), in.varint(), in.varint(), in.varint());
+        return new Status(
+                in.bool(), in.bool(), in.varint(), in.varint(), in.varint(), in.varint(), CatalogMark.read(in));
     }
 
     void write(WireWriter out) {
         out.bool(ready).bool(storing);
         out.varint(syncedSealsBefore).varint(settledBefore).varint(siteMillis).varint(newestPlan);
+        catalogMark.write(out);
     }
 }

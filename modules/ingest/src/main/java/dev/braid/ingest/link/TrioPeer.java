@@ -5,6 +5,7 @@ import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.OptionalLong;
 
 /** Another member of the trio: the session with it, what it last said about itself, and its clock. */
 public final class TrioPeer {
@@ -32,6 +33,7 @@ public final class TrioPeer {
 
     private final NodeId id;
     private final int slot;
+    private final Loop loop;
     private final Messenger messenger;
     private final Handler handler;
     private final Pulse pulse;
@@ -40,10 +42,12 @@ public final class TrioPeer {
     private boolean hurried;
     private Status status = Status.UNKNOWN;
     private boolean caughtUp;
+    private OptionalLong closedNanos = OptionalLong.empty();
 
     public TrioPeer(NodeId id, int slot, String shard, Loop loop, Messenger messenger, Pulse pulse, Handler handler) {
         this.id = id;
         this.slot = slot;
+        this.loop = loop;
         clock = new PeerClock(loop);
         this.messenger = messenger;
         this.pulse = pulse;
@@ -71,6 +75,14 @@ public final class TrioPeer {
 
     public boolean isOpen() {
         return link.isOpen();
+    }
+
+    /** How long ago the last session ended: 0 while one lasts, and empty if there has been none. */
+    public OptionalLong awayMillis() {
+        if (isOpen()) return OptionalLong.of(0);
+        return closedNanos.stream()
+                .map(nanos -> (loop.nanos() - nanos) / 1_000_000)
+                .findAny();
     }
 
     /** Whether this member has fetched the peer's live windows in this session, and so has missed nothing. */
@@ -193,6 +205,7 @@ public final class TrioPeer {
         public void closed() {
             status = Status.UNKNOWN;
             caughtUp = false;
+            closedNanos = OptionalLong.of(loop.nanos());
             clock.forgetOrigin();
             handler.closed(TrioPeer.this);
             pulse.wake();

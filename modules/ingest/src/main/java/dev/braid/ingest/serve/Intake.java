@@ -186,7 +186,7 @@ public final class Intake {
 
     /** Whether some member may be refusing batches that lie far ahead. The three indexes differ a little. */
     public boolean isIndexNearlyFull() {
-        return store.liveEntries() > MAX_LIVE_ENTRIES * 9 / 10;
+        return store.liveEntries() > store.heapShare().of(MAX_LIVE_ENTRIES) * 9 / 10;
     }
 
     private @Nullable String outOfTime(Batch batch, long now) {
@@ -215,7 +215,7 @@ public final class Intake {
             reply.accept(new SaveOutcome.Overloaded("too many " + what));
             return;
         }
-        if (content.isLarge() && store.log().unsyncedBytes() > MAX_UNSYNCED_BYTES) {
+        if (content.isLarge() && store.log().unsyncedBytes() > store.heapShare().of(MAX_UNSYNCED_BYTES)) {
             reply.accept(new SaveOutcome.Overloaded("too many large batches are waiting for the disk"));
             return;
         }
@@ -230,7 +230,8 @@ public final class Intake {
                 return;
             }
         } else {
-            if (batch.firstWindow() > ledger.closedBefore() + Page.WINDOWS && store.liveEntries() > MAX_LIVE_ENTRIES) {
+            if (batch.firstWindow() > ledger.closedBefore() + Page.WINDOWS
+                    && store.liveEntries() > store.heapShare().of(MAX_LIVE_ENTRIES)) {
                 reply.accept(new SaveOutcome.Overloaded("the site is far behind, and takes only the oldest batches"));
                 return;
             }

@@ -3,6 +3,7 @@ package dev.braid.ingest.serve;
 import dev.braid.ingest.copy.Fetcher;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.seal.Seal;
+import dev.braid.ingest.store.HeapShare;
 import dev.braid.ingest.store.Label;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,13 +19,15 @@ public final class Lateness {
 
     private final Ledger ledger;
     private final Fetcher fetcher;
+    private final HeapShare heapShare;
 
     /** Many sources' backlogs ask about the same old seals, which are large at a busy trio. */
     private final LinkedHashMap<Long, Seal> cached = new LinkedHashMap<>(16, 0.75f, true);
 
     private long cachedKeys;
 
-    public Lateness(Ledger ledger, Fetcher fetcher) {
+    public Lateness(Ledger ledger, Fetcher fetcher, HeapShare heapShare) {
+        this.heapShare = heapShare;
         this.ledger = ledger;
         this.fetcher = fetcher;
     }
@@ -64,7 +67,7 @@ public final class Lateness {
         Seal seal = ledger.seal(window);
         if (seal == null || cached.putIfAbsent(window, seal) != null) return seal;
         cachedKeys += seal.batches().size();
-        while (cachedKeys > MOST_CACHED_KEYS || cached.size() > MOST_CACHED_SEALS)
+        while (cachedKeys > heapShare.of(MOST_CACHED_KEYS) || cached.size() > MOST_CACHED_SEALS)
             cachedKeys -= cached.pollFirstEntry().getValue().batches().size();
         return seal;
     }

@@ -14,6 +14,7 @@ import dev.braid.ingest.overlap.Endorsements;
 import dev.braid.ingest.seal.Agreement;
 import dev.braid.ingest.store.BatchPiece;
 import dev.braid.ingest.store.Content;
+import dev.braid.ingest.store.HeapShare;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Log;
 import dev.braid.ingest.store.Notice;
@@ -102,6 +103,7 @@ public final class Receipts {
     private final Pulse pulse;
     private final TrioPeers peers;
     private final Log log;
+    private final HeapShare heapShare;
     private final Lateness lateness;
     private final Disputes disputes;
     private final Endorsements endorsements;
@@ -143,6 +145,7 @@ public final class Receipts {
             Pulse pulse,
             TrioPeers peers,
             Log log,
+            HeapShare heapShare,
             Lateness lateness,
             Disputes disputes,
             Endorsements endorsements,
@@ -153,6 +156,7 @@ public final class Receipts {
         this.pulse = pulse;
         this.peers = peers;
         this.log = log;
+        this.heapShare = heapShare;
         this.lateness = lateness;
         this.disputes = disputes;
         this.endorsements = endorsements;
@@ -181,7 +185,7 @@ public final class Receipts {
     }
 
     boolean isOverloaded() {
-        return waitingReplies >= MAX_WAITING || waitingBytes >= MAX_WAITING_BYTES;
+        return waitingReplies >= heapShare.of(MAX_WAITING) || waitingBytes >= heapShare.of(MAX_WAITING_BYTES);
     }
 
     /** Takes a batch that is in the log under this label, and has not lost a dispute. If it does, it overlaps, and covers nothing. */

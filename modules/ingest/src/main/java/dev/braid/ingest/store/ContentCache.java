@@ -18,11 +18,16 @@ final class ContentCache {
     /** A batch's address is its chunk's number, its offset and its length. */
     private static final int CHUNK_SHIFT = 30, OFFSET_SHIFT = 14, LENGTH_MASK = (1 << OFFSET_SHIFT) - 1;
 
+    private final HeapShare heapShare;
     private final byte[][] chunks = new byte[MOST_CHUNKS][];
     private final long[] lastWindows = new long[MOST_CHUNKS];
     private long firstChunk;
     private long lastChunk = -1;
     private int offset = CHUNK_BYTES;
+
+    ContentCache(HeapShare heapShare) {
+        this.heapShare = heapShare;
+    }
 
     /** Returns the batch's address. */
     long add(byte[] batch, long lastWindow, long liveFromWindow) {
@@ -46,7 +51,7 @@ final class ContentCache {
 
     /** Takes the oldest chunk if it must or may, and lets a second one go if that is over too. */
     private void beginChunk(long liveFromWindow) {
-        boolean isFull = lastChunk - firstChunk + 1 == MOST_CHUNKS;
+        boolean isFull = lastChunk - firstChunk + 1 >= heapShare.of(MOST_CHUNKS);
         byte[] chunk = isFull || oldestIsOver(liveFromWindow) ? takeOldest() : new byte[CHUNK_BYTES];
         if (oldestIsOver(liveFromWindow - 1)) takeOldest();
         chunks[slotOf(++lastChunk)] = chunk;

@@ -252,6 +252,12 @@ public final class Log {
         frame(NOTHING);
     }
 
+    void append(CatalogMark mark) {
+        active.catalogMark = mark;
+        mark.write(head.clear().u8(Segment.RecordType.CATALOG_MARK.ordinal()));
+        frame(NOTHING);
+    }
+
     void append(Fence fence) {
         active.fence = fence;
         fence.write(head.clear().u8(Segment.RecordType.FENCE.ordinal()));
@@ -317,6 +323,7 @@ public final class Log {
         }
         Frontiers progress = active.progress;
         Fence fence = active.fence;
+        CatalogMark mark = active.catalogMark;
         next.reach = active.reach;
         active = next;
         allocated = (int) next.records().file().size();
@@ -324,6 +331,7 @@ public final class Log {
         retryGrowth();
         append(progress);
         if (!fence.equals(Fence.NONE)) append(fence);
+        if (!mark.equals(CatalogMark.NONE)) append(mark);
         return true;
     }
 

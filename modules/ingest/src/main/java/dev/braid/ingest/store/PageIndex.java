@@ -31,6 +31,7 @@ final class PageIndex {
         long keySum;
     }
 
+    private final HeapShare heapShare;
     private final OpenSegments openSegments;
     private final LongSupplier salt;
     private final Runnable onDamage;
@@ -45,8 +46,9 @@ final class PageIndex {
     private long lastLocated;
     private @Nullable Location lastLocation;
 
-    PageIndex(OpenSegments openSegments, LongSupplier salt, Runnable onDamage) {
+    PageIndex(HeapShare heapShare, OpenSegments openSegments, LongSupplier salt, Runnable onDamage) {
         this.openSegments = openSegments;
+        this.heapShare = heapShare;
         this.salt = salt;
         this.onDamage = onDamage;
     }
@@ -180,7 +182,7 @@ final class PageIndex {
             if (page.hasGrownLate) outlines.put(number, page.outline(salt.getAsLong()));
         }
         long bytes = outlines.values().stream().mapToLong(Page::bytes).sum();
-        while (bytes > MOST_OUTLINE_BYTES || outlines.size() > MOST_OUTLINES) {
+        while (bytes > heapShare.of(MOST_OUTLINE_BYTES) || outlines.size() > MOST_OUTLINES) {
             bytes -=
                     Objects.requireNonNull(outlines.remove(leastUsed(outlines))).bytes();
         }

@@ -31,8 +31,9 @@ final class Segment {
         PIECE,
         /** An entry whose {@link Content} lies in earlier records, perhaps of earlier segments. */
         PIECED_ENTRY,
-        /** A footer that begins with what its segment has {@link #borrowed}. */
-        BORROWERS_FOOTER
+        /** A footer that begins with what its segment has {@link #borrowed}, and its {@link #catalogMark}. */
+        BORROWERS_FOOTER,
+        CATALOG_MARK
     }
 
     /** The index of the entries that touch one page. */
@@ -69,6 +70,7 @@ final class Segment {
 
     Frontiers progress = Frontiers.NONE;
     Fence fence = Fence.NONE;
+    CatalogMark catalogMark = CatalogMark.NONE;
 
     @Nullable
     Reach reach;
@@ -204,6 +206,7 @@ final class Segment {
         var out = new WireWriter(indexBytes + 64);
         var footer = new WireWriter().u8(RecordType.BORROWERS_FOOTER.ordinal());
         footer.list(borrowed.entrySet(), (_, loan) -> footer.i64(loan.getKey()).varint(loan.getValue()));
+        catalogMark.write(footer);
         progress.write(footer);
         footer.varint(parts.size());
         for (Part part : parts.values()) {
@@ -235,9 +238,10 @@ final class Segment {
         WireReader in = trailer == null ? null : records().read(trailer.i32());
         if (in == null) return false;
         RecordType type = in.oneOf(TYPES);
-        if (type == RecordType.BORROWERS_FOOTER)
+        if (type == RecordType.BORROWERS_FOOTER) {
             for (long left = in.varint(); left > 0; left--) borrowed.put(in.i64(), in.varint());
-        else if (type != RecordType.FOOTER) return false;
+            catalogMark = CatalogMark.read(in);
+        } else if (type != RecordType.FOOTER) return false;
         end = (int) records().file().size();
         progress = Frontiers.read(in);
         for (long left = in.varint(); left > 0; left--) {
@@ -276,6 +280,10 @@ final class Segment {
                 case FENCE -> {
                     Fence noted = Fence.read(in);
                     found.add(new Found(position, () -> fence = fence.max(noted)));
+                }
+                case CATALOG_MARK -> {
+                    CatalogMark noted = CatalogMark.read(in);
+                    found.add(new Found(position, () -> catalogMark = noted));
                 }
                 case PIECED_ENTRY -> {
                     Label label = Label.read(in);

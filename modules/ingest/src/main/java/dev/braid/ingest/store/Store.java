@@ -39,13 +39,16 @@ public final class Store {
 
     private final List<Segment> segments = new ArrayList<>();
     private final OpenSegments openSegments = new OpenSegments();
-    private final PageIndex index = new PageIndex(openSegments, () -> segments.getLast().salt, this::indexDamaged);
-    private final ContentCache cache = new ContentCache();
+    private final HeapShare heapShare = new HeapShare();
+    private final PageIndex index =
+            new PageIndex(heapShare, openSegments, () -> segments.getLast().salt, this::indexDamaged);
+    private final ContentCache cache = new ContentCache(heapShare);
     private final LinkedHashMap<Digest, Label> damaged = new LinkedHashMap<>();
 
     private final Metrics.Counter damage;
     private Frontiers progress = Frontiers.NONE;
     private Fence fence = Fence.NONE;
+    private CatalogMark catalogMark = CatalogMark.NONE;
     private long liveFromWindow;
     private long sealsAdded;
 
@@ -71,6 +74,7 @@ public final class Store {
         for (Segment segment : segments) adopt(segment, onSynced);
         segments.getLast().progress = progress;
         segments.getLast().fence = fence;
+        segments.getLast().catalogMark = catalogMark;
         for (Segment segment : segments.reversed())
             if (segments.getLast().reach == null) segments.getLast().reach = segment.reach;
         liveFrom(progress.settledBefore());
@@ -80,8 +84,9 @@ public final class Store {
         });
         pieces = new Pieces(disk, log, segments);
         for (Segment segment : segments) segment.borrowed.forEach(pieces::keep);
-        // The segment that holds the fence may expire before this one is finished.
+        // The segment that holds the fence or the mark may expire before this one is finished.
         if (!fence.equals(Fence.NONE)) note(fence);
+        if (!catalogMark.equals(CatalogMark.NONE) && log.hasRoomForFence()) log.append(catalogMark);
     }
 
     public String shard() {
@@ -113,6 +118,10 @@ public final class Store {
 
     public Log log() {
         return log;
+    }
+
+    public HeapShare heapShare() {
+        return heapShare;
     }
 
     public Pieces pieces() {
@@ -154,6 +163,17 @@ public final class Store {
         fence = newer;
         log.append(fence);
         return true;
+    }
+
+    public CatalogMark catalogMark() {
+        return catalogMark;
+    }
+
+    /** Does nothing if there is no room. Then there is none for a seal either. */
+    public void note(CatalogMark newer) {
+        if (newer.equals(catalogMark) || !log.hasRoomForFence()) return;
+        catalogMark = newer;
+        log.append(newer);
     }
 
     /** Appends a record, for which the log must have room. */
@@ -526,6 +546,7 @@ public final class Store {
     private void adopt(Segment segment, Runnable onSynced) {
         progress = progress.max(segment.progress);
         fence = fence.max(segment.fence);
+        if (!segment.catalogMark.equals(CatalogMark.NONE)) catalogMark = segment.catalogMark;
         damage.add(segment.damagedSpans);
         index.adopt(segment);
         if (segment.finished || segment.number == segments.getLast().number) return;

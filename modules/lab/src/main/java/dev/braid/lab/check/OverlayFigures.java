@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** What the nodes said of their overlay over some seconds, as {@code docs/internals/lab.md} defines it. */
+/** What the nodes said of their overlay over some seconds, as {@code scenarios/README.md} defines it. */
 public record OverlayFigures(
         long routeChanges,
         int detouredFlows,

@@ -54,7 +54,9 @@ final class ReceiptCheck {
             evidence.seen.add("late_rows");
             if (!isExcused(source, window))
                 evidence.findings.add(
-                        Promise.NO_LATE_ROWS, source.name() + " was late in " + evidence.describe(window));
+                        Promise.NO_LATE_ROWS,
+                        source.name() + " was late in " + evidence.describe(window) + ". "
+                                + sent.lateAttempts().getOrDefault(window, ""));
         }
         if (source.life().dies() && sent.batches() > 0) {
             long uncovered = (evidence.clock.startMillis() + source.until(sent.batches() - 1)) / 1000;

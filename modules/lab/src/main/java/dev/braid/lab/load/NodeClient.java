@@ -13,6 +13,9 @@ interface NodeClient {
 
     interface Reply {
         void accept(int status, byte[] body, long retryAfterMillis);
+
+        /** The request has got a connection, and is being written to it. */
+        default void written() {}
     }
 
     /** The reply comes once, and never during this call. */

@@ -106,6 +106,7 @@ final class RequestClient implements NodeClient {
 
         void send(Request next) {
             request = next;
+            next.reply().written();
             Channel open = Objects.requireNonNull(channel);
             ByteBuf bytes = open.alloc().directBuffer(next.head().length + next.body().length + 16);
             bytes.writeBytes(next.head());

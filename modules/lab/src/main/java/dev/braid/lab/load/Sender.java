@@ -14,12 +14,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plays one source: makes its batches on time, has a few of them in flight, and checks their receipts. */
 final class Sender {
     private static final Set<Integer> WORTH_RETRYING = Set.of(NodeClient.NO_REPLY, 408, 421, 429, 503);
+
+    private static final int NOTED_ATTEMPTS = 8;
 
     private final LoadLane lane;
     private final PlannedSource source;
@@ -28,6 +31,7 @@ final class Sender {
     private final Set<Integer> inFlight = new HashSet<>();
     private final List<Integer> refused = new ArrayList<>();
     private final Map<Integer, List<Long>> lateWindows = new TreeMap<>();
+    private final Map<Long, String> lateAttempts = new TreeMap<>();
     private byte @Nullable [] nextBody;
     private NodeClient.Head head;
     private int declaredMillis;
@@ -63,7 +67,14 @@ final class Sender {
         List<Integer> open =
                 Stream.concat(inFlight.stream(), refused.stream()).sorted().toList();
         boolean saidLast = sent > 0 && isLast(sent - 1);
-        return new LoadRecord.Sent(source.index(), sent, saidLast, openFrom, new TreeMap<>(lateWindows), open);
+        return new LoadRecord.Sent(
+                source.index(),
+                sent,
+                saidLast,
+                openFrom,
+                new TreeMap<>(lateWindows),
+                new TreeMap<>(lateAttempts),
+                open);
     }
 
     private long dueMillis(int batch) {
@@ -104,6 +115,7 @@ final class Sender {
         private final int batch;
         private final byte[] body;
         private final long firstSentNanos = System.nanoTime();
+        private final List<Attempt> attempts = new ArrayList<>(2);
         private @Nullable ReceiptBody receipt;
 
         Flight(int batch) {
@@ -127,7 +139,9 @@ final class Sender {
             if (failoverMillis != declaredMillis) head = lane.requestHead(source, failoverMillis);
             declaredMillis = failoverMillis;
             lane.requests++;
-            node.post(head, body, reply);
+            var attempt = new Attempt(nodes.indexOf(node) + 1, reply);
+            if (attempts.size() < NOTED_ATTEMPTS) attempts.add(attempt);
+            node.post(head, body, attempt);
         }
 
         @Override
@@ -156,6 +170,7 @@ final class Sender {
                 dispatcher.redirect(got.ingest().stream().map(lane::clientOf).toList());
             if (batch == 0) openFrom = got.openFrom();
             if (!got.lateWindows().isEmpty()) lateWindows.put(batch, got.lateWindows());
+            for (long window : got.lateWindows()) lateAttempts.computeIfAbsent(window, _ -> describeAttempts());
             lane.receiptTimes.add(
                     Math.floorDiv(dueMillis(batch) - lane.clock.millisAt(0), 1000),
                     (System.nanoTime() - firstSentNanos) / 1000);
@@ -164,6 +179,13 @@ final class Sender {
                 post(other, declaredMillis, (status, reply, _) -> answered(other, status, reply));
             }
             land();
+        }
+
+        private String describeAttempts() {
+            return attempts.stream()
+                    .map(attempt -> attempt.describe(dueMillis(batch)))
+                    .collect(Collectors.joining(
+                            "; ", "The requests of batch " + batch + ", in ms after it was due: ", ""));
         }
 
         private void giveUp(int status, byte[] reply) {

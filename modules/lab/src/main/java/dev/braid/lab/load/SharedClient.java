@@ -133,6 +133,7 @@ final class SharedClient implements NodeClient {
         }
 
         private void write(Message message) {
+            message.reply.written();
             if (message.head.failoverMillis() != declaredMillis) {
                 declaredMillis = message.head.failoverMillis();
                 channel.write(new TextWebSocketFrame("Braid-Failover-Ms: " + declaredMillis));

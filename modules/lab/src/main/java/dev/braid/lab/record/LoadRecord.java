@@ -25,13 +25,14 @@ public record LoadRecord(
                 host, firstWindow, endMillis, sources, receiptMicros, savedRowsBySecond, requests, batches, lag, found);
     }
 
-    /** The late windows are by batch. Nobody knows whether a batch with no receipt was saved. */
+    /** The late windows are by batch, and the attempts by late window. Nobody knows whether a batch with no receipt was saved. */
     public record Sent(
             int source,
             int batches,
             boolean saidLast,
             long openFrom,
             Map<Integer, List<Long>> lateWindows,
+            Map<Long, String> lateAttempts,
             List<Integer> withoutReceipt) {
 
         public List<Long> lateWindowsOf(int batch) {

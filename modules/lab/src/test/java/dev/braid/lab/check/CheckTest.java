@@ -269,8 +269,10 @@ class CheckTest {
     private LoadRecord load() {
         var sent = PlannedSource.allOf(plan).stream()
                 .map(source -> source.index() == 0
-                        ? new LoadRecord.Sent(0, 4 * WINDOWS + 1, true, 1000 * START, lateWindows, withoutReceipt)
-                        : new LoadRecord.Sent(source.index(), 4 * WINDOWS + 1, true, 1000 * START, Map.of(), List.of()))
+                        ? new LoadRecord.Sent(
+                                0, 4 * WINDOWS + 1, true, 1000 * START, lateWindows, Map.of(), withoutReceipt)
+                        : new LoadRecord.Sent(
+                                source.index(), 4 * WINDOWS + 1, true, 1000 * START, Map.of(), Map.of(), List.of()))
                 .toList();
         var receipts = new ReceiptTimes();
         receipts.add(0, 2000);

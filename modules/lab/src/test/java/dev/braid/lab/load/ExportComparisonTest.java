@@ -101,7 +101,7 @@ class ExportComparisonTest {
     }
 
     private long compare(int source, List<String> lines) throws IOException {
-        var sent = new LoadRecord.Sent(source, 9, true, 0, Map.of(), List.of());
+        var sent = new LoadRecord.Sent(source, 9, true, 0, Map.of(), Map.of(), List.of());
         return new ExportComparison(PlannedSource.allOf(plan), List.of(sent), clock, maker, findings)
                 .compare(
                         "ams-1",

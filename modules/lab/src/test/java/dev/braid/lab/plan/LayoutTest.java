@@ -20,7 +20,8 @@ class LayoutTest {
     @Test
     void everyShippedScenarioCanBeLaidOut() throws IOException {
         try (Stream<Path> files = Files.walk(SCENARIOS)) {
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
+            for (Path file :
+                    files.filter(each -> each.toString().endsWith(".yaml")).toList()) {
                 Plan plan = PlanBuilder.of(ScenarioFile.read(file, List.of()), Hosts.thisMachine(), 7000, true);
                 assertThat(CheckedQuery.standing(plan.scenario()))
                         .as(file.toString())

@@ -3,6 +3,7 @@ package dev.braid.operators.expr;
 import dev.braid.frame.Net;
 import dev.braid.frame.Type;
 import dev.braid.operators.CallWatcher;
+import dev.braid.operators.EndlessRecursionException;
 import dev.braid.operators.QueryLimitException;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.UserFunction;
@@ -11,12 +12,19 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a {@link UserFunction}. */
 final class UserMethod extends RowKernel {
     /** A chain of causes can be a loop. */
     private static final int MOST_CAUSES = 16;
+
+    /** The JVM cuts a trace off at 1,024. */
+    private static final int DEEP_FRAMES = 1000;
+
+    private static final long LARGE_STACK_BYTES = 64L << 20;
 
     private final Method method;
     private final Expr.UserCall call;
@@ -39,7 +47,7 @@ final class UserMethod extends RowKernel {
                         && method.getParameterCount() == call.args().size()) found.add(method);
             if (found.size() == 1) return new UserMethod(found.getFirst(), call);
         } catch (ClassNotFoundException | LinkageError e) {
-            throw QueryLimitException.ofThisNode(
+            throw new QueryLimitException(
                     name + " can't be loaded on this node (" + e + "). Install its jar on all.", e);
         }
         throw new QueryLimitException(name + " must name exactly one public static method marked @UserFunction");
@@ -93,21 +101,43 @@ final class UserMethod extends RowKernel {
                 default -> throw new QueryLimitException(method.getName() + " returns a type that no column holds");
             };
         } catch (InvocationTargetException e) {
-            // Running out of memory or stack depends on the machine, so it must not become part of a result.
-            // So does a class that can't be loaded. A library may have wrapped either.
-            Throwable cause = e.getCause();
-            for (int depth = 0; cause != null && depth < MOST_CAUSES; depth++) {
-                if (cause instanceof StackOverflowError)
-                    throw new QueryLimitException(method.getName() + " failed: " + cause);
-                if (cause instanceof VirtualMachineError || cause instanceof LinkageError)
-                    throw QueryLimitException.ofThisNode(method.getName() + " failed: " + cause, cause);
-                cause = cause.getCause();
-            }
-            return null;
+            if (!(errorOfMachine(e) instanceof Error error)) return null;
+            String reason = method.getName() + " failed: " + error;
+            if (isFullStack(error) && overflowsALargeStack(args)) throw new EndlessRecursionException(reason);
+            throw new QueryLimitException(reason, error);
         } catch (IllegalAccessException | LinkageError e) {
-            throw QueryLimitException.ofThisNode(method.getName() + " can't be called: " + e, e);
+            throw new QueryLimitException(method.getName() + " can't be called: " + e, e);
         } finally {
             watcher().returned();
+        }
+    }
+
+    /** A want of memory, of stack or of a class depends on the machine, so it must not become part of a result. A library may have wrapped it. */
+    private static @Nullable Throwable errorOfMachine(Throwable thrown) {
+        Throwable cause = thrown.getCause();
+        for (int depth = 0; cause != null && depth < MOST_CAUSES; depth++) {
+            if (cause instanceof VirtualMachineError || cause instanceof LinkageError) return cause;
+            cause = cause.getCause();
+        }
+        return null;
+    }
+
+    private static boolean isFullStack(@Nullable Throwable error) {
+        return error instanceof StackOverflowError && error.getStackTrace().length >= DEEP_FRAMES;
+    }
+
+    /** A compiled method takes less stack, so a call that only just overflows here may succeed at another node. */
+    private boolean overflowsALargeStack(Object[] args) {
+        var again = new FutureTask<>(() -> method.invoke(null, args));
+        Thread.ofPlatform().daemon().stackSize(LARGE_STACK_BYTES).start(again);
+        try {
+            again.get();
+            return false;
+        } catch (ExecutionException e) {
+            return isFullStack(errorOfMachine(e));
+        } catch (InterruptedException _) {
+            again.cancel(true);
+            return false;
         }
     }
 }

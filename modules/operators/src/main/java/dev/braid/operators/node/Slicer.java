@@ -14,6 +14,7 @@ import dev.braid.operators.vector.Sink;
 import dev.braid.operators.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Divides a frame by the hash of some columns. The hash is part of the encoding: all producers must agree on it. */
@@ -34,20 +35,22 @@ public final class Slicer {
             table.append(chunk);
             Limits.checkTable(table.weight(), "what one stage divides among slices");
         });
-        return slice(table.rows(), key, ranges, coding);
+        return encoders(table.rows(), key, ranges, coding).stream()
+                .map(Supplier::get)
+                .toList();
     }
 
-    /** The same for a frame's rows, in its order. */
-    public static List<byte[]> slice(Chunk all, SliceKey key, List<KeyRange> ranges, Coding coding) {
+    /** The same for a frame's rows, in its order. The ranges may be encoded on several threads at once. */
+    public static List<Supplier<byte[]>> encoders(Chunk all, SliceKey key, List<KeyRange> ranges, Coding coding) {
         long[] hashes = hashes(all, key);
-        var rows = new int[hashes.length];
-        var writer = new FrameWriter(coding);
-        var selector = new Selector();
-        var frames = new ArrayList<byte[]>();
-        for (KeyRange range : ranges) {
-            selector.send(all, rows, listRows(hashes, range, rows), writer);
-            frames.add(writer.take());
-        }
+        var frames = new ArrayList<Supplier<byte[]>>();
+        for (KeyRange range : ranges)
+            frames.add(() -> {
+                var rows = new int[hashes.length];
+                var writer = new FrameWriter(coding);
+                new Selector().send(all, rows, listRows(hashes, range, rows), writer);
+                return writer.take();
+            });
         return frames;
     }
 

@@ -8,12 +8,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The operators through which late rows go to tables. Wherever one row is enough to give its key a row in the table, a late one is too. If
- * other rows of its second decide that, as in a HAVING or an inner join of two streams, the table holds that second's result, which is final.
+ * The operators through which late rows go to tables. A late row can be its key's newest, but revises nothing that its second has made of
+ * several rows: no sum, no pair, and no verdict of a HAVING or a ranking. See journal/one-table.md.
  */
 public final class LatePaths {
     private record Place(int stage, int operator) {}
@@ -23,11 +24,39 @@ public final class LatePaths {
      *
      * @param time the column that orders them, or -1 if none does
      * @param tested the columns that decide a row's key or whether it passes, which no other row may affect
+     * @param keys the columns that the table has in its key, unchanged
+     * @param sources for each of the table's columns, those that it is made of
      */
-    private record Use(int time, BitSet tested) {
+    private record Use(int time, BitSet tested, BitSet keys, List<BitSet> sources) {
         Use testing(BitSet more) {
             more.or(tested);
-            return new Use(time, more);
+            return new Use(time, more, keys, sources);
+        }
+
+        /** The same, of the rows that these columns are computed from. */
+        Use before(List<Expr> columns) {
+            List<Expr> copies = columns.stream()
+                    .map(column -> column instanceof Expr.Ref ? column : Expr.of(0))
+                    .toList();
+            return new Use(
+                    time >= 0 && columns.get(time) instanceof Expr.Ref ref ? ref.column() : -1,
+                    columnsOf(columns, tested),
+                    columnsOf(copies, keys),
+                    sources.stream().map(source -> columnsOf(columns, source)).toList());
+        }
+
+        /** The same, of the input that gives this range of the columns. */
+        Use within(int from, int to) {
+            return new Use(
+                    time - from,
+                    tested.get(from, to),
+                    keys.get(from, to),
+                    sources.stream().map(source -> source.get(from, to)).toList());
+        }
+
+        /** For rows that compete with others for the table's keys. */
+        Use withRivals() {
+            return new Use(time, tested, new BitSet(), sources);
         }
     }
 
@@ -36,6 +65,8 @@ public final class LatePaths {
         final Set<Place> places = new HashSet<>();
         /** Whether something on it so far sees the late rows of each second by themselves. */
         boolean makesFragments;
+
+        final BitSet finalColumns = new BitSet();
     }
 
     /** The same, for the operators of one stage. */
@@ -49,6 +80,11 @@ public final class LatePaths {
             return paths.takersOfFragments.contains(new Place(stage, table));
         }
 
+        /** The columns of a table that a late row leaves as they are, if its key has a row of the same second. */
+        public BitSet finalColumns(int table) {
+            return paths.finalColumns.getOrDefault(new Place(stage, table), new BitSet());
+        }
+
         public boolean isTable(int operator) {
             return paths.isTable(stage, operator);
         }
@@ -58,6 +94,7 @@ public final class LatePaths {
     private final Map<Integer, List<Operator>> programs = new HashMap<>();
     private final Set<Place> carriers = new HashSet<>();
     private final Set<Place> takersOfFragments = new HashSet<>();
+    private final Map<Place, BitSet> finalColumns = new HashMap<>();
 
     public LatePaths(QueryPlan plan) {
         this.plan = plan;
@@ -85,10 +122,12 @@ public final class LatePaths {
 
     private void traceTable(Place table, Operator.Latest latest) {
         int stage = table.stage();
-        var keys = new BitSet();
-        latest.keys().forEach(keys::set);
+        BitSet keys = setOf(latest.keys());
+        List<BitSet> columns = IntStream.range(0, width(stage, table.operator()))
+                .mapToObj(column -> setOf(List.of(column)))
+                .toList();
         var use = new Use(
-                latest.order().isEmpty() ? -1 : latest.order().getFirst().column(), keys);
+                latest.order().isEmpty() ? -1 : latest.order().getFirst().column(), keys, keys, columns);
         var path = new Path();
         path.places.add(table);
         // A table takes its changes a window late, by a slide or by its edge's lag.
@@ -99,6 +138,7 @@ public final class LatePaths {
         };
         if (reached) carriers.addAll(path.places);
         if (reached && path.makesFragments) takersOfFragments.add(table);
+        if (reached) finalColumns.put(table, path.finalColumns);
         // Trios keep whatever their site stage makes of a late row.
         for (TableBranch branch : TableBranch.at(plan, stage, table.operator()))
             carriers.addAll(List.of(
@@ -120,7 +160,7 @@ public final class LatePaths {
                 edge(stage, input).lagWindows() == 0 && traceProducer(edge(stage, input), use, path);
             case Operator.Filter(int input, Expr condition) ->
                 trace(stage, input, use.testing(columnsOf(condition)), path);
-            case Operator.Project(int input, List<Expr> columns) -> traceColumns(stage, input, columns, use, path);
+            case Operator.Project(int input, List<Expr> columns) -> trace(stage, input, use.before(columns), path);
             case Operator.Aggregate aggregate -> traceAggregate(stage, aggregate, use, path);
             case Operator.Merge merge -> !merge.keys().isEmpty() && trace(stage, merge.input(), use, path);
             case Operator.Finish(int input) -> trace(stage, input, use, path);
@@ -144,19 +184,13 @@ public final class LatePaths {
         for (int input : inputs) {
             var branch = new Path();
             branch.makesFragments = fragmentsAbove;
-            if (!trace(stage, input, use, branch)) continue;
+            if (!trace(stage, input, use.withRivals(), branch)) continue;
             path.places.addAll(branch.places);
             path.makesFragments |= branch.makesFragments;
+            path.finalColumns.or(branch.finalColumns);
             reached = true;
         }
         return reached;
-    }
-
-    private boolean traceColumns(int stage, int input, List<Expr> columns, Use use, Path path) {
-        var tested = new BitSet();
-        use.tested().stream().forEach(column -> tested.or(columnsOf(columns.get(column))));
-        int time = use.time() >= 0 && columns.get(use.time()) instanceof Expr.Ref ref ? ref.column() : -1;
-        return trace(stage, input, new Use(time, tested), path);
     }
 
     private boolean traceAggregate(int stage, Operator.Aggregate aggregate, Use use, Path path) {
@@ -170,7 +204,26 @@ public final class LatePaths {
                 || !aggregate.calls().stream().allMatch(call -> picksNewest(call, columns.get(use.time())));
         var grouped = new BitSet();
         grouped.set(0, keys);
-        return traceColumns(stage, aggregate.input(), columns, use.testing(grouped), path);
+        if (use.time() >= keys) path.finalColumns.or(summedColumns(aggregate, columns.get(use.time()), use));
+        return trace(stage, aggregate.input(), use.testing(grouped).before(columns), path);
+    }
+
+    /**
+     * The table's columns that hold a group's sums. That is all of them if a key has several groups, since the sums that it holds may then
+     * be another group's than the late row's.
+     */
+    private static BitSet summedColumns(Operator.Aggregate aggregate, Expr time, Use use) {
+        List<Expr> keys = aggregate.keys();
+        var sums = new BitSet();
+        for (int call = 0; call < aggregate.calls().size(); call++)
+            sums.set(keys.size() + call, !picksNewest(aggregate.calls().get(call), time));
+        var summed = new BitSet();
+        if (sums.isEmpty()) return summed;
+        boolean oneGroupAKey = IntStream.range(0, keys.size())
+                .allMatch(key -> use.keys().get(key) || columnsOf(keys.get(key)).isEmpty());
+        for (int column = 0; column < use.sources().size(); column++)
+            summed.set(column, !oneGroupAKey || use.sources().get(column).intersects(sums));
+        return summed;
     }
 
     /** With only {@code MAX(ts)} and {@code ARG_MAX(…, ts)}, an aggregate gives one of its input's rows for each group. */
@@ -183,7 +236,7 @@ public final class LatePaths {
     private boolean traceUnpaired(int stage, int left, Use use, Path path) {
         int width = width(stage, left);
         path.makesFragments = true;
-        return use.time() < width && use.tested().length() <= width && trace(stage, left, use, path);
+        return use.time() < width && use.tested().length() <= width && trace(stage, left, use.within(0, width), path);
     }
 
     private boolean traceNewest(int stage, Operator.TopN top, Use use, Path path) {
@@ -192,18 +245,18 @@ public final class LatePaths {
                 && !top.order().isEmpty()
                 && top.order().getFirst().column() == use.time()
                 && top.order().getFirst().descending();
-        var groups = new BitSet();
-        top.groups().forEach(groups::set);
+        BitSet groups = setOf(top.groups());
+        Use unranked = use.within(0, width(stage, top.input()));
         return picksNewest
-                && use.tested().get(0, width(stage, top.input())).stream().allMatch(groups::get)
-                && trace(stage, top.input(), new Use(use.time(), groups), path);
+                && unranked.tested().stream().allMatch(groups::get)
+                && trace(stage, top.input(), unranked.testing(groups), path);
     }
 
     private boolean traceJoin(int stage, Operator.Join join, Use use, Path path) {
         Match match = join.match();
         if (join.kind() == Operator.JoinKind.FULL) return false;
         int width = width(stage, join.left());
-        BitSet tested = use.testing(columnsOf(match.condition())).tested();
+        BitSet tested = columnsOf(match.condition());
         for (Match.Key key : match.keys()) {
             tested.set(key.left());
             tested.set(width + key.right());
@@ -214,8 +267,8 @@ public final class LatePaths {
         }
         if (use.time() < width)
             return isTable(stage, join.right())
-                    && trace(stage, join.left(), new Use(use.time(), tested.get(0, width)), path);
-        var ofRight = new Use(use.time() - width, tested.get(width, Math.max(width, tested.length())));
+                    && trace(stage, join.left(), use.testing(tested).within(0, width), path);
+        Use ofRight = use.testing(tested).within(width, Integer.MAX_VALUE);
         // The right side gathers all seconds.
         return !path.makesFragments && isTable(stage, join.left()) && trace(stage, join.right(), ofRight, path);
     }
@@ -250,6 +303,18 @@ public final class LatePaths {
         var columns = new BitSet();
         if (expr != null) for (Expr term : expr.terms()) if (term instanceof Expr.Ref ref) columns.set(ref.column());
         return columns;
+    }
+
+    private static BitSet columnsOf(List<Expr> exprs, BitSet chosen) {
+        var columns = new BitSet();
+        chosen.stream().forEach(index -> columns.or(columnsOf(exprs.get(index))));
+        return columns;
+    }
+
+    private static BitSet setOf(List<Integer> numbers) {
+        var set = new BitSet();
+        numbers.forEach(set::set);
+        return set;
     }
 
     private int width(int stage, int index) {

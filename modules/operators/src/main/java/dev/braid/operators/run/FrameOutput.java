@@ -12,6 +12,7 @@ import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.RowStore;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a node's rows as one frame in each window. */
@@ -53,11 +54,11 @@ final class FrameOutput {
     }
 
     /** What {@link Slicer} would make of a frame with the kept rows. */
-    List<byte[]> divideKept(SliceKey key, List<KeyRange> ranges) {
+    List<Supplier<byte[]>> divideKept(SliceKey key, List<KeyRange> ranges) {
         Chunk rows = Objects.requireNonNull(kept).rows();
         kept = null;
         lastKept = rows.size();
-        return Slicer.slice(rows, key, ranges, coding);
+        return Slicer.encoders(rows, key, ranges, coding);
     }
 
     long bytes() {

@@ -244,7 +244,7 @@ final class GraphBuilder {
                 tables.put(index, table);
                 OperatorNode changes = node(latest.input());
                 if (latePaths.carries(index)) connectLateRows(table, latest.input(), false);
-                if (latePaths.takesFragments(index)) table.keepOnTiesWithLateRows();
+                if (latePaths.takesFragments(index)) table.keepResults(latePaths.finalColumns(index));
                 yield add(table, changes);
             }
             case Operator.TopN top -> add(new TopNode(shapes.get(top.input()), top), node(top.input()));

@@ -44,6 +44,7 @@ import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -308,17 +309,30 @@ public final class InterpretedQuery implements CompiledQuery {
         }
 
         @Override
-        public List<byte[]> run(long window, List<Batch> batches, List<KeyRange> ranges) {
-            if (ranges.contains(KeyRange.ALL)) return withWhole(run(window, batches), ranges);
+        public List<Supplier<byte[]>> encoders(long window, List<Batch> batches, List<KeyRange> ranges) {
+            if (ranges.contains(KeyRange.ALL))
+                return withWhole(run(window, batches), ranges).stream()
+                        .<Supplier<byte[]>>map(part -> () -> part)
+                        .toList();
             Prepared it = prepare(stage);
             List<FrameOutput> outputs = idle().outputs;
             for (int i = 0; i < outputs.size(); i++) outputs.get(i).keepRows(it.section(i));
             run(window, batches);
-            List<byte[]> parts = it.joined(IntStream.range(0, outputs.size())
+            List<List<Supplier<byte[]>>> sections = IntStream.range(0, outputs.size())
                     .mapToObj(i -> outputs.get(i).divideKept(it.program().sliceKey(i), ranges))
-                    .toList());
-            for (byte[] part : parts) Limits.checkFrame(part.length);
-            return parts;
+                    .toList();
+            return IntStream.range(0, ranges.size())
+                    .<Supplier<byte[]>>mapToObj(range -> () -> encode(it, sections, range))
+                    .toList();
+        }
+
+        private static byte[] encode(Prepared it, List<List<Supplier<byte[]>>> sections, int range) {
+            byte[] part = it.joined(sections.stream()
+                            .map(section -> List.of(section.get(range).get()))
+                            .toList())
+                    .getFirst();
+            Limits.checkFrame(part.length);
+            return part;
         }
 
         @Override

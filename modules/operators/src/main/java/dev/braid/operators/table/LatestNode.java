@@ -19,13 +19,17 @@ import dev.braid.operators.vector.IdBatch;
 import dev.braid.operators.vector.KeyTable;
 import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Order;
+import dev.braid.operators.vector.RowStore;
 import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Sink;
+import dev.braid.operators.vector.Vector;
+import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Keeps each key's newest row, and gives those that don't delete their keys. The others stay for as long as a late row may be older than
@@ -72,6 +76,7 @@ public final class LatestNode extends TableNode implements Lookup, Seeded {
     private long sweepAtKeys = Long.MAX_VALUE;
     private boolean hasCheckpoint;
     private Contest lateRows = Contest.BY_ALL_COLUMNS;
+    private BitSet finalColumns = new BitSet();
     private long firstWindow = Long.MIN_VALUE;
 
     public LatestNode(Shape shape, Operator.Latest latest, RunContext scope) {
@@ -98,8 +103,9 @@ public final class LatestNode extends TableNode implements Lookup, Seeded {
         firstWindow = first;
     }
 
-    /** For a table whose late rows may be computed from a part of their second. */
-    public void keepOnTiesWithLateRows() {
+    /** For a table whose late rows may be computed from a part of their second. They replace no row of their own time, and not these columns of a row of their second. */
+    public void keepResults(BitSet finalColumns) {
+        this.finalColumns = finalColumns;
         lateRows = Contest.ONLY_IF_NEWER;
     }
 
@@ -120,7 +126,42 @@ public final class LatestNode extends TableNode implements Lookup, Seeded {
     }
 
     private void storeLate(byte[] frame) {
-        shape.newReader().read(frame, chunk -> store(chunk, lateRows));
+        shape.newReader().read(frame, finalColumns.isEmpty() ? chunk -> store(chunk, lateRows) : this::storeSummed);
+    }
+
+    /** Takes the sums of late rows only where they are the first of their key and second. */
+    private void storeSummed(Chunk late) {
+        int time = order.getFirst().column();
+        keys.insert(late.pick(keyColumns), ids);
+        int[] rivalIds = Arrays.copyOf(ids, late.size());
+        int[] contested = IntStream.range(0, late.size())
+                .filter(row -> known.get(rivalIds[row]) && !justArrived.get(rivalIds[row]))
+                .toArray();
+        long[] heldTimes = rivals(contested, rivalIds).column(time).values();
+        long[] lateTimes = late.column(time).values();
+        var ofClosedSeconds = new BitSet();
+        for (int i = 0; i < contested.length; i++)
+            ofClosedSeconds.set(contested[i], Windows.of(heldTimes[i]) == Windows.of(lateTimes[contested[i]]));
+
+        int[] closed = ofClosedSeconds.stream().toArray();
+        Vector[] columns =
+                new Selector().select(late, closed, closed.length).columns().clone();
+        Chunk results = rivals(closed, rivalIds);
+        finalColumns.stream().forEach(column -> columns[column] = results.column(column));
+        store(new Chunk(columns, closed.length), lateRows);
+
+        int[] others = IntStream.range(0, late.size())
+                .filter(row -> !ofClosedSeconds.get(row))
+                .toArray();
+        store(new Selector().select(late, others, others.length), lateRows);
+    }
+
+    /** A copy of the rows that some of a chunk's contest. */
+    private Chunk rivals(int[] places, int[] idsOfChunk) {
+        var copy = new RowStore(shape.types());
+        int[] numbers = Arrays.stream(places).map(place -> idsOfChunk[place]).toArray();
+        if (numbers.length > 0) copy.append(rows.fetch(numbers, numbers.length));
+        return copy.rows();
     }
 
     @Override

@@ -18,6 +18,13 @@ final class BurstRate implements RateController {
     static final long FULL_NANOS = 780 * Nanos.MILLI;
 
     private static final long HEAD_START_NANOS = 200 * Nanos.MILLI;
+
+    /** A link that takes this much from one node within a second passes all the small frames in a few milliseconds. */
+    private static final long WIDE_BURST_BYTES = 256 << 10;
+
+    private static final long WIDE_MEMORY_NANOS = 10 * Nanos.SECOND;
+    private static final long SETBACK_NANOS = 100 * Nanos.MILLI;
+    private static final long NONE = Long.MAX_VALUE;
     private static final long LEAST_TARGET_NANOS = 20 * Nanos.MILLI;
     private static final long SHORT_QUEUE_NANOS = 90 * Nanos.MILLI;
     private static final long OUTDATED_NANOS = 3 * Nanos.SECOND;
@@ -44,6 +51,11 @@ final class BurstRate implements RateController {
     /** Its three parts: what the newest packets call for, and the least that a peak does, and a loss. */
     private long tailNanos = -1, peakNanos = -1, lossNanos = -1;
 
+    /** The spread of wide bursts before a setback, until it is tried again. */
+    private long formerSpreadNanos = NONE;
+
+    private long retriedAt;
+    private long wideAt;
     private long newestQueueNanos;
     private long peakQueueNanos;
     private long lastDemandBytes;
@@ -69,7 +81,7 @@ final class BurstRate implements RateController {
         phase = loop.random().nextDouble();
         spreadNanos = initialNanos;
         demand = new WindowedMax(Nanos.SECOND, now);
-        burstAt = opensAt = sentAt = now - Nanos.AGES;
+        burstAt = opensAt = sentAt = retriedAt = wideAt = now - Nanos.AGES;
     }
 
     /** Catch-up needs all the time that it can get, so beside it bulk hardly waits for the small frames. */
@@ -119,6 +131,7 @@ final class BurstRate implements RateController {
     private long headStartNanos(long now) {
         long packetGap = (long) (PacketChunk.MAX_BYTES * (Nanos.SECOND / bytesPerSecond()));
         long offset = (long) (phase * Math.min(packetGap, spreadNanos / 5));
+        if (isWide(now) && spreadNanos <= FULL_NANOS) return offset;
         if (besideCatchUp) return HEAD_START_NANOS / 8 + offset;
         // On a link that was full lately, absent senders may come back in any second, and need its time.
         long most = limitExpected ? HEAD_START_NANOS * 3 / 4 : HEAD_START_NANOS;
@@ -150,12 +163,16 @@ final class BurstRate implements RateController {
             sawQueue |= limitExpected;
         }
 
+        if (lastDemandBytes >= WIDE_BURST_BYTES && spreadNanos <= FULL_NANOS) wideAt = burstAt;
+        retryFormerSpread(now);
         limited = spreadNanos > FULL_NANOS * 3 / 4
                 || (sawQueue && spreadNanos > FULL_NANOS / 4 && congestion.lately(now));
         long demanded = demandBytes();
         // While a backlog drains or builds, the rate that the link has shown stays.
         if (spreadNanos > FULL_NANOS && demanded < lastDemandBytes)
             spreadNanos = Math.max(FULL_NANOS, (long) ((double) spreadNanos * demanded / lastDemandBytes));
+        else if (demanded >= WIDE_BURST_BYTES && demanded < lastDemandBytes / 2)
+            spreadNanos = spreadNanos * demanded / lastDemandBytes;
         if (limited && demanded > lastDemandBytes * 5 / 4 && lastDemandBytes > 0)
             spreadNanos = Math.max(spreadNanos, Math.min(FULL_NANOS, spreadNanos * demanded / lastDemandBytes));
         lastDemandBytes = demanded;
@@ -164,6 +181,25 @@ final class BurstRate implements RateController {
         neededNanos = tailNanos = peakNanos = lossNanos = -1;
         deliveredBytes = droppedBytes = peakQueueNanos = 0;
         burstAt = now;
+    }
+
+    /** Bursts shrink while their input is held up, which says nothing of the link. */
+    private boolean isWide(long now) {
+        return now - wideAt < WIDE_MEMORY_NANOS;
+    }
+
+    /**
+     * A machine that stalls during a wide burst looks like a link that has narrowed, and the spread would take ten seconds to come back by
+     * steps. So after one calm burst the former spread gets one more try. See journal/large-machines.md.
+     */
+    private void retryFormerSpread(long now) {
+        if (!isWide(now) || now - retriedAt < OUTDATED_NANOS) formerSpreadNanos = NONE;
+        else if (spreadNanos > lastSpreadNanos + SETBACK_NANOS)
+            formerSpreadNanos = Math.min(formerSpreadNanos, lastSpreadNanos);
+        else if (calmBursts > 0 && formerSpreadNanos < spreadNanos) {
+            spreadNanos = formerSpreadNanos;
+            retriedAt = now;
+        }
     }
 
     /** On a link that has shown its limit, more demand first takes more of the second, and then raises the rate by steps. */

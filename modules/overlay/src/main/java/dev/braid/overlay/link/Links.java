@@ -162,6 +162,10 @@ public final class Links {
         return new ArrayList<>(peers.values());
     }
 
+    public boolean isSelf(NodeId node) {
+        return node.equals(geography.self().id());
+    }
+
     /** Whether some cable from this node is so full that anything sent for safety's sake does harm. */
     public boolean jammed() {
         return conditions.congestion.present(loop.nanos());

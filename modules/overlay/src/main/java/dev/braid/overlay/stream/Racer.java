@@ -79,6 +79,10 @@ final class Racer {
         return link != null && link.unreachableNanos() == 0 && !gone.contains(window);
     }
 
+    boolean isHere() {
+        return links.isSelf(sender);
+    }
+
     boolean far() {
         Link link = links.to(sender);
         return link == null || link.reach() == Nearness.WORLD;

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** One subscription: a cursor, the frames under way beyond it, and a few digests behind it. */
 final class RacingSubscription implements FrameStreams.Subscription {
     private static final int DIGESTS_KEPT = 8;
+    /** A copy this large delays the sender's other frames by more than a race with this node's own could gain. */
+    private static final int HEAVY_BYTES = 64 << 10;
+
     /** Frames come every second, so a wait this long means that the racers may be stuck where a standby is not. */
     private static final long STUCK_NANOS = 1500 * Nanos.MILLI;
 
@@ -65,6 +68,7 @@ final class RacingSubscription implements FrameStreams.Subscription {
     private long symbolAt;
     private boolean isProtected;
     private boolean small;
+    private boolean heavy;
     /** Whether the senders had nothing but routine to hear when the subscription last settled. */
     private boolean calm;
 
@@ -169,6 +173,11 @@ final class RacingSubscription implements FrameStreams.Subscription {
         if (!calm || now - waitingSince > STUCK_NANOS || !senderSet.isSteady(cursor, RENEW_NANOS, now)) settleSoon();
     }
 
+    /** Going by the last frame. */
+    boolean isHeavy() {
+        return heavy;
+    }
+
     void settleSoon() {
         if (!settleDue) loop.defer(settleTask);
         settleDue = true;
@@ -240,6 +249,7 @@ final class RacingSubscription implements FrameStreams.Subscription {
             subscriptions.delivered(entry.assembly.repaired());
             entry.assembly = null;
             small = frame.length <= PacketChunk.SMALL_BYTES;
+            heavy = frame.length >= HEAVY_BYTES;
             advanceTo(cursor + 1);
             sink.frame(cursor - 1, frame);
         }

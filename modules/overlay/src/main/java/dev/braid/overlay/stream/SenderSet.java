@@ -57,6 +57,7 @@ final class SenderSet {
 
     /** Inside a region both racers send everything, so the faster wins. Across an ocean, bytes count for more. */
     Share share(Racer racer, long cursor) {
+        if (race.isHeavy() && !racer.isHere() && isMadeHere(cursor)) return Share.NONE;
         if (!racer.far()) return Share.WHOLE;
         Share share = Share.WHOLE;
         for (Racer other : racers) {
@@ -65,6 +66,13 @@ final class SenderSet {
             if (other.strand % 2 != racer.strand % 2) share = Share.HALF;
         }
         return share;
+    }
+
+    /** Whether this node is a sender itself, and has had the window before. */
+    private boolean isMadeHere(long cursor) {
+        for (Racer racer : racers)
+            if (racer.isHere() && racer.hasShown(cursor - 1) && racer.mayHave(cursor)) return true;
+        return false;
     }
 
     /** Whether this sender is far, and one in the receiver's region answers and has lately had a new frame. */

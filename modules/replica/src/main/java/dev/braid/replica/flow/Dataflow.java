@@ -98,13 +98,14 @@ public final class Dataflow {
      * Whether a site is kept from finishing windows for its consoles alone. Its final replicas then read only replicas at
      * other sites, or, if they read site stages, its console nodes read only final replicas at other sites. So if it is cut
      * off and suspended, the rest of the cluster knows of every window that it has shown, and can show the same.
-     * With only one other site, that would double the delay and leave one node that must not fail.
+     * With only two sites to run at, that would leave one node that must not fail.
      */
     public static boolean guards(Topology topology, Query query, String site) {
+        int needed = query.hasThirdSite() ? 1 : 2;
         var others = new HashSet<String>();
         for (String trio : query.trios()) {
             String other = topology.trio(trio).site();
-            if (!other.equals(site) && others.add(other) && others.size() == 2) return true;
+            if (!other.equals(site) && others.add(other) && others.size() == needed) return true;
         }
         return false;
     }
@@ -155,7 +156,7 @@ public final class Dataflow {
     private List<Producer> placedProducers(Query reader, int stage, String zone, boolean guarding) {
         Query query = catalog.runnerOf(reader, stage);
         String here = siteOf(self).name();
-        boolean elsewhereOnly = guarding && guards(catalog.topology(), query, here);
+        boolean elsewhereOnly = guarding && guards(catalog.topology(), reader, here);
         List<Replica> serving = replicas(query.id(), stage, zone).stream()
                 .filter(Replica::serving)
                 .toList();
@@ -228,12 +229,19 @@ public final class Dataflow {
      * Every consumer picks the same two members, so the third computes nothing, and stages take turns at who that is.
      * Members borrowed from other sites come last.
      */
-    public Producer trioProducer(Partition partition) {
-        Trio trio = catalog.topology().trio(partition.zone());
+    public static List<NodeId> membersInTurn(Topology topology, Partition partition) {
+        Trio trio = topology.trio(partition.zone());
         var members = new ArrayList<>(trio.members());
         Collections.rotate(members, (int) (partition.query() + partition.stage()));
-        members.sort(Comparator.comparing(member -> !siteOf(member).name().equals(trio.site())));
-        return new Producer(partition.with(KeyRange.ALL), members, members, List.of(), List.of(trio.site()), true);
+        members.sort(
+                Comparator.comparing(member -> !topology.siteOf(member).name().equals(trio.site())));
+        return members;
+    }
+
+    public Producer trioProducer(Partition partition) {
+        List<NodeId> members = membersInTurn(catalog.topology(), partition);
+        String site = catalog.topology().trio(partition.zone()).site();
+        return new Producer(partition.with(KeyRange.ALL), members, members, List.of(), List.of(site), true);
     }
 
     private static boolean isSiteStage(Query query, int stage) {

@@ -57,17 +57,18 @@ public record FrameEnvelope(Coverage coverage, byte[] payload, List<byte[]> late
 
     /** One for each slice of its consumer. */
     public List<FrameEnvelope> divide(Function<byte[], List<byte[]>> slicer) {
-        return ofParts(
-                coverage, slicer.apply(payload), late.stream().map(slicer).toList());
+        List<byte[]> payloads = slicer.apply(payload);
+        List<List<byte[]>> lateParts = late.stream().map(slicer).toList();
+        return IntStream.range(0, payloads.size())
+                .mapToObj(slice -> ofPart(coverage, payloads.get(slice), lateParts, slice))
+                .toList();
     }
 
-    /** One for each payload. Each of the late frames comes divided in the same way. */
-    public static List<FrameEnvelope> ofParts(Coverage coverage, List<byte[]> payloads, List<List<byte[]>> lateParts) {
-        return IntStream.range(0, payloads.size())
-                .mapToObj(slice -> new FrameEnvelope(
-                        coverage,
-                        payloads.get(slice),
-                        lateParts.stream().map(parts -> parts.get(slice)).toList()))
-                .toList();
+    /** For one slice, of which each of the late frames has a part. */
+    public static FrameEnvelope ofPart(Coverage coverage, byte[] payload, List<List<byte[]>> lateParts, int slice) {
+        return new FrameEnvelope(
+                coverage,
+                payload,
+                lateParts.stream().map(parts -> parts.get(slice)).toList());
     }
 }

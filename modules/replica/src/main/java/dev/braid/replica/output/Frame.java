@@ -17,11 +17,10 @@ public record Frame(long window, SortedMap<KeyRange, byte[]> parts) {
         return new Frame(window, new TreeMap<>(Map.of(KeyRange.ALL, whole)));
     }
 
-    /** An envelope for each range. */
-    public static Frame of(long window, List<KeyRange> ranges, List<FrameEnvelope> envelopes) {
+    /** An encoded envelope for each range. */
+    public static Frame of(long window, List<KeyRange> ranges, List<byte[]> envelopes) {
         var parts = new TreeMap<KeyRange, byte[]>();
-        for (int i = 0; i < ranges.size(); i++)
-            parts.put(ranges.get(i), envelopes.get(i).encode());
+        for (int i = 0; i < ranges.size(); i++) parts.put(ranges.get(i), envelopes.get(i));
         return new Frame(window, parts);
     }
 
@@ -39,8 +38,12 @@ public record Frame(long window, SortedMap<KeyRange, byte[]> parts) {
         for (var source : bySource.entrySet()) {
             List<KeyRange> wanted = source.getValue();
             FrameEnvelope envelope = FrameEnvelope.decode(Objects.requireNonNull(parts.get(source.getKey())));
-            divided = divided.with(
-                    of(window, wanted, envelope.divide(rows -> code.get().slice(stage, rows, wanted))));
+            divided = divided.with(of(
+                    window,
+                    wanted,
+                    envelope.divide(rows -> code.get().slice(stage, rows, wanted)).stream()
+                            .map(FrameEnvelope::encode)
+                            .toList()));
         }
         return divided;
     }

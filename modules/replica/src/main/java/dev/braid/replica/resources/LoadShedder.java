@@ -23,16 +23,25 @@ public final class LoadShedder {
     /** One slow second may be the collector's doing, or a pause. */
     private static final int SLOW_SECONDS = 2;
 
-    private static final int CALM_SECONDS = 5;
+    /** Most overloads pass, so queries come back soon. The wait doubles each time that their return has brought the overload back. */
+    private static final int LEAST_CALM_SECONDS = 3, MOST_CALM_SECONDS = 30;
 
-    /** Other programs may keep the machine busy without being in the way, so after this long the load is not asked. */
-    private static final int LONG_CALM_SECONDS = 30;
+    /** An overload that comes later than this after a return is a new one. */
+    private static final int RELAPSE_SECONDS = 30;
+
+    /** Until then the compilers and the backlog fill the cores, which says nothing of what the queries cost. */
+    private static final int COLD_SECONDS = 60;
 
     private final Loop loop;
     private final List<QueryCode> paused = new ArrayList<>();
     private int slowSeconds;
     private int calmSeconds;
-    private int stride = 1;
+    private int neededCalmSeconds = LEAST_CALM_SECONDS;
+    private int stride;
+    private long second;
+
+    /** When queries last came back, or 0 if some have been paused since. */
+    private long returnSecond;
 
     public LoadShedder(Loop loop) {
         this.loop = loop;
@@ -53,13 +62,16 @@ public final class LoadShedder {
         boolean overloaded = loop.load() >= OVERLOAD && slowestNanos > SLOW_NANOS;
         slowSeconds = overloaded ? slowSeconds + 1 : 0;
         calmSeconds = slowestNanos > SLOW_NANOS / 2 && loop.load() >= ROOMY_LOAD ? 0 : calmSeconds + 1;
+        second++;
         if (slowSeconds >= SLOW_SECONDS) return pauseHalf(sample, running);
-        if (paused.isEmpty() || calmSeconds < (loop.load() < ROOMY_LOAD ? CALM_SECONDS : LONG_CALM_SECONDS))
+        boolean lastReturnLeftRoom = returnSecond > 0 && loop.load() < ROOMY_LOAD;
+        if (paused.isEmpty() || calmSeconds < (lastReturnLeftRoom ? LEAST_CALM_SECONDS : neededCalmSeconds))
             return false;
         paused.sort(QueryCode.LEAST_IMPORTANT_FIRST);
         for (int left = stride; left > 0 && !paused.isEmpty(); left--) paused.removeLast();
-        stride = loop.load() < ROOMY_LOAD && !paused.isEmpty() ? 2 * stride : 1;
+        stride *= 2;
         calmSeconds = 0;
+        returnSecond = second;
         return true;
     }
 
@@ -76,8 +88,17 @@ public final class LoadShedder {
             paused.add(candidates.get(i));
             freed += nanos(sample, candidates.get(i));
         }
-        stride = 1;
+        planReturn();
         return true;
+    }
+
+    private void planReturn() {
+        if (returnSecond > 0) {
+            boolean isRelapse = returnSecond > COLD_SECONDS && second - returnSecond <= RELAPSE_SECONDS;
+            neededCalmSeconds = isRelapse ? Math.min(2 * neededCalmSeconds, MOST_CALM_SECONDS) : LEAST_CALM_SECONDS;
+            returnSecond = 0;
+        }
+        stride = neededCalmSeconds == LEAST_CALM_SECONDS ? Math.ceilDiv(paused.size(), 4) : 1;
     }
 
     private static long nanos(WorkMeter.Sample sample, QueryCode code) {

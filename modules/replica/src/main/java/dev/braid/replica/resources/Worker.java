@@ -1,6 +1,7 @@
 package dev.braid.replica.resources;
 
 import dev.braid.catalog.Query;
+import dev.braid.operators.EndlessRecursionException;
 import dev.braid.operators.QueryLimitException;
 import dev.braid.operators.TooBigException;
 import dev.braid.operators.vector.Limits;
@@ -146,20 +147,18 @@ public final class Worker {
         }
     }
 
+    /** A failure names its window only if no node can get past it. */
     private static Failure failureOf(Throwable error, long window) {
         String message = String.valueOf(error.getMessage());
         return switch (error) {
             case TooBigException _ -> new Failure(Failure.Kind.OVER_LIMIT, message, window);
-            case QueryLimitException limit ->
-                new Failure(Failure.Kind.BROKEN, message, limit.isOfThisNode() ? Query.OPEN : window);
+            case EndlessRecursionException _ -> new Failure(Failure.Kind.BROKEN, message, window);
+            case QueryLimitException _ -> Failure.broken(message);
             case OutOfMemoryError _, MemoryBudget.NoRoom _ ->
                 new Failure(Failure.Kind.SHORT_OF_MEMORY, "its work did not fit in the node's heap");
             default -> {
                 LOG.error("An operator failed", error);
-                yield new Failure(
-                        Failure.Kind.BROKEN,
-                        "an operator failed: " + error,
-                        error instanceof Error ? Query.OPEN : window);
+                yield Failure.broken("an operator failed: " + error);
             }
         };
     }

@@ -61,7 +61,7 @@ final class StageBaselines {
         Query query = assignment.query();
         Catalog catalog = assignment.dataflow().catalog();
         long kept = Math.min(
-                catalog.safeBeforeWindow(query.trios()), catalog.oldestHistory(assignment.liveEdge(), query.plan()));
+                catalog.safeBeforeWindow(query.trios()), catalog.historyWholeFrom(assignment.liveEdge(), query.plan()));
         return named().values().stream().allMatch(Baseline::replayable) && query.inputFromWindow() >= kept;
     }
 
@@ -88,7 +88,8 @@ final class StageBaselines {
     private Map<Integer, Baseline> named() {
         var named = new TreeMap<Integer, Baseline>();
         for (TableUse use : assignment.tableUses())
-            if (use.baseline() instanceof Baseline baseline) named.put(use.operator(), baseline);
+            if (use.baseline() instanceof Baseline baseline)
+                named.put(use.operator(), baseline.in(assignment.partition.zone()));
         return named;
     }
 

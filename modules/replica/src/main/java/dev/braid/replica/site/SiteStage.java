@@ -25,6 +25,8 @@ import dev.braid.replica.run.StageContext;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** A site stage at one member of its trio. It has no state, and computes a window from the seal when that is wanted. */
 final class SiteStage {
@@ -199,9 +201,9 @@ final class SiteStage {
                     urgent,
                     sealed.window(),
                     sealed.batches(),
-                    (runner, unscanned) -> frameOf(runner, sealed, unscanned, ranges),
-                    frame -> {
-                        outlets.publish(frame);
+                    (runner, unscanned) -> encoders(runner, sealed, unscanned, ranges),
+                    parts -> {
+                        outlets.publish(Frame.of(sealed.window(), ranges, parts));
                         worker.endWindow();
                         finish();
                     });
@@ -217,16 +219,20 @@ final class SiteStage {
             work.prepare(this::finish);
         }
 
-        private Frame frameOf(
+        private List<Supplier<byte[]>> encoders(
                 SiteRunner runner, SealedLog.SealedWindow sealed, List<Batch> unscanned, List<KeyRange> ranges) {
-            List<byte[]> rows = runner.run(sealed.window(), unscanned, ranges);
+            List<Supplier<byte[]>> rows = runner.encoders(sealed.window(), unscanned, ranges);
             List<byte[]> late =
                     feedsTable && !sealed.arrivals().isEmpty() ? runner.runLate(sealed.arrivals()) : List.of();
             List<List<byte[]>> lateParts = late.stream()
                     .map(frame -> code.get().slice(partition.stage(), frame, ranges))
                     .toList();
             Coverage coverage = Coverage.of(partition.zone(), stream, sealed.missingSources());
-            return Frame.of(sealed.window(), ranges, FrameEnvelope.ofParts(coverage, rows, lateParts));
+            return IntStream.range(0, ranges.size())
+                    .<Supplier<byte[]>>mapToObj(range ->
+                            () -> FrameEnvelope.ofPart(coverage, rows.get(range).get(), lateParts, range)
+                                    .encode())
+                    .toList();
         }
 
         private void finish() {

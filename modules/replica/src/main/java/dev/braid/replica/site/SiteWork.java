@@ -6,10 +6,12 @@ import dev.braid.platform.Loop;
 import dev.braid.replica.resources.Worker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
-/** Runs a site stage's windows on workers: in one task each, or in one for each share of the batches and one that merges those. */
+/** Runs a site stage's windows on workers: in one task each, or in one for each share of the batches, one that merges those, and one for each key range. */
 final class SiteWork {
     private record Scanned(SiteRunners.Metered holder, long nanos) {}
 
@@ -36,18 +38,48 @@ final class SiteWork {
         });
     }
 
-    /** @param finish gets a runner, on a worker, with those of the batches that it has yet to scan */
-    <T> void run(
+    /** @param finish gets a runner, on a worker, with those of the batches that it has yet to scan, and gives an encoder for each key range */
+    void run(
             boolean urgent,
             long window,
             List<Batch> batches,
+            BiFunction<SiteRunner, List<Batch>, List<Supplier<byte[]>>> finish,
+            Consumer<List<byte[]>> done) {
+        int shares = divisible ? worker.divideAmong(division.shares()) : 1;
+        if (shares == 1)
+            run(
+                    urgent,
+                    window,
+                    batches,
+                    1,
+                    finish.andThen(all -> all.stream().map(Supplier::get).toList()),
+                    done);
+        else run(urgent, window, batches, shares, finish, encoders -> encodeAtOnce(urgent, window, encoders, done));
+    }
+
+    private void encodeAtOnce(
+            boolean urgent, long window, List<Supplier<byte[]>> encoders, Consumer<List<byte[]>> done) {
+        var parts = new TreeMap<Integer, byte[]>();
+        for (int i = 0; i < encoders.size(); i++) {
+            int index = i;
+            worker.run(urgent, window, encoders.get(index), part -> {
+                parts.put(index, part);
+                if (parts.size() == encoders.size()) done.accept(List.copyOf(parts.values()));
+            });
+        }
+    }
+
+    private <T> void run(
+            boolean urgent,
+            long window,
+            List<Batch> batches,
+            int shares,
             BiFunction<SiteRunner, List<Batch>, T> finish,
             Consumer<T> done) {
         if (!divisible) {
             worker.run(urgent, window, () -> runners.use(runner -> finish.apply(runner, batches)), done);
             return;
         }
-        int shares = worker.divideAmong(division.shares());
         runners.keep(shares);
         Consumer<Merged<T>> measure = merged -> {
             division.measured(shares, merged.scanNanos, merged.mergeNanos);

@@ -6,12 +6,13 @@ import dev.braid.catalog.Priority;
 import dev.braid.replica.flow.QueryCode;
 import java.util.HashMap;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LoadShedderTest {
     private final TestLoop loop = new TestLoop();
     private final LoadShedder shedder = new LoadShedder(loop);
-    private final List<QueryCode> running = List.of(
+    private List<QueryCode> running = List.of(
             TestLoop.code(1, Priority.PROTECTED),
             TestLoop.code(2, Priority.LOW),
             TestLoop.code(3, Priority.NORMAL),
@@ -39,6 +40,39 @@ class LoadShedderTest {
         run(2, 1.0, 900);
         run(60, 1.0, 100);
         assertThat(paused()).isEmpty();
+    }
+
+    @Test
+    void aColdStartOnFullCoresIsSoonForgotten() {
+        haveManyQueries();
+        for (int bout = 0; bout < 5; bout++) {
+            run(7, 1.0, 900);
+            run(4, 1.0, 100);
+        }
+        assertThat(paused()).hasSizeGreaterThan(50);
+        run(6, 1.0, 100);
+        assertThat(paused()).isEmpty();
+    }
+
+    @Test
+    void queriesWhoseReturnBringsTheOverloadBackAreSeldomTried() {
+        haveManyQueries();
+        run(60, 0.3, 50);
+        int slowSeconds = 0;
+        for (int second = 0; second < 1200; second++) {
+            boolean fit = paused().size() >= 80;
+            run(1, fit ? 0.8 : 1.0, fit ? 100 : 900);
+            if (!fit && second >= 600) slowSeconds++;
+        }
+        assertThat(slowSeconds).isBetween(1, 15);
+        run(240, 0.8, 100);
+        assertThat(paused()).isEmpty();
+    }
+
+    private void haveManyQueries() {
+        running = IntStream.range(0, 100)
+                .mapToObj(id -> TestLoop.code(id, Priority.NORMAL))
+                .toList();
     }
 
     private void run(int seconds, double load, long slowestMillis) {

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 
 /** Holds every delivered window against one fault-free, unreplicated run over the batches that have receipts. */
 public final class ResultCheck {
@@ -82,7 +83,7 @@ public final class ResultCheck {
     }
 
     private static boolean answersFor(Query query, String name, long window) {
-        return query.name().equals(name) && window >= query.firstWindow() && window < query.endWindow();
+        return query.name().equals(name) && window >= query.firstWindow() && window < query.reach();
     }
 
     /** No version begins a table afresh while an earlier one of any query still reads it. Panes are one query's own. */
@@ -129,9 +130,8 @@ public final class ResultCheck {
     }
 
     private void check(Query query) {
-        SortedMap<Long, ResultWindow> delivered = deliveries
-                .of(query.name())
-                .subMap(query.firstWindow(), Math.max(query.firstWindow(), query.endWindow()));
+        SortedMap<Long, ResultWindow> delivered =
+                deliveries.of(query.name()).subMap(query.firstWindow(), Math.max(query.firstWindow(), query.reach()));
 
         var reference = new ReferenceRun(query.plan(), catalog.topology().regions(), promisedInputFrom(query));
         for (TableUse use : query.tables())
@@ -150,7 +150,9 @@ public final class ResultCheck {
                         "wrong-window",
                         what + " should be " + new String(expected, StandardCharsets.UTF_8) + " but was "
                                 + new String(got.rowsJson(), StandardCharsets.UTF_8));
-            if (got.partial() != reference.isPartial(got.window()))
+            if (got.partial()
+                    != (reference.isPartial(got.window())
+                            || !got.tablesLackSites().isEmpty()))
                 throw new Violation("wrong-partial", what + (got.partial() ? " is whole" : " lacks some of its past"));
             if (got.latenessWindows() != query.plan().latenessWindows())
                 throw new Violation("wrong-lateness", what + " claims a lateness of " + got.latenessWindows());
@@ -168,21 +170,34 @@ public final class ResultCheck {
                 : List.of();
     }
 
-    /** A baseline has the earlier rows of those sites that its writer counted, if the windows say so. */
     private List<ReferenceRun.Input> inputs(Query query, long window) {
+        if (!query.hasUnboundedHistory()) return ownInputs(query, window);
+        return catalog.topology().regions().stream()
+                .flatMap(region -> inputs(query, window, region))
+                .toList();
+    }
+
+    /** A baseline has the earlier rows of those sites that its writer counted, if the windows say so. */
+    private Stream<ReferenceRun.Input> inputs(Query query, long window, String region) {
         for (TableUse use : cluster.asCreated(query.id()).tables())
             if (use.baseline() instanceof Baseline baseline
                     && !baseline.isBeginning()
                     && !baseline.checkpoints().isEmpty()
-                    && window < baseline.fromWindow() - (use.table().isOfPanes() ? 0 : 1)) {
+                    && window < baseline.in(region).fromWindow() - (use.table().isOfPanes() ? 0 : 1)) {
                 var absent = new HashSet<>(query.leftOutSites());
                 keptInTables(query).forEach(absent::remove);
-                Query writer = cluster.asCreated(
-                        baseline.checkpoints().getFirst().partition().query());
-                return inputs(writer, window).stream()
-                        .filter(input -> !absent.contains(input.site()))
-                        .toList();
+                List<Baseline.Checkpoint> own = baseline.checkpointsFor(List.of(region));
+                boolean isRewound = !own.isEmpty() && !baseline.in(region).equals(baseline);
+                Query writer = cluster.asCreated((isRewound ? own : baseline.checkpoints())
+                        .getFirst()
+                        .partition()
+                        .query());
+                return inputs(writer, window, region).filter(input -> !absent.contains(input.site()));
             }
+        return ownInputs(query, window).stream().filter(input -> input.region().equals(region));
+    }
+
+    private List<ReferenceRun.Input> ownInputs(Query query, long window) {
         long lateness = query.plan().latenessWindows();
         var inputs = new LinkedHashMap<Feeder, ReferenceRun.Input>();
         for (SentBatch sent : byWindow.getOrDefault(window, List.of()))

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +65,7 @@ public final class TextCheck {
         if (text == null || !text.sql().equals(version.sql()))
             throw new Violation("wrong-text", what + ", `" + version.sql() + "`, and not from " + text);
         Query original = cluster.asCreated(text.id());
-        if (!tablesOf(version).equals(tablesOf(original)))
+        if (!continues(tablesOf(version), tablesOf(original)))
             throw new Violation(
                     "wrong-history", what + ", with " + tablesOf(version) + ", and not " + tablesOf(original));
         // A version that goes on from a baseline reads its input from there, which must change no window's look-back.
@@ -75,6 +76,21 @@ public final class TextCheck {
             throw new Violation(
                     "wrong-history",
                     what + ", with input from " + version.inputFromWindow() + ", and not from " + text);
+    }
+
+    private boolean continues(List<Table> tables, List<Table> first) {
+        return tables.size() == first.size()
+                && IntStream.range(0, first.size())
+                        .allMatch(i -> tables.get(i).equals(first.get(i)) || isBackfillOf(tables.get(i), first.get(i)));
+    }
+
+    /** A query that is started from before its table began gets an older one, and all that table's readers move to it. */
+    private boolean isBackfillOf(Table older, Table table) {
+        if (!table.hasShares() || table.isOfPanes() || older.firstWindow() >= table.firstWindow()) return false;
+        return older.equals(Table.ofShares(table.id(), older.firstWindow()))
+                && cluster.catalog().queries().stream()
+                        .anyMatch(query -> query.firstWindow() == older.firstWindow()
+                                && tablesOf(query).contains(older));
     }
 
     private static List<Table> tablesOf(Query version) {

@@ -37,6 +37,14 @@ public final class WaitCheck {
     /** Polls, votes and catching up with a member that has returned, in a trio that borrows a distant node. */
     private static final int SLACK_TRIPS = 12;
 
+    /** A node that hears nobody for so long may be cut off, and waits until TCP has sent a batch for the third time. */
+    private static final long QUIET_MILLIS = 180, SECOND_RETRY_MILLIS = 650;
+
+    private static final long SEAL_MILLIS = 50;
+
+    /** The short waits start again while half of a trio's sources are so far overdue. */
+    private static final long HELD_UP_MILLIS = 100;
+
     private final SimulatedCluster cluster;
     private final World world;
     private final Churn churn;
@@ -74,6 +82,7 @@ public final class WaitCheck {
             }
         });
         LongSupplier heldUntilMillis = () -> 0;
+        long faultUntilMillis = 0;
         if (memberFails) {
             NodeId member = new Dice(random).one(trio.members());
             List<NodeId> peers =
@@ -84,8 +93,9 @@ public final class WaitCheck {
             // Only the struck member has reason to hold a request, and only while its fault lasts.
             long mendedMillis = world.millis() + start.plus(length).toMillis();
             heldUntilMillis = () -> Math.min(probe.heldUntilMillis(member), mendedMillis + RECONNECT_MILLIS);
+            faultUntilMillis = mendedMillis + RECONNECT_MILLIS;
         }
-        watch(trio, probe, stream, memberFails, heldUntilMillis);
+        watch(trio, probe, stream, memberFails, faultUntilMillis, heldUntilMillis);
         cluster.census.add(
                 "wait checked", !memberFails ? "grace" : isDeclared(probe) ? "declared failover" : "failover grace");
     }
@@ -100,9 +110,10 @@ public final class WaitCheck {
             SimulatedSource probe,
             StreamDefinition stream,
             boolean memberFails,
+            long faultUntilMillis,
             LongSupplier heldUntilMillis) {
         long slackMillis = SLACK_MILLIS + SLACK_TRIPS * longestTripMillis(trio);
-        long sealedBefore = 0;
+        long sealedBefore = 0, quietMillis = 0, doubtedMillis = 0;
         boolean unsound = memberFails;
         for (long end = world.millis() + 16_000; world.millis() < end; world.runFor(STEP)) {
             for (NodeId member : trio.members()) {
@@ -117,10 +128,17 @@ public final class WaitCheck {
                     + (byIdleTime
                             ? stream.failoverGraceMillis()
                             : stream.graceMillis() + (unsound ? probe.failoverMillis : 0));
+            if (churn.hasQuietNode(probe.site, QUIET_MILLIS - STEP.toMillis())) quietMillis = world.millis();
+            if (world.millis() <= faultUntilMillis && churn.isHalfHeldUp(trio, HELD_UP_MILLIS))
+                doubtedMillis = world.millis();
+            long dueMillis = probe.dueMillis(sealedBefore);
+            boolean awaitsRetry = quietMillis >= dueMillis + QUIET_MILLIS - STEP.toMillis()
+                    && world.millis() <= dueMillis + SECOND_RETRY_MILLIS + SEAL_MILLIS + slackMillis - SLACK_MILLIS;
             // A member that holds the probe's request stops its idle time, which is what failover_grace is measured in.
             long sinceMillis = Math.max(
-                    Windows.endMillis(sealedBefore), byIdleTime ? heldUntilMillis.getAsLong() + RECONNECT_MILLIS : 0);
-            if (world.millis() - sinceMillis > allowedMillis)
+                    Windows.endMillis(sealedBefore),
+                    byIdleTime ? heldUntilMillis.getAsLong() + RECONNECT_MILLIS : doubtedMillis);
+            if (world.millis() - sinceMillis > allowedMillis && !awaitsRetry)
                 throw new Violation(
                         "waited-too-long",
                         "window " + sealedBefore + " of " + trio.name() + " has waited over " + allowedMillis

@@ -107,6 +107,23 @@ public final class Churn {
                                 && source.preferredNode().equals(node)));
     }
 
+    /** Whether no source has sent anything to some node of the site for so long. */
+    public boolean hasQuietNode(Site site, long millis) {
+        long sinceMillis = cluster.world.millis() - millis;
+        return cluster.ingestNodes(site).stream()
+                .anyMatch(node -> sources.stream().allMatch(source -> source.lastSentMillis(node) <= sinceMillis));
+    }
+
+    /** Whether sources are held up for so long, and make up half of their trio's with one that has fallen silent. */
+    public boolean isHalfHeldUp(Trio trio, long millis) {
+        List<SimulatedSource> running = sources.stream()
+                .filter(source -> !source.isStopping() && trioOf(source).name().equals(trio.name()))
+                .toList();
+        long heldUp =
+                running.stream().filter(source -> source.isHeldUpFor(millis)).count();
+        return heldUp > 0 && 2 * (heldUp + 1) >= running.size() + 1;
+    }
+
     /** The steady sources must run until then: in a new trio's first window, a lone death would be an outage. */
     public boolean haveDeathsBeenSeen() {
         return cluster.catalog().inputs().stream()

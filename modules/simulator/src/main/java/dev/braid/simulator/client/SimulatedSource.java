@@ -76,6 +76,7 @@ public final class SimulatedSource {
     private final SimulatedCluster cluster;
     private final World world;
     private final Map<NodeId, Long> heldUntilMillis = new HashMap<>();
+    private final Map<NodeId, Long> lastSentMillis = new HashMap<>();
     private final List<Long> awaitedFromWindows = new ArrayList<>();
     private final SplittableRandom random;
     private final Deque<SentBatch> backlog = new ArrayDeque<>();
@@ -173,6 +174,23 @@ public final class SimulatedSource {
     /** When the node last gave a receipt that it had long kept this source waiting for, or 0. */
     public long heldUntilMillis(NodeId node) {
         return heldUntilMillis.getOrDefault(node, 0L);
+    }
+
+    long lastSentMillis(NodeId node) {
+        return lastSentMillis.getOrDefault(node, 0L);
+    }
+
+    /** The end of its batch that completes a window. */
+    public long dueMillis(long window) {
+        long phase = batches.getLast().batch.until();
+        return phase + Math.ceilDiv(Windows.endMillis(window) - phase, batchMillis) * batchMillis;
+    }
+
+    /** Whether it has been trying for so long to have a batch saved. */
+    boolean isHeldUpFor(long millis) {
+        return inFlight > 0
+                && batches.stream()
+                        .anyMatch(sent -> sent.receipt == null && world.millis() - sent.batch.until() > millis);
     }
 
     /** Whether it has fallen silent, or died with this window still to give up on it. */
@@ -287,6 +305,7 @@ public final class SimulatedSource {
 
     private void send(SentBatch sent, int member, Consumer<Boolean> settled) {
         NodeId node = node(member);
+        lastSentMillis.put(node, world.millis());
         wasForwarded |= !cluster.trioOf(site, name, sent.batch.from()).members().contains(node);
         cluster.<SaveOutcome>call(
                 node,

@@ -95,6 +95,13 @@ public final class DrawnGeography {
         return topology.with(Trios.form(site, List.of(List.of()), topology));
     }
 
+    /** Adds a site of one node, with no streams and no consoles. */
+    public static Topology withWitnessSite(Topology topology, RandomGenerator random) {
+        Site site =
+                site(topology.sites().size(), random.nextInt(topology.regions().size() + 1), 1, false, random);
+        return topology.with(site.withStreams(List.of(), site.gainedStreams()));
+    }
+
     /** From 10 ms one way between neighbours to {@code farthestMillis} across the world. */
     static void connect(World world, Function<Machine, Site> siteOf, long farthestMillis) {
         world.network().change(path -> {

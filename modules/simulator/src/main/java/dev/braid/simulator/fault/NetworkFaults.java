@@ -12,6 +12,7 @@ import dev.braid.world.VirtualPath;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -50,6 +51,7 @@ final class NetworkFaults {
                 () -> cut(place(), place()),
                 () -> isolate(place()),
                 () -> cutFromSenders(dice.one(cluster.topology.nodes()).id()),
+                () -> cutOneTransport(place()),
                 this::lose,
                 this::garble,
                 this::slow,
@@ -104,6 +106,20 @@ final class NetworkFaults {
                 });
             }
         };
+    }
+
+    /** A firewall's rule takes datagrams or TCP, and leaves the other. */
+    private Fault cutOneTransport(Place place) {
+        boolean ofDatagrams = random.nextBoolean();
+        BiFunction<Predicate<Machine>, Predicate<Machine>, Runnable> cut =
+                ofDatagrams ? network::cutDatagrams : network::cutConnections;
+        List<Runnable> heals = dice.some(List.of(place, place.negate()), random.nextInt(1, 3)).stream()
+                .map(from -> cut.apply(from, from.negate()))
+                .toList();
+        return new Fault(
+                ofDatagrams ? "cut of datagrams alone" : "cut of TCP alone",
+                place.name(),
+                () -> heals.forEach(Runnable::run));
     }
 
     Fault cutFromSenders(NodeId node) {

@@ -5,7 +5,9 @@ import dev.braid.history.job.Engines;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
 import dev.braid.history.link.PeerRequests;
+import dev.braid.history.store.Archives;
 import dev.braid.history.store.Scratch;
+import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,12 +24,17 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes other nodes' orders, and holds each result until it has been fetched. An order that nobody asks after is dropped. */
-public final class PartServer implements AutoCloseable {
+public final class OrderServer implements AutoCloseable {
     /** The longest that a reply to an order is held back. */
     static final Duration POLL_TIME = Duration.ofMillis(500);
 
     private static final Duration LEASE = Duration.ofSeconds(30);
     private static final int MOST_ORDERS = 128;
+
+    /** Makes the file that one kind of order asks for, in the scratch directory. */
+    public interface Maker {
+        Path make(WireReader wish, Scratch scratch, Effort effort) throws IOException, InterruptedException;
+    }
 
     private static final class Work {
         final Effort effort = new Effort();
@@ -36,20 +43,25 @@ public final class PartServer implements AutoCloseable {
         volatile long askedAtNanos = System.nanoTime();
     }
 
-    private final PartMaker maker;
+    private final PeerRequests calls;
+    private final Archives archives;
     private final Map<Long, Work> works = new ConcurrentHashMap<>();
     private final ExecutorService threads;
 
-    public PartServer(PeerRequests calls, PartMaker maker) {
-        this.maker = maker;
+    public OrderServer(PeerRequests calls, Archives archives, Runnable yieldToLiveWork) {
+        this.calls = calls;
+        this.archives = archives;
         threads = Executors.newCachedThreadPool(
                 task -> Thread.ofPlatform().daemon().name("question-part").unstarted(() -> {
-                    maker.logs().yieldToLiveWork().run();
+                    yieldToLiveWork.run();
                     task.run();
                 }));
-        calls.serve(PeerRequests.Kind.PART, (in, reply) -> take(PartRequest.read(in), reply));
-        calls.downloads.serve(PeerRequests.Kind.PART_BYTES, name -> resultOf(name.i64()));
-        calls.serve(PeerRequests.Kind.PART_END, (in, _) -> end(in.i64()));
+        calls.downloads.serve(PeerRequests.Kind.ORDER_BYTES, name -> resultOf(name.i64()));
+        calls.serve(PeerRequests.Kind.ORDER_END, (in, _) -> end(in.i64()));
+    }
+
+    public void serve(PeerRequests.Kind kind, Maker maker) {
+        calls.serve(kind, (in, reply) -> take(in.i64(), maker, in, reply));
     }
 
     @Override
@@ -58,13 +70,13 @@ public final class PartServer implements AutoCloseable {
         threads.close();
     }
 
-    private void take(PartRequest order, Consumer<WireWriter> reply) {
-        Work known = works.get(order.id());
+    private void take(long id, Maker maker, WireReader wish, Consumer<WireWriter> reply) {
+        Work known = works.get(id);
         if (known == null && works.size() >= MOST_ORDERS) {
             reply.accept(refusal(Engines.busy()));
             return;
         }
-        Work work = known == null ? begin(order) : known;
+        Work work = known == null ? begin(id, maker, wish) : known;
         work.askedAtNanos = System.nanoTime();
         work.result
                 .copy()
@@ -75,12 +87,10 @@ public final class PartServer implements AutoCloseable {
     private static WireWriter stateOf(Work work) {
         return switch (work.result.state()) {
             case RUNNING ->
-                new WireWriter()
-                        .u8(PartRequest.State.WORKING.ordinal())
-                        .i64(Double.doubleToLongBits(work.effort.progress()));
+                new WireWriter().u8(Order.State.WORKING.ordinal()).i64(Double.doubleToLongBits(work.effort.progress()));
             case SUCCESS ->
                 new WireWriter()
-                        .u8(PartRequest.State.READY.ordinal())
+                        .u8(Order.State.READY.ordinal())
                         .varint(work.result.resultNow().toFile().length());
             case FAILED, CANCELLED -> refusal((Unanswered) work.result.exceptionNow());
         };
@@ -88,22 +98,22 @@ public final class PartServer implements AutoCloseable {
 
     private static WireWriter refusal(Unanswered refusal) {
         return new WireWriter()
-                .u8(PartRequest.State.REFUSED.ordinal())
+                .u8(Order.State.REFUSED.ordinal())
                 .u8(refusal.why().ordinal())
                 .text(refusal.reason());
     }
 
-    private Work begin(PartRequest order) {
+    private Work begin(long id, Maker maker, WireReader wish) {
         var work = new Work();
-        works.put(order.id(), work);
-        threads.execute(() -> run(order, work));
-        endWhenForgotten(order.id());
+        works.put(id, work);
+        threads.execute(() -> run(maker, wish, work));
+        endWhenForgotten(id);
         return work;
     }
 
-    private void run(PartRequest order, Work work) {
-        try (Scratch scratch = maker.archives().newScratch()) {
-            work.result.complete(maker.make(order, maker.awaitSeals(order, work.effort), scratch, work.effort));
+    private void run(Maker maker, WireReader wish, Work work) {
+        try (Scratch scratch = archives.newScratch()) {
+            work.result.complete(maker.make(wish, scratch, work.effort));
             work.ended.await();
         } catch (Unanswered refusal) {
             work.result.completeExceptionally(refusal);

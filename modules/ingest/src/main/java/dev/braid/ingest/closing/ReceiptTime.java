@@ -1,0 +1,25 @@
+package dev.braid.ingest.closing;
+
+/**
+ * How long a node's receipts for one trio have lately taken. Its shards share it, since each has too few to notice soon that they have
+ * turned slow. If two note one at once, either may be left out.
+ */
+public final class ReceiptTime {
+    /** The mean is over about so many receipts, or over a second's if those are fewer. */
+    private static final double MOST_RECEIPTS = 32, LEAST_RECEIPTS = 2;
+
+    private volatile double meanMillis;
+    private volatile long lastAt = ReadThrough.NEVER;
+
+    /** Notes how long a new batch waited for its answer. */
+    void add(long heldMillis, long nowAt) {
+        double weight = Math.clamp((double) (nowAt - lastAt) / 1000, 1 / MOST_RECEIPTS, 1 / LEAST_RECEIPTS);
+        double before = meanMillis;
+        meanMillis = before + weight * ((double) heldMillis - before);
+        lastAt = nowAt;
+    }
+
+    long millis() {
+        return (long) meanMillis;
+    }
+}
