@@ -243,6 +243,8 @@ paths:
     post:
       summary: Inserts rows, each in place of any with its key
       x-role: analyst
+      parameters:
+        - $ref: "#/components/parameters/dry_run"
       requestBody:
         required: true
         content: {application/json: {schema: {type: array, items: {type: object}}}}
@@ -252,6 +254,8 @@ paths:
     put:
       summary: Replaces all of a table's rows
       x-role: analyst
+      parameters:
+        - $ref: "#/components/parameters/dry_run"
       requestBody:
         required: true
         content: {application/json: {schema: {type: array, items: {type: object}}}}

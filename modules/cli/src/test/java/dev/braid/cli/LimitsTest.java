@@ -154,7 +154,7 @@ class LimitsTest {
                         4000,
                         4097,
                         431,
-                        bytes -> new Request("/v1/status?x=" + "x".repeat(bytes), "", Map.of())),
+                        bytes -> new Request("/v1/status?" + "&".repeat(bytes), "", Map.of())),
                 new Limit(
                         "headers",
                         7500,

@@ -28,7 +28,7 @@ record BatchHeaders(
             throw new HttpError(415, "compressed bodies are not read; the binary format is the compact one");
         return new BatchHeaders(
                 stream,
-                request.parameters().get("site"),
+                request.parameters("site").get("site"),
                 isBinary(request),
                 request.header("braid-columns"),
                 failoverMillis(request.header("braid-failover-ms")),

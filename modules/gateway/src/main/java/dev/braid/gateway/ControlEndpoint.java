@@ -18,7 +18,7 @@ record ControlEndpoint(Backend backend, Doorkeeper doorkeeper, Quotas quotas) {
     void serve(Exchange exchange, List<String> path) {
         String method = exchange.request().method();
         Doorkeeper.Pass pass = doorkeeper.admit(exchange, Right.toCall(method, path));
-        Map<String, String> parameters = exchange.request().parameters();
+        Map<String, String> parameters = exchange.request().uncheckedParameters();
         exchange.header(HttpHeaderNames.CACHE_CONTROL, "no-store");
         quotas.readBody(exchange, pass.token(), Control.mostBodyBytes(path), (body, place) -> {
             Control.Request request = request(pass, method, List.copyOf(path), parameters, body);

@@ -92,7 +92,8 @@ final class EventStreams {
 
     private static Map<String, OptionalLong> askedQueries(Request request) {
         var asked = new LinkedHashMap<String, OptionalLong>();
-        for (String item : request.parameters().getOrDefault("queries", "").split(",", -1)) {
+        for (String item :
+                request.parameters("queries").getOrDefault("queries", "").split(",", -1)) {
             String[] parts = item.split(":", 2);
             OptionalLong from = parts.length == 1
                     ? OptionalLong.empty()
@@ -107,10 +108,10 @@ final class EventStreams {
 
     /** A browser that reconnects repeats the address, so the header wins. */
     private static OptionalLong firstWindow(Request request) {
+        String from = request.parameters("from").get("from");
         String lastSeen = request.header("last-event-id");
         if (lastSeen != null && !lastSeen.isEmpty())
             return OptionalLong.of(WindowNumbers.parse("Last-Event-ID", lastSeen) + 1);
-        String from = request.parameters().get("from");
         return from == null ? OptionalLong.empty() : OptionalLong.of(WindowNumbers.parse("from", from));
     }
 

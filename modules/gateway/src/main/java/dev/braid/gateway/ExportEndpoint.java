@@ -54,26 +54,19 @@ final class ExportEndpoint {
     }
 
     void serve(Exchange exchange, Doorkeeper.Pass pass, String streamName) {
-        Map<String, String> parameters = exchange.request().parameters();
+        Map<String, String> parameters = exchange.request().parameters("site", "from", "to", "sealed", "arrivals");
         IngestTarget target =
                 IngestTarget.find(backend, pass, IngestTarget.findStream(backend, streamName), parameters.get("site"));
         long first = WindowNumbers.parse("from", parameters.get("from"));
         long last = WindowNumbers.parse("to", parameters.get("to"));
         if (last < first) throw new HttpError(400, "to must not be before from");
-        boolean sealed = flag(parameters, "sealed"), withArrivals = flag(parameters, "arrivals");
+        boolean sealed = Boolean.parseBoolean(parameters.get("sealed"));
+        boolean withArrivals = Boolean.parseBoolean(parameters.get("arrivals"));
         if (running == MOST_AT_ONCE) throw new HttpError(429, "this node is running " + running + " exports already");
         ExportBudget fetches = fetchesBySite.computeIfAbsent(target.site(), _ -> new ExportBudget(2));
         var export = new Export(exchange, pass, target.stream().schema(), fetches);
         Consumer<ExportOutcome> begin = outcome -> export.begin(sealed ? ifSealed(outcome, last) : outcome);
         loop.defer(() -> backend.ingest().export(target.site(), streamName, first, last, withArrivals, begin));
-    }
-
-    private static boolean flag(Map<String, String> parameters, String name) {
-        return switch (parameters.getOrDefault(name, "false")) {
-            case "true" -> true;
-            case "false" -> false;
-            default -> throw new HttpError(400, name + " must be true or false");
-        };
     }
 
     private static ExportOutcome ifSealed(ExportOutcome outcome, long last) {

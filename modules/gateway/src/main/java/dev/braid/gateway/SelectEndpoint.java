@@ -50,9 +50,11 @@ record SelectEndpoint(Questions questions, Doorkeeper doorkeeper, Quotas quotas,
     void serve(Exchange exchange, Doorkeeper.Pass pass) {
         if (!exchange.request().method().equals("POST")) throw Gateway.onlyMethods(exchange, "POST");
         exchange.header(HttpHeaderNames.CACHE_CONTROL, "no-store");
+        boolean withProgress =
+                Boolean.parseBoolean(exchange.request().parameters("progress").get("progress"));
         quotas.readBody(exchange, pass.token(), Questions.MOST_SQL_BYTES, (body, place) -> {
             Question question = ask(pass.token(), place, textOf(body), Questions.Wanted.ROWS);
-            if ("true".equals(exchange.request().parameters().get("progress"))) {
+            if (withProgress) {
                 var events = new ProgressEvents(timers, exchange, question);
                 replyTo(question, pass, events::answer, events::refuse);
             } else {

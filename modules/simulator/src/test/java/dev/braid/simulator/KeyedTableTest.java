@@ -186,6 +186,22 @@ class KeyedTableTest extends TableScenario {
     }
 
     @Test
+    void aDryRunChangesNothingHoweverItIsSpelledAndWhereverItIsSent() {
+        startScript(OWNERS + ALL_ROWS, PLANNER);
+        change("s0-1", "INSERT INTO owners VALUES (1, 10)");
+        for (String method : List.of("PUT", "POST")) {
+            ok("s1-1", method + " tables/owners/rows dry_run=true", "[{\"k\": 8}]");
+            assertThat(send(method + " tables/owners/rows dry_run=true", "[{\"v\": 8}]"))
+                    .isEqualTo(400);
+        }
+        for (String line : List.of(
+                "POST sql dry_run=True", "POST sql dry_run=1", "POST sql dryrun=true", "DELETE queries/q dry_run=true"))
+            assertThat(send(line, "DELETE FROM owners")).as(line).isEqualTo(400);
+        assertThat(rowsOf("owners")).contains("\"rows\":[{\"k\":1,\"v\":10}]");
+        assertThat(newest("q").isOpen()).isTrue();
+    }
+
+    @Test
     void aQueryThatWaitsForLateRowsSeesEachChangeInItsOwnWindow() {
         startScript(
                 OWNERS

@@ -3,6 +3,7 @@ package dev.braid.control.api;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.Caller;
 import dev.braid.control.Control;
+import dev.braid.control.Parameters;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.messaging.Seconds;
 import java.util.ArrayList;
@@ -38,7 +39,8 @@ public final class Api {
         NAMED_NODE
     }
 
-    private record Route(String method, List<String> pattern, Where where, Consumer<Call> handler) {
+    private record Route(
+            String method, List<String> pattern, List<String> parameters, Where where, Consumer<Call> handler) {
         boolean isScript() {
             return method.equals("POST") && (pattern.equals(List.of("sql")) || pattern.equals(List.of("queries")));
         }
@@ -97,6 +99,10 @@ public final class Api {
         call.attempt(() -> {
             Route route = find(request);
             if (!route.admits(request.caller())) throw new Refusal(403, "a tenant's token may not do this");
+            if (call.isDryRun() && request.caller().tenant() != null)
+                throw new Refusal(403, "a tenant's token can't make a dry run");
+            if (Parameters.problemWith(request.parameters(), route.parameters()) instanceof String problem)
+                throw new Refusal(400, problem);
             if (context.store().encoded() == null)
                 throw new Refusal(503, context.warnings().get().getFirst().problem());
             int mostBytes = Control.mostBodyBytes(request.path());
@@ -107,7 +113,7 @@ public final class Api {
                         503,
                         "this node has just stood still, so the request may be an old one; nothing was changed, so try again");
             if (route.isScript() && request.caller().tenant() != null) tables.tenantsScript(call);
-            else if (route.isScript() && TableRequests.mayChangeRows(request)) tables.script(call);
+            else if (route.isScript() && TableRequests.mayChangeRows(call)) tables.script(call);
             else if (route.isRestore()) tables.restore(call);
             else dispatch(request, call.reply());
         });
@@ -180,32 +186,35 @@ public final class Api {
         add("GET queries", Where.HERE, pages::queries);
         add("GET queries/*", Where.HERE, pages::query);
         add("GET revocations", Where.HERE, pages::revocations);
-        add("GET catalog", Where.HERE, call -> {
+        add("GET catalog?rows", Where.HERE, call -> {
             if ("false".equals(call.parameter("rows"))) call.answer(pages.backup());
             else tables.backUp(call, pages.backup());
         });
         add("GET tables", Where.HERE, tables::list);
         add("GET tables/*", Where.HERE, tables::show);
         add("GET tables/*/rows", Where.HERE, tables::rows);
-        add("POST tables/*/rows", Where.HERE, tables::load);
-        add("PUT tables/*/rows", Where.HERE, tables::load);
+        add("POST tables/*/rows?dry_run", Where.HERE, tables::load);
+        add("PUT tables/*/rows?dry_run", Where.HERE, tables::load);
 
         var status = new StatusPages(context);
         add("GET status", Where.PLACER_IF_ANY, status::status);
-        add("GET why-stale", Where.PLACER_IF_ANY, status::whyStale);
+        add("GET why-stale?query", Where.PLACER_IF_ANY, status::whyStale);
         add("GET nodes", Where.PLACER_IF_ANY, status::nodes);
         add("GET trios", Where.PLACER_IF_ANY, call -> call.answer(TrioPage.of(context)));
         var network = new NetworkPages(context);
-        add("GET network", Where.PLACER_IF_ANY, network::network);
-        add("GET nodes/*/routes", Where.NAMED_NODE, network::ownRoutes);
-        add("GET routes", Where.PLACER_IF_ANY, network::routes);
-        add("GET ok-to-stop", Where.PLACER, new StopCheck(context)::check);
+        add("GET network?site", Where.PLACER_IF_ANY, network::network);
+        add("GET nodes/*/routes?site", Where.NAMED_NODE, network::ownRoutes);
+        add("GET routes?site", Where.PLACER_IF_ANY, network::routes);
+        add("GET ok-to-stop?nodes", Where.PLACER, new StopCheck(context)::check);
 
         var scripts = PlanningQueue.ofPlacer(context);
         var explanations = new Explanations(context, scripts);
         var queries = new QueryChanges(context, scripts, explanations);
-        add("POST queries", Where.PLACER, call -> queries.apply(call, false));
-        add("POST sql", Where.PLACER, call -> queries.apply(call, call.caller().isAdmin()));
+        add("POST queries?from&dry_run", Where.PLACER, call -> queries.apply(call, false));
+        add(
+                "POST sql?from&dry_run",
+                Where.PLACER,
+                call -> queries.apply(call, call.caller().isAdmin()));
         add("DELETE queries/*", Where.PLACER, queries::drop);
         add("PUT priorities/*", Where.PLACER, queries::setPriority);
         add("PUT slices/*", Where.PLACER, queries::orderSlices);
@@ -216,30 +225,32 @@ public final class Api {
         add("POST nodes", Where.PLACER, nodes::add);
         add("POST nodes/*/drain", Where.PLACER, nodes::drain);
         add("POST nodes/*/undrain", Where.PLACER, nodes::undrain);
-        add("POST nodes/*/replace", Where.PLACER, nodes::replace);
-        add("DELETE nodes/*", Where.PLACER, nodes::remove);
+        add("POST nodes/*/replace?force", Where.PLACER, nodes::replace);
+        add("DELETE nodes/*?force", Where.PLACER, nodes::remove);
 
         var sites = new SiteChanges(context);
-        add("POST sites", Where.PLACER, sites::add);
-        add("POST sites/*/suspend", Where.PLACER, sites::suspend);
+        add("POST sites?force", Where.PLACER, sites::add);
+        add("POST sites/*/suspend?force", Where.PLACER, sites::suspend);
         add("POST sites/*/resume", Where.PLACER, sites::resume);
 
         var ingest = new IngestOrders(context, forwarder);
         add("POST sites/*/release", Where.HERE, ingest::releaseSite);
-        add("POST nodes/*/release", Where.NAMED_NODE, ingest::releaseHere);
-        add("POST nodes/*/stop-waiting", Where.NAMED_NODE, ingest::stopWaiting);
-        add("POST nodes/*/accept-loss", Where.NAMED_NODE, ingest::acceptLoss);
+        add("POST nodes/*/release?site", Where.NAMED_NODE, ingest::releaseHere);
+        add("POST nodes/*/stop-waiting?force", Where.NAMED_NODE, ingest::stopWaiting);
+        add("POST nodes/*/accept-loss?force", Where.NAMED_NODE, ingest::acceptLoss);
 
         var catalog = new CatalogChanges(context);
         add("POST revocations", Where.PLACER, catalog::revoke);
         add("DELETE revocations/*", Where.PLACER, catalog::reinstate);
         add("PUT retention", Where.PLACER, catalog::setRetention);
         add("POST catalog/restore", Where.PLACER, new Restore(context, scripts, catalog)::restore);
-        add("POST catalog/recover", Where.HERE, new CatalogRecovery(context, forwarder)::recover);
+        add("POST catalog/recover?force", Where.HERE, new CatalogRecovery(context, forwarder)::recover);
     }
 
+    /** The address ends with all the parameters that it takes, as in {@code POST sql?from&dry_run}. */
     private void add(String address, Where where, Consumer<Call> handler) {
-        String[] parts = address.split(" ");
-        routes.add(new Route(parts[0], List.of(parts[1].split("/")), where, handler));
+        List<String> parts = List.of(address.split("[ ?&]"));
+        routes.add(new Route(
+                parts.getFirst(), List.of(parts.get(1).split("/")), parts.subList(2, parts.size()), where, handler));
     }
 }

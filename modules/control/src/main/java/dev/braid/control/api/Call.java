@@ -41,6 +41,10 @@ record Call(long id, Control.Request request, Consumer<Control.Response> reply, 
         return "true".equals(parameter("force"));
     }
 
+    boolean isDryRun() {
+        return "true".equals(parameter("dry_run"));
+    }
+
     JsonNode json() {
         return ApiJson.parse(request.body());
     }

@@ -79,12 +79,16 @@ final class NetworkPages {
     /** Every flow of this node as it is right now, the direct ones too. */
     void ownRoutes(Call call) {
         ObjectNode page = ApiJson.object().put("time_ms", context.loop().wallMillis());
-        String site = context.state().topology().node(context.channel().self()).site();
+        Topology topology = context.state().topology();
+        String site = topology.node(context.channel().self()).site();
+        Site only = call.parameter("site") instanceof String name ? Call.site(topology, name) : null;
         ArrayNode links = page.putArray("links");
-        for (Routes.Link link : context.routes().links()) addLink(links, Observations.Link.of(site, link));
+        for (Routes.Link link : context.routes().links())
+            if (only == null || only.name().equals(link.toSite())) addLink(links, Observations.Link.of(site, link));
         ArrayNode flows = page.putArray("flows");
         for (Routes.Flow flow : context.routes().flows())
-            addFlow(flows, context.channel().self(), flow);
+            if (only == null || only.nodes().stream().anyMatch(node -> node.id().equals(flow.to())))
+                addFlow(flows, context.channel().self(), flow);
         call.answer(page);
     }
 

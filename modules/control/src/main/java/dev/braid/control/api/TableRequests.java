@@ -64,9 +64,9 @@ final class TableRequests {
                 context.heapBytes()));
     }
 
-    static boolean mayChangeRows(Control.Request script) {
-        return !"true".equals(script.parameters().get("dry_run"))
-                && CHANGE.matcher(new String(script.body(), StandardCharsets.ISO_8859_1))
+    static boolean mayChangeRows(Call script) {
+        return !script.isDryRun()
+                && CHANGE.matcher(new String(script.request().body(), StandardCharsets.ISO_8859_1))
                         .find();
     }
 
@@ -85,7 +85,6 @@ final class TableRequests {
 
     /** It is planned on the tenant's tables alone, so no condition or error can tell of anything else. */
     void tenantsScript(Call call) {
-        if (call.parameter("dry_run") != null) throw new Refusal(403, "a tenant's token can't make a dry run");
         String sql = PlanningQueue.scriptOf(call);
         ClusterState state = context.state();
         work.run(
@@ -143,7 +142,8 @@ final class TableRequests {
                     List<TableChange> changes = call.request().method().equals("PUT")
                             ? List.of(new TableChange.Delete(table.definition().plan()), new TableChange.Insert(rows))
                             : List.of(new TableChange.Insert(rows));
-                    apply(call, List.of(new Edit(table, changes)), ApiJson.object(), call::answer);
+                    if (call.isDryRun()) call.answer(emptyAnswer());
+                    else apply(call, List.of(new Edit(table, changes)), ApiJson.object(), call::answer);
                 }));
     }
 

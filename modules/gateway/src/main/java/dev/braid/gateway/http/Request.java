@@ -1,5 +1,6 @@
 package dev.braid.gateway.http;
 
+import dev.braid.control.Parameters;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -90,12 +91,22 @@ public final class Request {
         return parts;
     }
 
-    /** Of a parameter that is given twice, the last value. */
-    public Map<String, String> parameters() {
+    /** Refuses any but these. */
+    public Map<String, String> parameters(String... known) {
+        Map<String, String> given = uncheckedParameters();
+        if (Parameters.problemWith(given, List.of(known)) instanceof String problem) throw new HttpError(400, problem);
+        return given;
+    }
+
+    /** For a request that is handed on to one who knows its parameters. */
+    public Map<String, String> uncheckedParameters() {
         if (uri.rawQuery().isEmpty()) return Map.of();
         var parameters = new TreeMap<String, String>();
         try {
-            uri.parameters().forEach((name, values) -> parameters.put(name, values.getLast()));
+            uri.parameters().forEach((name, values) -> {
+                if (values.stream().distinct().count() > 1) throw new HttpError(400, name + " is given twice");
+                parameters.put(name, values.getFirst());
+            });
         } catch (IllegalArgumentException _) {
             throw badEscape();
         }

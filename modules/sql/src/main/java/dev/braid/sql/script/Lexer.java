@@ -1,16 +1,25 @@
 package dev.braid.sql.script;
 
+import java.util.function.ObjIntConsumer;
+
 /** Cuts a script into tokens: enough to find its statements, and to read the parts that Calcite has no grammar for. */
 final class Lexer {
     private static final String CURLY_QUOTES = "‘’‚“”„«»";
 
     private final String script;
+    private final ObjIntConsumer<Position> blockComments;
     private int offset;
     private int line = 1;
     private int column = 1;
 
     Lexer(String script) {
+        this(script, (_, _) -> {});
+    }
+
+    /** @param blockComments is told where each begins, and at which offset */
+    Lexer(String script, ObjIntConsumer<Position> blockComments) {
         this.script = script;
+        this.blockComments = blockComments;
         if (script.startsWith("\uFEFF")) offset = 1;
     }
 
@@ -62,6 +71,7 @@ final class Lexer {
             } else if (script.startsWith("/*", offset)) {
                 int close = script.indexOf("*/", offset + 2);
                 if (close < 0) throw new Position(line, column).refuse("this comment is never closed");
+                blockComments.accept(new Position(line, column), offset);
                 while (offset < close + 2) step();
             } else return;
         }

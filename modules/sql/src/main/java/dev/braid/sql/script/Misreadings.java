@@ -10,13 +10,14 @@ public final class Misreadings {
     private Misreadings() {}
 
     public static void check(String script) {
-        var lexer = new Lexer(script);
+        var lexer = new Lexer(script, (at, start) -> checkComment(script, at, start));
         SqlToken token = lexer.next();
         SqlToken before = token;
         boolean inQuery = false;
         while (token.kind() != SqlToken.Kind.END) {
             SqlToken next = lexer.next();
-            inQuery = !token.is(";") && (inQuery || token.is("SELECT") || token.is("VALUES"));
+            inQuery = !token.is(";")
+                    && (inQuery || Stream.of("SELECT", "VALUES", "DELETE").anyMatch(token::is));
             if (inQuery) check(script, before, token, next);
             before = token;
             token = next;
@@ -32,6 +33,13 @@ public final class Misreadings {
             throw token.at()
                     .refuse(token.text() + " JOIN is not supported; use EXISTS or NOT EXISTS, "
                             + "or write AS before a table's name");
+    }
+
+    /** In standard SQL, what follows the end of an inner comment is still a comment. */
+    private static void checkComment(String script, Position at, int start) {
+        int end = script.indexOf("*/", start + 2) + 1;
+        if (script.indexOf("/*", start + 2, end) >= 0 && script.indexOf("*/", end) >= 0)
+            throw at.refuse("this comment has another /* in it; begin each of its lines with -- instead");
     }
 
     /** After a value on its line, two slashes may be meant to divide it. */
