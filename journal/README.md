@@ -127,6 +127,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [figures-0.5](figures-0.5.md), [figures-0.4](figures-0.4.md) | Every run behind the figures of 0.5, with Flink and Kafka beside them; those of older releases |
 | [quiet-runs](quiet-runs.md) | Release 0.3 against 0.2 on a quiet machine |
 | [machines-audit](machines-audit.md) | Faults and power losses on separate machines, checked from outside, with every run |
+| [alert-continuity](alert-continuity.md) | Alerts through restarts, mends and changed settings |
 | [tenants](tenants.md) | Where access is decided, how a customer gets only its rows, and what quotas count |
 | [rules-as-rows](rules-as-rows.md) | 30,000 rules as one query, and how a changed rule takes effect soon |
 | [history](history.md) | Where past results live, and what answers one-off SQL |

@@ -23,8 +23,10 @@ import org.jspecify.annotations.Nullable;
  * Where the rows of some queries go as alerts. All is checked here, so that {@code check-config} refuses what a node would.
  *
  * @param authorities empty to trust the system's
+ * @param files those from which the token and the authorities were read
  */
-public record AlertmanagerSettings(List<Receiver> receivers, List<String> queries, List<X509Certificate> authorities) {
+public record AlertmanagerSettings(
+        List<Receiver> receivers, List<String> queries, List<X509Certificate> authorities, List<Path> files) {
     private static final Pattern URL = Pattern.compile(
             "https?://(?:(?<login>[^/@?#]*)@)?(?<host>\\[[^]]*]|[^:/@]+)(?::(?<port>\\d+))?(?:/[^@?#]*)?");
 
@@ -45,6 +47,9 @@ public record AlertmanagerSettings(List<Receiver> receivers, List<String> querie
         section.allowing("urls", "queries", "ca", "token_file");
         if (section.get("queries").items().isEmpty())
             throw section.get("queries").mistake("name at least one query");
+        var files = new ArrayList<Path>();
+        for (String key : List.of("token_file", "ca"))
+            if (section.find(key) instanceof Setting file) files.add(existingFile.apply(file));
         String token =
                 section.find("token_file") instanceof Setting file ? token(file, existingFile.apply(file)) : null;
         var receivers = new ArrayList<Receiver>();
@@ -52,7 +57,8 @@ public record AlertmanagerSettings(List<Receiver> receivers, List<String> querie
         return new AlertmanagerSettings(
                 List.copyOf(receivers),
                 section.texts("queries"),
-                section.find("ca") instanceof Setting file ? certificates(file, existingFile.apply(file)) : List.of());
+                section.find("ca") instanceof Setting file ? certificates(file, existingFile.apply(file)) : List.of(),
+                List.copyOf(files));
     }
 
     private static Receiver receiver(Setting url, @Nullable String token) {

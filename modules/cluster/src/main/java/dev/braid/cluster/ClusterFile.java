@@ -41,6 +41,11 @@ public record ClusterFile(
         public static Live read(Path file) throws IOException {
             return new ClusterFileReader(file).readLive();
         }
+
+        /** The further files that they come from. */
+        public List<Path> files() {
+            return alertmanager == null ? List.of() : alertmanager.files();
+        }
     }
 
     /** PEM files. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns one query's windows and statuses into server-sent events, once for all connections that are up to date. */
 final class EventEncoder {
     private final String query;
-    private long lastWindow = Long.MIN_VALUE;
+    private @Nullable ResultWindow lastWindow;
     private boolean lastLate;
     private byte[] windowHead = new byte[0];
     private @Nullable List<String> lastWaitingFor;
@@ -38,10 +38,12 @@ final class EventEncoder {
     }
 
     byte[] sharedHead(ResultWindow window, boolean late) {
-        if (lastWindow != window.window() || lastLate != late) {
-            lastWindow = window.window();
+        // Tenants' parts of one window differ, so the head is made from nothing but its key.
+        ResultWindow key = window.withoutRows();
+        if (!key.equals(lastWindow) || lastLate != late) {
+            lastWindow = key;
             lastLate = late;
-            windowHead = head(window, late);
+            windowHead = head(key, late);
         }
         return windowHead;
     }

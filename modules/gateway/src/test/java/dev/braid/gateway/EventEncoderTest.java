@@ -28,6 +28,17 @@ class EventEncoderTest {
                 .doesNotContain("partial");
     }
 
+    @Test
+    void eachTenantsPartOfAWindowHasItsOwnCountOfFurtherRows() {
+        var encoder = new EventEncoder("q");
+        var cut = new ResultWindow(1, 0, List.of(), new byte[0], 500, List.of(), List.of(), false, 0, null);
+        var whole = new ResultWindow(1, 0, List.of(), new byte[0]);
+        for (int turn = 0; turn < 2; turn++) {
+            assertThat(encoder.sharedHead(cut, false)).asString().contains("\"more_rows\":500");
+            assertThat(encoder.sharedHead(whole, false)).asString().doesNotContain("more_rows");
+        }
+    }
+
     private static byte[] encode(EventEncoder encoder) {
         var window = new ResultWindow(7, 0, List.of(), new byte[1 << 20]);
         assertThat(encoder.sharedHead(window, false)).asString().contains("id: 7");

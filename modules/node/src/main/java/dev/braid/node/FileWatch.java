@@ -12,6 +12,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,9 +24,10 @@ final class FileWatch<T> {
     private static final long SECOND_NANOS = 1_000_000_000L;
 
     private final Loop loop;
-    private final List<Path> files;
+    private final Function<T, List<Path>> filesOf;
     private final Callable<T> load;
     private final Consumer<T> apply;
+    private List<Path> files;
 
     /** Empty at first, since the files may have changed since the node read them. */
     private List<Object> seen = List.of();
@@ -33,6 +36,13 @@ final class FileWatch<T> {
 
     /** {@code load} runs off the loop. If it fails, what was loaded before stays in use. */
     FileWatch(Loop loop, List<Path> files, Callable<T> load, Consumer<T> apply) {
+        this(loop, files, _ -> List.of(), load, apply);
+    }
+
+    /** Also watches the files that those name. */
+    FileWatch(Loop loop, List<Path> files, Function<T, List<Path>> named, Callable<T> load, Consumer<T> apply) {
+        filesOf = loaded ->
+                Stream.concat(files.stream(), named.apply(loaded).stream()).toList();
         this.loop = loop;
         this.files = files;
         this.load = load;
@@ -69,6 +79,7 @@ final class FileWatch<T> {
             T loaded = load.call();
             return () -> {
                 warning = null;
+                files = filesOf.apply(loaded);
                 apply.accept(loaded);
                 LOG.info("Using what is now in {}", files);
             };

@@ -159,14 +159,20 @@ public final class RunningNode implements AutoCloseable {
         clientLoops = clients;
         if (postgres != null) postgres.serve(gateway.admission(), certificate == null ? null : certificate::context);
         warmUp.start(loop);
-        var sender = new Alerts(loop, loop::execute, member.results(), metrics);
+        var sender = new Alerts(
+                loop,
+                loop::execute,
+                member.results(),
+                metrics,
+                Runtime.getRuntime().maxMemory() / 8);
         alerts = sender;
         sender.use(cluster.live().alertmanager());
         if (cluster.file() instanceof Path file)
-            watches.add(new FileWatch<>(loop, List.of(file), () -> ClusterFile.Live.read(file), live -> {
-                sender.use(live.alertmanager());
-                quotas.use(live.tenantQuotas());
-            }));
+            watches.add(new FileWatch<>(
+                    loop, List.of(file), ClusterFile.Live::files, () -> ClusterFile.Live.read(file), live -> {
+                        sender.use(live.alertmanager());
+                        quotas.use(live.tenantQuotas());
+                    }));
         Path secretFile = cluster.secretFile();
         if (secretFile != null)
             watches.add(new FileWatch<>(

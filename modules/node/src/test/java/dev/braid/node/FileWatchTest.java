@@ -2,6 +2,7 @@ package dev.braid.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.cluster.ClusterFile;
 import dev.braid.world.World;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -46,5 +47,31 @@ class FileWatchTest {
                 .start();
         world.runFor(Duration.ofSeconds(5));
         assertThat(inUse).hasValue("new");
+    }
+
+    @Test
+    void aRenewedTokenThatTheClusterFileNamesIsRead(@TempDir Path directory) throws IOException {
+        Path token = Files.writeString(directory.resolve("token"), "old");
+        Path file = Files.writeString(directory.resolve("cluster.yaml"), """
+                sites: []
+                alertmanager: {urls: ['http://127.0.0.1:9093'], queries: [q], token_file: token}
+                """);
+        var inUse = new AtomicReference<ClusterFile.Live>();
+        var world = new World(1);
+        world.add(
+                        "node",
+                        "node:1",
+                        platform -> new FileWatch<>(
+                                platform.loop(),
+                                List.of(file),
+                                ClusterFile.Live::files,
+                                () -> ClusterFile.Live.read(file),
+                                inUse::set))
+                .start();
+        world.runFor(Duration.ofSeconds(10));
+        Files.writeString(token, "renewed");
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(inUse.get().alertmanager().receivers().getFirst().authorization())
+                .isEqualTo("Bearer renewed");
     }
 }

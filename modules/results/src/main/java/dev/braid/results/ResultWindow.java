@@ -27,6 +27,8 @@ public record ResultWindow(
         boolean partial,
         long latenessWindows,
         @Nullable TenantLayout tenants) {
+    private static final byte[] NO_ROWS = {'[', ']'};
+
     public ResultWindow(long window, int missingSources, List<String> leftOutSites, byte[] rowsJson) {
         this(window, missingSources, leftOutSites, rowsJson, 0, List.of(), List.of(), false, 0, null);
     }
@@ -34,12 +36,21 @@ public record ResultWindow(
     /** As a tenant sees it. It must have {@link #tenants}. */
     public ResultWindow partOf(String tenant) {
         Result own = Objects.requireNonNull(tenants).slice(rowsJson, tenant);
+        return with(own.rowsJson(), own.moreRows());
+    }
+
+    /** Equal for windows that say the same besides their rows. */
+    public ResultWindow withoutRows() {
+        return with(NO_ROWS, moreRows);
+    }
+
+    private ResultWindow with(byte[] rows, long cutOff) {
         return new ResultWindow(
                 window,
                 missingSources,
                 leftOutSites,
-                own.rowsJson(),
-                own.moreRows(),
+                rows,
+                cutOff,
                 keptInTables,
                 tablesLackSites,
                 partial,

@@ -6,12 +6,15 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -39,6 +42,41 @@ record Alert(SortedMap<String, String> labels, SortedMap<String, String> annotat
         } catch (IOException impossible) {
             throw new UncheckedIOException(impossible);
         }
+    }
+
+    /** What Alertmanager knows it by. */
+    Digest fingerprint() {
+        var text = new StringBuilder();
+        labels.forEach((name, value) ->
+                text.append(name).append('=').append(value.length()).append(':').append(value));
+        return Digest.of(text.toString());
+    }
+
+    /** Reads the answer to a GET of {@code /api/v2/alerts}, which may be large: when the wanted alerts' leases end. */
+    static Map<Digest, Long> leaseEnds(InputStream answer, Set<Digest> wanted) throws IOException {
+        var ends = new HashMap<Digest, Long>();
+        try (JsonParser json = JSON.createParser(answer)) {
+            if (json.nextToken() != JsonToken.START_ARRAY) throw new IOException("it is no list of alerts");
+            while (json.nextToken() == JsonToken.START_OBJECT) {
+                var alert = new Alert(new TreeMap<>(), new TreeMap<>());
+                long endsMillis = 0;
+                while (json.nextFieldName() instanceof String field) {
+                    json.nextToken();
+                    switch (field) {
+                        case "labels" -> {
+                            while (json.nextFieldName() instanceof String name)
+                                alert.labels.put(name, json.nextTextValue());
+                        }
+                        case "endsAt" ->
+                            endsMillis = Instant.parse(json.getText()).toEpochMilli();
+                        default -> json.skipChildren();
+                    }
+                }
+                Digest fingerprint = alert.fingerprint();
+                if (wanted.contains(fingerprint)) ends.put(fingerprint, endsMillis);
+            }
+        }
+        return ends;
     }
 
     /** The body of a POST to {@code /api/v2/alerts}. */

@@ -11,21 +11,21 @@ import java.util.HashMap;
 import java.util.List;
 
 /**
- * A result row that should fire. Thousands may come again in every window, so it is read only as far as it takes to recognise it.
+ * A row of an alerting query. Thousands may come again in every window, so it is read only as far as it takes to recognise it.
  *
  * @param partial whether its window was
+ * @param muted whether it must not fire
  */
-record AlertRow(Identity identity, byte[] json, boolean partial) {
+record AlertRow(Identity identity, byte[] json, boolean partial, boolean muted) {
     private static final JsonFactory JSON = new JsonFactory();
     private static final String MUTED_COLUMN = "braid_muted";
 
     /** @param place tells apart a window's rows that differ only in numbers, such as that of an AS. It counts from 1. */
-    record Identity(String texts, int place) {}
+    record Identity(Digest texts, int place) {}
 
-    /** Leaves out those that are muted. */
     static List<AlertRow> of(byte[] rowsJson, boolean partial) {
         var rows = new ArrayList<AlertRow>();
-        var places = new HashMap<String, Integer>();
+        var places = new HashMap<Digest, Integer>();
         var texts = new StringBuilder();
         try (JsonParser json = JSON.createParser(rowsJson)) {
             json.nextToken();
@@ -43,10 +43,10 @@ record AlertRow(Identity identity, byte[] json, boolean partial) {
                                 .append(':')
                                 .append(json.getText());
                 }
-                String key = texts.toString();
+                Digest key = Digest.of(texts.toString());
                 var identity = new Identity(key, places.merge(key, 1, Integer::sum));
                 int end = (int) json.currentLocation().getByteOffset();
-                if (!muted) rows.add(new AlertRow(identity, Arrays.copyOfRange(rowsJson, start, end), partial));
+                rows.add(new AlertRow(identity, Arrays.copyOfRange(rowsJson, start, end), partial, muted));
             }
         } catch (IOException impossible) {
             throw new UncheckedIOException(impossible);

@@ -7,21 +7,30 @@ import dev.braid.platform.Warning;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.URLEncoder;
 import java.net.UnknownHostException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
@@ -35,21 +44,40 @@ final class AlertmanagerClient {
     private static final Logger LOG = LoggerFactory.getLogger(AlertmanagerClient.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final Duration CLOCK_INTERVAL = Duration.ofMinutes(1);
+
+    /** Longer than the pause between tries of a post, so that a refusal of its alerts stays a warning. */
+    private static final Duration PROBE_AFTER = Duration.ofSeconds(5);
+
     private static final int MOST_BODY_BYTES = 1 << 20;
     private static final int MOST_QUOTED_CHARS = 300;
+    private static final HttpResponse.BodyHandler<String> TEXT =
+            HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofString(), MOST_BODY_BYTES);
 
     private final Loop loop;
     private final Executor onLoop;
-    private final HttpClient http;
-    private final AlertmanagerSettings.Receiver receiver;
+    private volatile HttpClient http;
+    private volatile AlertmanagerSettings.Receiver receiver;
     private @Nullable Warning warning;
     private String trouble = "";
     private volatile LongSupplier latestMillis = () -> Long.MAX_VALUE;
     private Loop.Timer nextLook = () -> {};
+    private Loop.Timer nextProbe = () -> {};
+    private int unanswered;
+    private boolean closed;
 
     AlertmanagerClient(Loop loop, Executor onLoop, HttpClient http, AlertmanagerSettings.Receiver receiver) {
         this.loop = loop;
         this.onLoop = onLoop;
+        this.http = http;
+        this.receiver = receiver;
+    }
+
+    String address() {
+        return receiver.address();
+    }
+
+    /** Takes up other authorities, or another login. */
+    void use(HttpClient http, AlertmanagerSettings.Receiver receiver) {
         this.http = http;
         this.receiver = receiver;
     }
@@ -73,7 +101,16 @@ final class AlertmanagerClient {
         return new FiringAlerts.Destination() {
             @Override
             public void post(byte[] json, Consumer<Boolean> taken) {
-                AlertmanagerClient.this.post(json, outcome -> thread.execute(() -> taken.accept(outcome)));
+                onLoop.execute(() ->
+                        AlertmanagerClient.this.post(json, outcome -> thread.execute(() -> taken.accept(outcome))));
+            }
+
+            @Override
+            public void leaseEnds(
+                    String query, Set<Digest> fingerprints, Consumer<Optional<Map<Digest, Long>>> answer) {
+                onLoop.execute(() -> await(
+                        askForLeases(query, fingerprints),
+                        (ends, _) -> thread.execute(() -> answer.accept(Optional.ofNullable(ends)))));
             }
 
             @Override
@@ -84,24 +121,51 @@ final class AlertmanagerClient {
     }
 
     void post(byte[] json, Consumer<Boolean> taken) {
-        var _ = send("/api/v2/alerts", request -> request.POST(HttpRequest.BodyPublishers.ofByteArray(json)))
-                .whenComplete((response, failure) -> onLoop.execute(() -> {
-                    if (failure != null) {
-                        Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-                        warn(cause.getClass().getSimpleName(), cause.getMessage());
-                    } else if (response.statusCode() / 100 != 2)
-                        warn("it answered " + response.statusCode(), response.body());
-                    else warning = null;
-                    taken.accept(warning == null);
-                }));
+        nextProbe.cancel();
+        var sent = send("/api/v2/alerts", request -> request.POST(HttpRequest.BodyPublishers.ofByteArray(json)), TEXT);
+        await(sent, (response, failure) -> {
+            if (failure != null) warn(failure);
+            else if (response.statusCode() / 100 != 2) warn("it answered " + response.statusCode(), response.body());
+            else warning = null;
+            taken.accept(warning == null);
+        });
+    }
+
+    boolean awaitsAnswer() {
+        return unanswered > 0;
+    }
+
+    private <T> void await(CompletableFuture<T> request, BiConsumer<T, Throwable> then) {
+        unanswered++;
+        var _ = request.whenComplete((answer, failure) -> onLoop.execute(() -> {
+            unanswered--;
+            then.accept(answer, failure);
+        }));
+    }
+
+    private CompletableFuture<Map<Digest, Long>> askForLeases(String query, Set<Digest> fingerprints) {
+        String filter = URLEncoder.encode("alertname=\"" + query + '"', StandardCharsets.UTF_8);
+        return send(
+                        "/api/v2/alerts?filter=" + filter,
+                        HttpRequest.Builder::GET,
+                        HttpResponse.BodyHandlers.ofInputStream())
+                .thenApplyAsync(
+                        response -> {
+                            try (InputStream body = response.body()) {
+                                return Alert.leaseEnds(body, fingerprints);
+                            } catch (IOException e) {
+                                throw new UncheckedIOException(e);
+                            }
+                        },
+                        Thread::startVirtualThread)
+                .orTimeout(4 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** On a thread of its own, since looking a name up may block. */
-    private CompletableFuture<HttpResponse<String>> send(String path, UnaryOperator<HttpRequest.Builder> method) {
+    private <T> CompletableFuture<HttpResponse<T>> send(
+            String path, UnaryOperator<HttpRequest.Builder> method, HttpResponse.BodyHandler<T> body) {
         return CompletableFuture.supplyAsync(() -> method.apply(request(path)).build(), Thread::startVirtualThread)
-                .thenCompose(request -> http.sendAsync(
-                        request,
-                        HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofString(), MOST_BODY_BYTES)))
+                .thenCompose(request -> http.sendAsync(request, body))
                 .orTimeout(2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
@@ -116,10 +180,17 @@ final class AlertmanagerClient {
         }
     }
 
-    /** Reads Alertmanager's clock, now and once a minute, so that even an alert's first lease is right. */
-    void watchClock() {
-        nextLook = loop.schedule(CLOCK_INTERVAL.toNanos(), this::watchClock);
-        var _ = send("/-/healthy", HttpRequest.Builder::GET)
+    /**
+     * Reads Alertmanager's clock, now and once a minute, so that even an alert's first lease is right.
+     *
+     * @param needed whether this node has results to alert on, and so must reach it
+     */
+    void watch(BooleanSupplier needed) {
+        nextLook = loop.schedule(CLOCK_INTERVAL.toNanos(), () -> watch(needed));
+        var _ = send("/-/healthy", HttpRequest.Builder::GET, TEXT)
+                .whenComplete((_, failure) -> onLoop.execute(() -> {
+                    if (failure != null && warning == null && needed.getAsBoolean()) probe();
+                }))
                 .thenApply(response -> ZonedDateTime.parse(
                         response.headers().firstValue("Date").orElseThrow(), DateTimeFormatter.RFC_1123_DATE_TIME))
                 .thenAccept(date -> onLoop.execute(() -> {
@@ -130,7 +201,13 @@ final class AlertmanagerClient {
                 }));
     }
 
-    void stopWatchingClock() {
+    /** A post of no alerts tries the address, the certificate and the login. */
+    private void probe() {
+        if (!closed) post(Alert.toJson(List.of()), _ -> {});
+    }
+
+    void close() {
+        closed = true;
         nextLook.cancel();
     }
 
@@ -138,8 +215,15 @@ final class AlertmanagerClient {
         return warning == null ? List.of() : List.of(warning);
     }
 
+    private void warn(Throwable failure) {
+        Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+        warn(cause.getClass().getSimpleName(), cause.getMessage());
+    }
+
     /** The details may differ at each try, so only another kind of trouble is news. */
     private void warn(String kind, @Nullable String details) {
+        nextProbe.cancel();
+        nextProbe = loop.schedule(PROBE_AFTER.toNanos(), this::probe);
         if (warning != null && kind.equals(trouble)) return;
         trouble = kind;
         String problem = "Alertmanager at " + receiver.address() + " does not take alerts: " + kind + quote(details);

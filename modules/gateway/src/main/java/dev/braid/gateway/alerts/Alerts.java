@@ -1,19 +1,17 @@
 package dev.braid.gateway.alerts;
 
 import dev.braid.cluster.AlertmanagerSettings;
-import dev.braid.gateway.live.Subscription;
 import dev.braid.gateway.live.WindowSubscriptions;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Warning;
-import dev.braid.results.ResultSeries;
 import dev.braid.results.Results;
 import java.net.http.HttpClient;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -22,69 +20,115 @@ import org.jspecify.annotations.Nullable;
 public final class Alerts {
     private static final long LOOK_AGAIN_NANOS = 2_000_000_000L;
 
-    private record Route(String query, AlertmanagerClient client) {}
+    /** One Alertmanager, with a route for each query. */
+    private record Target(AlertmanagerClient client, AlertBudget budget, Map<String, AlertRoute> routes) {}
 
     private final Loop loop;
     private final Executor onLoop;
     private final Results results;
     private final Metrics metrics;
     private final WindowSubscriptions subscriptions;
-    private final Executor thread = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().daemon().name("alerts").factory());
-    private final Map<Route, Subscription> followed = new HashMap<>();
+    private final Executor thread;
+    private final long limitBytes;
+    private volatile long bytesForEach;
     private @Nullable AlertmanagerSettings inUse;
-    private List<AlertmanagerClient> clients = List.of();
+    private List<Target> targets = List.of();
+    private Loop.Timer nextLook = () -> {};
 
-    public Alerts(Loop loop, Executor onLoop, Results results, Metrics metrics) {
+    /** @param limitBytes of heap, for all firing alerts */
+    public Alerts(Loop loop, Executor onLoop, Results results, Metrics metrics, long limitBytes) {
+        this(
+                loop,
+                onLoop,
+                results,
+                metrics,
+                limitBytes,
+                Executors.newSingleThreadExecutor(
+                        Thread.ofPlatform().daemon().name("alerts").factory()));
+    }
+
+    Alerts(Loop loop, Executor onLoop, Results results, Metrics metrics, long limitBytes, Executor thread) {
         this.loop = loop;
         this.onLoop = onLoop;
         this.results = results;
         this.metrics = metrics;
+        this.limitBytes = limitBytes;
+        this.thread = thread;
         subscriptions = new WindowSubscriptions(loop);
     }
 
-    /** After a change it starts afresh. An alert whose row still comes is renewed within its lease, so it doesn't notify again. */
+    /** A query and an address that stay keep their alerts, whatever else changes. */
     public void use(@Nullable AlertmanagerSettings settings) {
         if (Objects.equals(settings, inUse)) return;
         inUse = settings;
-        followed.values().forEach(Subscription::cancel);
-        followed.clear();
-        clients.forEach(AlertmanagerClient::stopWatchingClock);
-        clients = List.of();
-        if (settings == null) return;
-
-        HttpClient http = AlertmanagerClient.trusting(settings.authorities());
-        clients = settings.receivers().stream()
-                .map(receiver -> new AlertmanagerClient(loop, onLoop, http, receiver))
-                .toList();
-        clients.forEach(AlertmanagerClient::watchClock);
-        for (AlertmanagerClient client : clients)
-            for (String query : new TreeSet<>(settings.queries())) follow(new Route(query, client));
+        var former = new ArrayList<>(targets);
+        var wanted = new ArrayList<Target>();
+        if (settings != null) {
+            HttpClient http = AlertmanagerClient.trusting(settings.authorities());
+            for (AlertmanagerSettings.Receiver receiver : settings.receivers()) {
+                Target target = former.stream()
+                        .filter(each -> each.client().address().equals(receiver.address()))
+                        .findFirst()
+                        .orElseGet(() -> open(http, receiver));
+                former.remove(target);
+                target.client().use(http, receiver);
+                route(target, settings.queries());
+                wanted.add(target);
+            }
+        }
+        for (Target target : former) {
+            route(target, List.of());
+            target.client().close();
+        }
+        targets = wanted;
+        bytesForEach = limitBytes / Math.max(1, targets.size());
+        follow();
     }
 
     public List<Warning> warnings() {
-        return clients.stream().flatMap(client -> client.warnings().stream()).toList();
+        return targets.stream()
+                .flatMap(target -> target.client().warnings().stream())
+                .toList();
     }
 
-    private void follow(Route route) {
-        if (!clients.contains(route.client())) return;
-        String query = route.query();
-        Runnable lookAgain = () -> loop.schedule(LOOK_AGAIN_NANOS, () -> follow(route));
-        ResultSeries feed = results.ready(query) ? results.feed(query) : null;
-        if (feed == null || feed.endedBecause() != null) {
-            lookAgain.run();
-            return;
-        }
+    boolean awaitsAnswer() {
+        return targets.stream().anyMatch(target -> target.client().awaitsAnswer());
+    }
+
+    private Target open(HttpClient http, AlertmanagerSettings.Receiver receiver) {
+        var client = new AlertmanagerClient(loop, onLoop, http, receiver);
+        client.watch(() -> inUse != null && inUse.queries().stream().anyMatch(query -> results.feed(query) != null));
+        return new Target(client, new AlertBudget(() -> bytesForEach), new TreeMap<>());
+    }
+
+    private void route(Target target, List<String> queries) {
+        target.routes().forEach((query, route) -> {
+            if (!queries.contains(query)) route.close();
+        });
+        target.routes().keySet().retainAll(queries);
+        for (String query : queries) target.routes().computeIfAbsent(query, _ -> newRoute(target, query));
+    }
+
+    private AlertRoute newRoute(Target target, String query) {
         Metrics.Counter skipped = metrics.counter(
                 "braid_alert_rows_skipped_total",
                 "Rows that came too late to alert, or past the limit",
                 "query",
                 query);
         // Each Alertmanager is denied the same rows, which count once.
-        Metrics.Counter counted =
-                route.client().equals(clients.getFirst()) ? rows -> onLoop.execute(() -> skipped.add(rows)) : _ -> {};
-        var alerts = new FiringAlerts(
-                loop, query, route.client().answeringOn(thread), counted, () -> onLoop.execute(lookAgain));
-        followed.put(route, new OffLoop(alerts, thread, onLoop).subscribe(subscriptions, feed));
+        Metrics.Counter counted = rows -> onLoop.execute(() -> {
+            if (targets.indexOf(target) == 0) skipped.add(rows);
+        });
+        var alerts = new FiringAlerts(loop, query, target.client().answeringOn(thread), counted, target.budget());
+        return new AlertRoute(alerts, thread, onLoop);
+    }
+
+    private void follow() {
+        nextLook.cancel();
+        for (Target target : targets)
+            target.routes()
+                    .forEach((query, route) ->
+                            route.follow(subscriptions, results.ready(query) ? results.feed(query) : null));
+        if (!targets.isEmpty()) nextLook = loop.schedule(LOOK_AGAIN_NANOS, this::follow);
     }
 }

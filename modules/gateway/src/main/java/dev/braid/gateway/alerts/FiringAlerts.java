@@ -11,21 +11,20 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * One query's alerts, for one Alertmanager. Every console node sends them, with no coordination, and each must notify
  * once. So a node only ever extends an alert's lease and never resolves it: one that lags can't undo what another said.
  */
 final class FiringAlerts implements WindowSubscriber {
-    /** For one tenant, or for a query that has none. A window has no more rows. */
-    private static final int MOST_FIRING = 10_000;
-
-    /** About 30 MB. */
-    private static final int MOST_FIRING_IN_ALL = 60_000;
-
     /** Alertmanager must take a post within its timeout, while other nodes send the same. */
     private static final int MOST_POSTED = 1000;
+
+    private static final int MOST_POSTED_BYTES = 1 << 20;
 
     private static final String NO_TENANT = "";
 
@@ -38,6 +37,7 @@ final class FiringAlerts implements WindowSubscriber {
     private static final long LEAST_LEASE_MILLIS = LONGEST_GAP_MILLIS + 10_000;
 
     private static final long RENEW_AFTER_MILLIS = 15_000;
+    private static final long LONGEST_LEASE_MILLIS = RENEW_AFTER_MILLIS + LEASE_MILLIS;
     private static final long RETRY_AFTER_MILLIS = 2_000;
 
     /** The other nodes' leases on a row that is any older may have run out, and sending it would notify again. */
@@ -53,6 +53,11 @@ final class FiringAlerts implements WindowSubscriber {
     interface Destination {
         void post(byte[] json, Consumer<Boolean> taken);
 
+        /** Says when the leases of those of a query's alerts end that fire there, or nothing if it can't be asked. */
+        default void leaseEnds(String query, Set<Digest> fingerprints, Consumer<Optional<Map<Digest, Long>>> answer) {
+            answer.accept(Optional.empty());
+        }
+
         /** A time that its clock has not passed yet. */
         default long latestMillis() {
             return Long.MAX_VALUE;
@@ -67,6 +72,10 @@ final class FiringAlerts implements WindowSubscriber {
         long renewAtSteadyMillis = Long.MIN_VALUE;
         long leaseEndsSteadyMillis = Long.MIN_VALUE;
         long seenWhenSentMillis;
+        boolean muted;
+
+        /** Its row is too old to start it, but it may fire since before this node followed the query. */
+        boolean inherited;
 
         Firing(AlertRow row, String tenant, long startsMillis) {
             this.row = row;
@@ -83,20 +92,39 @@ final class FiringAlerts implements WindowSubscriber {
     private final String query;
     private final Destination destination;
     private final Metrics.Counter skipped;
-    private final Runnable ended;
+    private final AlertBudget.Account room;
     private final Map<AlertRow.Identity, Firing> firing = new LinkedHashMap<>();
-    private final Map<String, Integer> countByTenant = new HashMap<>();
+    private long lookBackEnd = Long.MIN_VALUE;
+    private long nextWindow = Long.MIN_VALUE;
+    private long inheritUntilSteadyMillis = Long.MIN_VALUE;
+    private long askAtSteadyMillis = Long.MIN_VALUE;
     private boolean stale;
     private boolean posting;
     private long newestEndMillis;
     private long retryAtSteadyMillis = Long.MIN_VALUE;
 
-    FiringAlerts(Loop loop, String query, Destination destination, Metrics.Counter skipped, Runnable ended) {
+    FiringAlerts(Loop loop, String query, Destination destination, Metrics.Counter skipped, AlertBudget budget) {
         clock = new AlertClock(loop, destination::latestMillis);
         this.query = query;
         this.destination = destination;
         this.skipped = skipped;
-        this.ended = ended;
+        room = budget.new Account();
+    }
+
+    /** The first window that can still have a firing alert's row, if a feed has come this far. */
+    static long lookBackFrom(long feedsNextWindow) {
+        return feedsNextWindow - LONGEST_GAP_MILLIS / Windows.LENGTH_MILLIS;
+    }
+
+    /** Says that a feed's windows before this one came while nobody here followed it. */
+    void looksBackUntil(long window) {
+        lookBackEnd = window;
+        nextWindow = Long.MIN_VALUE;
+        inheritUntilSteadyMillis = clock.steadyMillis() + LONGEST_LEASE_MILLIS;
+    }
+
+    void close() {
+        forget(_ -> true);
     }
 
     @Override
@@ -112,33 +140,41 @@ final class FiringAlerts implements WindowSubscriber {
         if (window.tenants() instanceof TenantLayout layout)
             for (String tenant : layout.tenants()) lost += see(window.partOf(tenant), tenant);
         else lost += see(window, NO_TENANT);
-        if (lost > 0) skipped.add(lost);
+        nextWindow = window.window() + 1;
+        if (lost > 0 && !isBeforeItsTime(window)) skipped.add(lost);
+    }
+
+    private boolean isBeforeItsTime(ResultWindow window) {
+        return window.window() < lookBackEnd && !isRecent(newestEndMillis, clock.millis());
     }
 
     /** Gives how many rows it skips. */
     private int see(ResultWindow window, String tenant) {
         boolean recent = isRecent(newestEndMillis, clock.millis());
+        boolean inherited = isBeforeItsTime(window);
         int lost = 0;
         for (AlertRow row : AlertRow.of(window.rowsJson(), window.partial())) {
             Firing known = firing.get(row.identity());
-            if (known == null) {
-                if (!recent || !hasRoom(tenant)) {
-                    lost++;
-                    continue;
-                }
+            if (row.muted()) {
+                if (known != null) known.muted = true;
+                continue;
+            }
+            if (known != null) {
+                room.release(known.tenant, known.row);
+            } else if ((recent || inherited) && room.hasRoom(tenant, row)) {
                 known = new Firing(row, tenant, Windows.startMillis(window.window()));
                 firing.put(row.identity(), known);
-                countByTenant.merge(tenant, 1, Integer::sum);
+            } else {
+                lost++;
+                continue;
             }
+            room.take(known.tenant, row);
             known.row = row;
-            known.seenMillis = newestEndMillis;
+            known.muted = false;
+            known.inherited = inherited;
+            known.seenMillis = Math.max(known.seenMillis, newestEndMillis);
         }
         return lost;
-    }
-
-    /** Nobody gets more than is left for the others, so the largest tenants are stopped first. */
-    private boolean hasRoom(String tenant) {
-        return countByTenant.getOrDefault(tenant, 0) < Math.min(MOST_FIRING, MOST_FIRING_IN_ALL - firing.size());
     }
 
     @Override
@@ -153,11 +189,10 @@ final class FiringAlerts implements WindowSubscriber {
         long steady = clock.steadyMillis();
         if (posting) return;
         // An alert keeps its place for as long as it fires.
-        firing.values().removeIf(each -> {
-            if (isRecent(each.seenMillis, now) || each.isLeased(steady)) return false;
-            countByTenant.computeIfPresent(each.tenant, (_, count) -> count == 1 ? null : count - 1);
-            return true;
-        });
+        forget(each -> !isRecent(each.seenMillis, now)
+                && !each.isLeased(steady)
+                && !(each.inherited && steady < inheritUntilSteadyMillis));
+        if (nextWindow >= lookBackEnd && steady >= askAtSteadyMillis && steady < inheritUntilSteadyMillis) inherit();
         if (steady < retryAtSteadyMillis) return;
         List<Firing> due = firing.values().stream()
                 .filter(each -> steady >= each.renewAtSteadyMillis)
@@ -166,16 +201,48 @@ final class FiringAlerts implements WindowSubscriber {
                 .sorted(Comparator.comparingLong(each -> each.renewAtSteadyMillis))
                 .limit(MOST_POSTED)
                 .toList();
-        if (!due.isEmpty()) post(due, now, steady);
+        int fitting = 0;
+        for (long bytes = 0; fitting < due.size() && bytes < MOST_POSTED_BYTES; fitting++)
+            bytes += due.get(fitting).row.json().length;
+        if (fitting > 0) post(List.copyOf(due.subList(0, fitting)), now, steady);
     }
 
+    /** A query that has ended is not stale, so its alerts lapse. */
     @Override
     public void end(String reason, long oldestKept) {
-        ended.run();
+        stale = false;
     }
 
-    private static long leaseEnd(long seenMillis, long now) {
-        return Math.max(now + LEASE_MILLIS, seenMillis + LEAST_LEASE_MILLIS);
+    private void forget(Predicate<Firing> over) {
+        firing.values().removeIf(each -> {
+            if (!over.test(each)) return false;
+            room.release(each.tenant, each.row);
+            return true;
+        });
+    }
+
+    /** Only Alertmanager knows which leases outlived a restart. Holding any other alert would notify again. */
+    private void inherit() {
+        var unsure = new HashMap<Digest, Firing>();
+        for (Firing each : firing.values())
+            if (each.inherited) unsure.put(Alert.of(query, each.row).fingerprint(), each);
+        if (unsure.isEmpty()) return;
+        askAtSteadyMillis = Long.MAX_VALUE;
+        destination.leaseEnds(query, Set.copyOf(unsure.keySet()), answer -> {
+            askAtSteadyMillis = clock.steadyMillis() + RETRY_AFTER_MILLIS;
+            answer.ifPresent(ends -> unsure.forEach((fingerprint, alert) -> {
+                alert.inherited = false;
+                if (ends.get(fingerprint) instanceof Long endsMillis)
+                    alert.leaseEndsSteadyMillis =
+                            Math.max(alert.leaseEndsSteadyMillis, clock.steadyMillis() + endsMillis - clock.millis());
+            }));
+        });
+    }
+
+    /** A row that is read again after a restart must not prolong its alert. */
+    private long leaseEnd(Firing alert, long now, long steady) {
+        long end = Math.max(now + LEASE_MILLIS, alert.seenMillis + LEAST_LEASE_MILLIS);
+        return isHeld(alert, now, steady) ? end : Math.min(end, alert.seenMillis + LONGEST_LEASE_MILLIS);
     }
 
     private static boolean isRecent(long seenMillis, long now) {
@@ -188,6 +255,7 @@ final class FiringAlerts implements WindowSubscriber {
      */
     private boolean isHeld(Firing alert, long now, long steady) {
         return stale
+                && !alert.muted
                 && now - newestEndMillis > OVERDUE_MILLIS
                 && alert.isLeased(steady)
                 && newestEndMillis - alert.seenMillis < LONGEST_GAP_MILLIS
@@ -196,21 +264,20 @@ final class FiringAlerts implements WindowSubscriber {
 
     private void post(List<Firing> due, long now, long steady) {
         long[] seen = due.stream().mapToLong(each -> each.seenMillis).toArray();
+        List<Alert.Lease> leases = due.stream()
+                .map(each -> new Alert.Lease(Alert.of(query, each.row), each.startsMillis, leaseEnd(each, now, steady)))
+                .toList();
+        long[] ends = leases.stream().mapToLong(Alert.Lease::endsMillis).toArray();
         posting = true;
-        destination.post(
-                Alert.toJson(due.stream()
-                        .map(each -> new Alert.Lease(
-                                Alert.of(query, each.row), each.startsMillis, leaseEnd(each.seenMillis, now)))
-                        .toList()),
-                taken -> {
-                    posting = false;
-                    if (!taken) retryAtSteadyMillis = clock.steadyMillis() + RETRY_AFTER_MILLIS;
-                    for (int i = 0; taken && i < seen.length; i++) {
-                        due.get(i).renewAtSteadyMillis = steady + RENEW_AFTER_MILLIS;
-                        due.get(i).leaseEndsSteadyMillis = steady + leaseEnd(seen[i], now) - now;
-                        due.get(i).seenWhenSentMillis = seen[i];
-                    }
-                    if (due.size() == MOST_POSTED) flush();
-                });
+        destination.post(Alert.toJson(leases), taken -> {
+            posting = false;
+            if (!taken) retryAtSteadyMillis = clock.steadyMillis() + RETRY_AFTER_MILLIS;
+            for (int i = 0; taken && i < seen.length; i++) {
+                due.get(i).renewAtSteadyMillis = steady + RENEW_AFTER_MILLIS;
+                due.get(i).leaseEndsSteadyMillis = steady + ends[i] - now;
+                due.get(i).seenWhenSentMillis = seen[i];
+            }
+            if (taken) flush();
+        });
     }
 }

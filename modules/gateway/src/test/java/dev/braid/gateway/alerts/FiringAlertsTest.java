@@ -32,7 +32,9 @@ class FiringAlertsTest {
     private final World world = new World(1);
     private final Map<String, Long> leaseEnds = new HashMap<>();
     private final List<JsonNode> notifications = new ArrayList<>();
+    private final AlertBudget budget = new AlertBudget(() -> 24 << 20);
     private final Machine node;
+    private int largestPost;
     private boolean reachable = true;
     private long skipped;
     private Loop loop;
@@ -169,7 +171,7 @@ class FiringAlertsTest {
             }
         };
         new WindowSubscriptions(loop)
-                .subscribe(feed, FIRST, new FiringAlerts(loop, "incidents", alertmanager, _ -> {}, () -> {}));
+                .subscribe(feed, FIRST, new FiringAlerts(loop, "incidents", alertmanager, _ -> {}, budget));
         run(feed, 5, row(1));
         run(feed, 55, "[]");
         assertThat(firing()).isOne();
@@ -202,7 +204,7 @@ class FiringAlertsTest {
 
     @Test
     void rowsThatWereCutOffAreCounted() {
-        new FiringAlerts(loop, "incidents", this::receive, n -> skipped += n, () -> {})
+        new FiringAlerts(loop, "incidents", this::receive, n -> skipped += n, budget)
                 .window(
                         new ResultWindow(
                                 FIRST,
@@ -246,7 +248,7 @@ class FiringAlertsTest {
 
     @Test
     void tenantsWithTooManyAlertsLeaveRoomForOthers() {
-        var alerts = new FiringAlerts(loop, "incidents", this::receive, n -> skipped += n, () -> {});
+        var alerts = new FiringAlerts(loop, "incidents", this::receive, n -> skipped += n, budget);
         for (int tenant = 0; tenant < 7; tenant++)
             alerts.window(windowOf("big" + tenant, links(tenant * 10_000, (tenant + 1) * 10_000)), false);
         alerts.window(windowOf("small", links(-100, 0)), false);
@@ -256,6 +258,29 @@ class FiringAlertsTest {
                 .filteredOn(labels -> labels.contains("-"))
                 .hasSize(100);
         assertThat(firing()).isEqualTo(70_100 - skipped).isBetween(50_000L, 60_000L);
+    }
+
+    @Test
+    void longTextsAreBoundedByTheirBytesAndLeaveRoomForOtherQueries() {
+        MemoryFeed wordy = sender();
+        MemoryFeed plain = sender();
+        run(wordy, 1, links(0, 3000).replace("\"}", "x".repeat(10_000) + "\"}"));
+        run(plain, 1, links(-100, 0));
+        run(plain, 1, "[]");
+        assertThat(firing()).isEqualTo(3100 - skipped).isBetween(1000L, 1400L);
+        assertThat(leaseEnds.keySet())
+                .filteredOn(labels -> labels.contains("-"))
+                .hasSize(100);
+        assertThat(largestPost).isLessThan(2 << 20);
+    }
+
+    @Test
+    void staleResultsDoNotHoldAnAlertThatWasMuted() {
+        MemoryFeed feed = sender();
+        run(feed, 5, "[{\"rule\":\"a\",\"braid_muted\":false}]");
+        run(feed, 5, "[{\"rule\":\"a\",\"braid_muted\":true}]");
+        world.runFor(ofSeconds(80));
+        assertThat(firing()).isZero();
     }
 
     private static ResultWindow windowOf(String tenant, String rows) {
@@ -291,13 +316,13 @@ class FiringAlertsTest {
     private MemoryFeed sender() {
         var feed = new MemoryFeed(loop, FIRST);
         new WindowSubscriptions(loop)
-                .subscribe(
-                        feed, FIRST, new FiringAlerts(loop, "incidents", this::receive, n -> skipped += n, () -> {}));
+                .subscribe(feed, FIRST, new FiringAlerts(loop, "incidents", this::receive, n -> skipped += n, budget));
         return feed;
     }
 
     /** Alertmanager's rule: an alert is new if no lease on its labels is running. */
     private void receive(byte[] json, Consumer<Boolean> taken) {
+        largestPost = Math.max(largestPost, json.length);
         boolean reached = reachable;
         loop.defer(() -> taken.accept(reached));
         if (!reachable) return;

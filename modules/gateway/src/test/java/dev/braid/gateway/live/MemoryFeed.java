@@ -34,7 +34,7 @@ public final class MemoryFeed implements ResultSeries {
         windows.headMap(window).clear();
     }
 
-    void end(String reason) {
+    public void end(String reason) {
         ended = reason;
         listeners.forEach(Runnable::run);
     }
