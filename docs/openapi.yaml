@@ -530,6 +530,19 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/catalog/restore/{name}:
+    post:
+      summary: Restores the rows of one table of a backup
+      x-role: admin
+      parameters:
+        - {name: name, in: path, required: true, description: "The table's id, from the restore's `table_ids`.", schema: {type: string}}
+        - {name: continues, in: query, description: "With true, these rows follow others, of which none was left out.", schema: {type: boolean}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: array, items: {type: object}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/catalog/recover:
     post:
       summary: Gives the catalog new members after its majority is lost

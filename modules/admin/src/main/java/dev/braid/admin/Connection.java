@@ -77,6 +77,11 @@ final class Connection {
         return send("GET", path, "");
     }
 
+    /** Without the tables' rows, so it needs no other node. */
+    JsonNode catalog() throws IOException {
+        return get("catalog?rows=false");
+    }
+
     JsonNode send(String method, String path, Object body) throws IOException {
         return client().send(method, path, body);
     }

@@ -9,6 +9,7 @@ import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -99,7 +100,9 @@ public final class ExportCommand implements Tool {
                             out,
                             progress));
         }
+        sync(partial);
         Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+        sync(partial.resolveSibling("."));
         cluster.show(
                 Connection.object()
                         .put("rows", rows)
@@ -109,6 +112,12 @@ public final class ExportCommand implements Tool {
                 _ -> Screen.print("Wrote %d rows of windows %d to %d, from %d sites, to %s."
                         .formatted(rows, first, last, sites.size(), file)));
         return status;
+    }
+
+    private static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
     }
 
     private static Schema schemaOf(JsonNode stream) {
@@ -134,7 +143,7 @@ public final class ExportCommand implements Tool {
     }
 
     private List<SiteExport> sites(ExportFilter filter) throws IOException {
-        JsonNode all = cluster.get("catalog").path("sites");
+        JsonNode all = cluster.catalog().path("sites");
         for (String name : withoutSites)
             if (all.valueStream().noneMatch(site -> site.path("name").asText().equals(name)))
                 throw new MalformedException("--without-site: no site is named " + name);

@@ -33,7 +33,7 @@ final class TableUpload {
         }
     }
 
-    private static int endOfRequest(List<String> objects, int from) {
+    static int endOfRequest(List<String> objects, int from) {
         long bytes = 0;
         for (int end = from; end < objects.size(); end++) {
             bytes += objects.get(end).getBytes(StandardCharsets.UTF_8).length + 1;

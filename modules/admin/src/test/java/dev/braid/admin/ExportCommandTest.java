@@ -53,7 +53,10 @@ class ExportCommandTest {
             String answer =
                     path.endsWith("batches") ? batches : path.endsWith("/s") ? STREAM : CATALOG.formatted(address);
             if (path.endsWith("status")) answer = "{\"from_placer\": " + hearsPlacer + "}";
-            exchange.sendResponseHeaders(200, 0);
+            // Its table trio is down.
+            boolean readsTables = path.endsWith("catalog")
+                    && !"rows=false".equals(exchange.getRequestURI().getQuery());
+            exchange.sendResponseHeaders(readsTables ? 503 : 200, 0);
             exchange.getResponseBody().write(answer.getBytes(StandardCharsets.UTF_8));
             exchange.close();
         });

@@ -2,6 +2,7 @@ package dev.braid.control;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.platform.Warning;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -35,7 +36,7 @@ public interface Control {
 
     /** A backup has up to a catalog's SQL, with JSON's escapes. */
     static int mostBodyBytes(List<String> path) {
-        boolean large = path.equals(List.of("catalog", "restore"))
+        boolean large = Collections.indexOfSubList(path, List.of("catalog", "restore")) == 0
                 || (path.size() == 3 && path.getFirst().equals("tables"));
         return (large ? 16 : 4) << 20;
     }

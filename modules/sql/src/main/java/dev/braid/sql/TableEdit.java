@@ -4,6 +4,7 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.Column;
 import dev.braid.frame.OneOff;
 import dev.braid.frame.Rows;
+import dev.braid.frame.SameRows;
 import dev.braid.frame.TextColumn;
 import dev.braid.operators.Engine;
 import dev.braid.operators.QueryLimitException;
@@ -18,7 +19,9 @@ import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -95,8 +98,15 @@ public final class TableEdit implements TableView {
         int before = changes.size();
         switch (change) {
             case TableChange.Insert(Rows rows) -> insert(rows);
-            case TableChange.Fill(Rows rows) -> {
-                if (select(table.plan()).size() == 0) insert(rows);
+            case TableChange.Fill(Rows rows, boolean continues) -> {
+                Rows own = rows();
+                if (continues ? countLacking(own, rows, table.key()) == rows.size() : own.size() == 0) insert(rows);
+            }
+            case TableChange.Compare(Rows rows) -> {
+                return countLacking(
+                        rows(),
+                        rows,
+                        IntStream.range(0, table.columns().size()).boxed().toList());
             }
             case TableChange.Delete(QueryPlan selection) -> delete(select(selection));
         }
@@ -258,5 +268,14 @@ public final class TableEdit implements TableView {
     private void begin(Rows into, long itsNumber, long itsWriter, long step, boolean live) {
         long[] head = {Windows.startMillis(window), itsNumber, itsWriter, step, live ? 1 : 0};
         for (int column = 0; column < head.length; column++) into.longs(column).add(head[column]);
+    }
+
+    private static int countLacking(Rows own, Rows sought, List<Integer> columns) {
+        Set<Digest> there = IntStream.range(0, own.size())
+                .mapToObj(row -> SameRows.digestOf(own, row, columns))
+                .collect(Collectors.toSet());
+        return (int) IntStream.range(0, sought.size())
+                .filter(row -> !there.contains(SameRows.digestOf(sought, row, columns)))
+                .count();
     }
 }

@@ -114,7 +114,7 @@ public final class Api {
                         "this node has just stood still, so the request may be an old one; nothing was changed, so try again");
             if (route.isScript() && request.caller().tenant() != null) tables.tenantsScript(call);
             else if (route.isScript() && TableRequests.mayChangeRows(call)) tables.script(call);
-            else if (route.isRestore()) tables.restore(call);
+            else if (route.isRestore()) tables.backups().restore(call);
             else dispatch(request, call.reply());
         });
     }
@@ -188,7 +188,7 @@ public final class Api {
         add("GET revocations", Where.HERE, pages::revocations);
         add("GET catalog?rows", Where.HERE, call -> {
             if ("false".equals(call.parameter("rows"))) call.answer(pages.backup());
-            else tables.backUp(call, pages.backup());
+            else tables.backups().backUp(call, pages.backup());
         });
         add("GET tables", Where.HERE, tables::list);
         add("GET tables/*", Where.HERE, tables::show);
@@ -244,6 +244,7 @@ public final class Api {
         add("DELETE revocations/*", Where.PLACER, catalog::reinstate);
         add("PUT retention", Where.PLACER, catalog::setRetention);
         add("POST catalog/restore", Where.PLACER, new Restore(context, scripts, catalog)::restore);
+        add("POST catalog/restore/*?continues", Where.HERE, tables.backups()::restorePart);
         add("POST catalog/recover?force", Where.HERE, new CatalogRecovery(context, forwarder)::recover);
     }
 

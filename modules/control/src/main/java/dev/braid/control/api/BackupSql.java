@@ -6,7 +6,7 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Definitions;
 import dev.braid.control.catalog.Outliner;
 import dev.braid.control.catalog.Refusal;
-import dev.braid.frame.Field;
+import dev.braid.control.table.TableCreation;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.Outline;
 import dev.braid.operators.plan.Planner;
@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 
 /** What a cluster lacks of a backup's SQL, with each query planned on the definitions that it was running on. Slow. */
 final class BackupSql {
@@ -44,11 +45,14 @@ final class BackupSql {
 
     final List<String> newNames = new ArrayList<>();
 
-    /** Streams that the cluster lacks, or has with fewer columns. */
+    /** Streams that the cluster lacks, or has with fewer columns or older options. */
     final List<StreamDefinition> streams = new ArrayList<>();
 
-    /** The places of the texts of the streams that it has with fewer columns. */
-    final BitSet widening = new BitSet();
+    /** The statements that bring the streams that it has up to the backup's. */
+    final List<Definitions.Definition> alterations = new ArrayList<>();
+
+    /** All the backup's tables with a primary key. */
+    final List<TableDefinition> savedTables = new ArrayList<>();
 
     /** The tables with a primary key that the cluster lacks. */
     final List<TableDefinition> tables = new ArrayList<>();
@@ -128,55 +132,66 @@ final class BackupSql {
         var theirs = ((Planner.DeclaredTable)
                         planner.plan(List.of(), saved.all().get(place).sql()).getFirst())
                 .table();
-        if (standing(theirs.name()) < 0) {
+        savedTables.add(theirs);
+        if (standing(theirs.name()) >= 0) {
+            if (!(state.catalog().findTable(theirs.name()) instanceof KeyedTable ours
+                    && ours.definition().hasShapeOf(theirs)))
+                leaveOut("table", theirs.name(), "the cluster has that name with other columns or options");
+        } else if (state.catalog().keyedTables().size() + tables.size() >= TableCreation.MOST_TABLES)
+            leaveOut("table", theirs.name(), "a cluster has " + TableCreation.MOST_TABLES + " such tables at most");
+        else {
             needed.set(place);
             tables.add(theirs);
             newNames.add(theirs.name());
-        } else if (!(state.catalog().findTable(theirs.name()) instanceof KeyedTable ours
-                && ours.definition().hasShapeOf(theirs))) {
-            clashing.add(theirs.name());
-            problems.add("The table " + theirs.name()
-                    + " was not restored, since the cluster has that name with other columns");
         }
     }
 
     private void compareStream(int place) {
         String name = saved.all().get(place).name();
         BitSet texts = saved.reached(List.of(name), place + 1, outliner);
-        StreamDefinition theirs = streamAt(place, texts);
-        StreamDefinition ours =
-                state.catalog().findStream(name) instanceof StreamDefinition found ? found.declared() : null;
-        if (ours == null ? standing(name) < 0 : extendsColumns(theirs, ours) && hasHadOptionsOf(ours, texts)) {
-            if (theirs.equals(ours)) return;
-            (ours == null ? needed : widening).or(texts);
-            streams.add(theirs);
+        List<StreamDefinition> theirs = lifeOf(saved.texts(texts));
+        if (standing(name) < 0) {
+            needed.or(texts);
+            streams.add(theirs.getLast());
             newNames.add(name);
-        } else if (ours != null && extendsColumns(ours, theirs)) kept.add(name);
-        else {
-            clashing.add(name);
-            problems.add(
-                    "The stream " + name + " was not restored, since the cluster has that name with other columns");
+        } else if (state.catalog().findStream(name) == null) leaveOut("stream", name, "something else has that name");
+        else alterStream(name, theirs);
+    }
+
+    private void alterStream(String name, List<StreamDefinition> theirs) {
+        Definitions own = state.definitions();
+        var texts =
+                new ArrayList<>(own.texts(own.reached(List.of(name), own.all().size(), outliner)));
+        var restore = new StreamRestore(lifeOf(texts), theirs);
+        if (!restore.columnsAgree()) {
+            leaveOut("stream", name, "the cluster has that name with other columns");
+            return;
         }
+        List<String> statements = restore.statements();
+        texts.addAll(statements);
+        StreamDefinition altered = streamOf(texts);
+        if (!restore.isRestored(altered)) kept.add(name);
+        if (statements.isEmpty()) return;
+        for (String sql : statements) alterations.add(new Definitions.Definition(name, sql));
+        streams.add(altered);
+        newNames.add(name);
     }
 
-    /** The backup's stream, as it was after one of the texts that made it. */
-    private StreamDefinition streamAt(int place, BitSet texts) {
-        List<Planner.Declaration> declared = planner.plan(
-                saved.texts(texts.get(0, place)), saved.all().get(place).sql());
-        return ((Planner.DeclaredStream) declared.getFirst()).stream();
+    private void leaveOut(String kind, String name, String reason) {
+        clashing.add(name);
+        problems.add("The " + kind + " " + name + " was not restored, since " + reason);
     }
 
-    /** If so, any other options that the backup's stream has were set later. */
-    private boolean hasHadOptionsOf(StreamDefinition ours, BitSet texts) {
-        return texts.stream()
-                .mapToObj(place -> streamAt(place, texts))
-                .anyMatch(theirs -> theirs.equals(ours.with(theirs.schema())));
+    /** A stream as it was after each of the texts that made it. */
+    private List<StreamDefinition> lifeOf(List<String> texts) {
+        return IntStream.rangeClosed(1, texts.size())
+                .mapToObj(count -> streamOf(texts.subList(0, count)))
+                .toList();
     }
 
-    private static boolean extendsColumns(StreamDefinition wider, StreamDefinition stream) {
-        List<Field> all = wider.schema().fields();
-        List<Field> some = stream.schema().fields();
-        return some.size() <= all.size() && all.subList(0, some.size()).equals(some);
+    private StreamDefinition streamOf(List<String> texts) {
+        List<String> earlier = List.copyOf(texts.subList(0, texts.size() - 1));
+        return ((Planner.DeclaredStream) planner.plan(earlier, texts.getLast()).getFirst()).stream();
     }
 
     private void compareName(int place) {

@@ -5,7 +5,7 @@ import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.TokenNames;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Refusal;
-import java.util.List;
+import java.util.Collection;
 
 /** Revokes tokens, and sets the retention. */
 final class CatalogChanges {
@@ -26,7 +26,7 @@ final class CatalogChanges {
         if (!TokenNames.isName(token)) throw new Refusal(400, "give a token, its id or its name");
         context.change(
                 call,
-                draft -> revoke(draft, List.of(token)),
+                draft -> revoke(draft, token),
                 () -> call.confirm("Tokens with the id or name " + token + " are revoked"));
     }
 
@@ -55,10 +55,13 @@ final class CatalogChanges {
         draft.keepWindows = windows;
     }
 
-    static void revoke(Draft draft, List<String> tokens) {
+    private static void revoke(Draft draft, String token) {
+        draft.revokedTokens.add(token);
+        checkRevoked(draft.revokedTokens);
+    }
 
-        draft.revokedTokens.addAll(tokens);
-        if (draft.revokedTokens.size() > MOST_REVOKED)
+    static void checkRevoked(Collection<String> tokens) {
+        if (tokens.size() > MOST_REVOKED)
             throw new Refusal(
                     422, "over " + MOST_REVOKED + " tokens would be revoked; change the cluster's secret instead");
     }

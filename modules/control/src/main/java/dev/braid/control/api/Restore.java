@@ -2,21 +2,19 @@ package dev.braid.control.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.braid.catalog.KeyedTable;
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.TokenNames;
 import dev.braid.control.catalog.ClusterState;
-import dev.braid.control.catalog.Definitions;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Outliner;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.catalog.SliceOrder;
 import dev.braid.control.placer.Sizing;
-import dev.braid.control.table.TableCreation;
 import dev.braid.operators.plan.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 
 /** Adds what a backup has and the cluster lacks. It removes and replaces nothing, and names what it couldn't restore. */
 final class Restore {
@@ -36,6 +34,7 @@ final class Restore {
             throw new Refusal(400, "this is not a backup made by `braid catalog backup`");
         ClusterState state = context.state();
         List<String> revoked = TokenNames.idsAndNames(ApiJson.texts(backup, "revoked"));
+        CatalogChanges.checkRevoked(revoked);
         // A cluster file may give a longer retention than the API takes.
         long keepWindows = Math.min(backup.path("retention_s").asLong(), CatalogChanges.LONGEST_KEEP_WINDOWS);
         var outliner = new Outliner(context.planner());
@@ -50,17 +49,17 @@ final class Restore {
                     context.change(
                             call,
                             draft -> {
-                                var restored = new ArrayList<>(sql.newNames);
                                 var problems = new ArrayList<>(sql.problems);
-                                context.scriptEditor().edit(draft, state.definitions(), outliner, () -> {
-                                    define(draft, sql);
-                                    start(draft, sql, restored, problems);
-                                });
+                                List<String> restored = new SqlRestore(context, sql, state.definitions(), outliner)
+                                        .asFarAsFits(draft, problems);
                                 restoreSettings(draft, backup, restored);
-                                CatalogChanges.revoke(draft, revoked);
+                                // They were within the limit once, and a token must not come back to life for the sake
+                                // of one.
+                                draft.revokedTokens.addAll(revoked);
                                 settings.keep(draft, Math.max(draft.keepWindows, keepWindows));
                                 answer.put("result", summary(restored, sql.kept, revoked.size()));
                                 ApiJson.putTexts(answer, "problems", problems);
+                                putTableIds(answer.putObject("table_ids"), draft, sql);
                             },
                             () -> {
                                 if (answer.isEmpty())
@@ -72,29 +71,11 @@ final class Restore {
                 });
     }
 
-    private void define(Draft draft, BackupSql sql) {
-        draft.definitions = draft.definitions.inserting(sql.shared, sql.saved.at(sql.needed));
-        for (Definitions.Definition text : sql.saved.at(sql.widening)) draft.definitions = draft.definitions.with(text);
-        sql.streams.forEach(draft::setStream);
-        for (TableDefinition table : sql.tables)
-            TableCreation.create(draft, table, context.window(), context.view()::isUp);
-    }
-
-    private void start(Draft draft, BackupSql sql, List<String> restored, List<String> problems) {
-        for (BackupSql.Planned planned : sql.queries) {
-            String name = planned.query().name();
-            // It was created while the backup was being planned.
-            if (context.state().existingQueries().stream()
-                    .anyMatch(query -> query.name().equals(name))) continue;
-            try {
-                context.scriptEditor()
-                        .declareQuery(
-                                draft, planned.query(), sql.placeInCluster(planned.place()), OptionalLong.empty());
-                restored.add(name);
-            } catch (Refusal refusal) {
-                problems.add(name + " was not restored: " + refusal.getMessage());
-            }
-        }
+    /** The backup's rows go only into these, which have its columns and show them to the same tenants. */
+    private static void putTableIds(ObjectNode ids, Draft draft, BackupSql sql) {
+        for (TableDefinition saved : sql.savedTables)
+            if (draft.findTable(saved.name()) instanceof KeyedTable table
+                    && table.definition().hasShapeOf(saved)) ids.put(table.name(), table.stream());
     }
 
     /** The priorities and slices of the queries that the backup brings back. A backup of 0.2 has neither. */

@@ -1,10 +1,8 @@
 package dev.braid.control.api;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
-import dev.braid.catalog.Catalog;
 import dev.braid.catalog.KeyedTable;
 import dev.braid.control.Control;
 import dev.braid.control.catalog.ClusterState;
@@ -147,73 +145,11 @@ final class TableRequests {
                 }));
     }
 
-    /** Adds every table's rows to a backup, and answers with it. */
-    void backUp(Call call, ObjectNode backup) {
-        backUp(call, backup, context.state().catalog().keyedTables());
+    TableBackups backups() {
+        return new TableBackups(context, placer, work, access);
     }
 
-    private void backUp(Call call, ObjectNode backup, List<KeyedTable> left) {
-        if (left.isEmpty()) call.answer(backup);
-        else
-            read(call, left.getFirst(), describe(left.getFirst()), saved -> {
-                backup.withArray("tables").add(saved);
-                backUp(call, backup, left.subList(1, left.size()));
-            });
-    }
-
-    /** The placer restores the rest. A table that has rows is left as it is. */
-    void restore(Call call) {
-        work.run(call, call::json, parsed -> {
-            if (!(parsed instanceof ObjectNode backup) || backup.path("tables").isEmpty()) {
-                placer.accept(call.request(), call.reply());
-                return;
-            }
-            JsonNode tables = backup.remove("tables");
-            Control.Request sent = call.request();
-            var rest = new Control.Request(
-                    sent.method(),
-                    sent.path(),
-                    sent.parameters(),
-                    backup.toString().getBytes(StandardCharsets.UTF_8),
-                    sent.caller(),
-                    sent.allowed());
-            viaPlacer(
-                    call,
-                    rest,
-                    answer -> awaitTables(call, tables.findValuesAsText("table"), () -> fill(call, tables, answer)));
-        });
-    }
-
-    private void fill(Call call, JsonNode saved, ObjectNode answer) {
-        Catalog catalog = context.state().catalog();
-        work.run(
-                call,
-                () -> {
-                    var edits = new ArrayList<Edit>();
-                    for (JsonNode item : saved) {
-                        String name = item.path("table").asText();
-                        if (catalog.findTable(name) instanceof KeyedTable table && hasColumnsOf(table, item))
-                            edits.add(new Edit(
-                                    table,
-                                    List.of(new TableChange.Fill(parse(
-                                            item.path("rows").toString().getBytes(StandardCharsets.UTF_8), table)))));
-                        else
-                            answer.withArray("problems")
-                                    .add("The rows of " + name
-                                            + " were not restored, since the cluster has that name with other columns");
-                    }
-                    return edits;
-                },
-                edits -> apply(call, edits, answer, call::answer));
-    }
-
-    private static boolean hasColumnsOf(KeyedTable table, JsonNode saved) {
-        ObjectNode own = describe(table);
-        return own.get("columns").equals(saved.get("columns"))
-                && own.get("primary_key").equals(saved.get("primary_key"));
-    }
-
-    private static Rows parse(byte[] json, KeyedTable table) {
+    static Rows parse(byte[] json, KeyedTable table) {
         try {
             return JsonRows.read(json, table.definition().columns());
         } catch (MalformedException e) {
@@ -348,7 +284,7 @@ final class TableRequests {
                 }));
     }
 
-    private static ObjectNode describe(KeyedTable table) {
+    static ObjectNode describe(KeyedTable table) {
         TableDefinition definition = table.definition();
         ObjectNode page = ApiJson.object().put("table", table.name());
         CatalogPages.putColumns(page, definition.columns());

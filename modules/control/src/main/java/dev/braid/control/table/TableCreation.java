@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 
 /** Creates the tables that have a primary key, and with the first of them the trio that keeps them all. See journal/keyed-tables.md. */
 public final class TableCreation {
-    private static final int MOST_TABLES = 200;
+    public static final int MOST_TABLES = 200;
     private static final int TRIO_SIZE = 3;
 
     private TableCreation() {}
