@@ -26,7 +26,9 @@ class OpenApiTest {
     @Test
     void everyOperatorsCallIsListed() throws IOException {
         String routes = Files.readString(ROOT.resolve("modules/control/src/main/java/dev/braid/control/api/Api.java"));
-        assertThat(Pattern.compile("add\\(\"(\\w+) (\\S+)\"").matcher(routes).results())
+        assertThat(Pattern.compile("add\\(\\s*\"(\\w+) ([^\\s?\"]+)")
+                        .matcher(routes)
+                        .results())
                 .hasSizeGreaterThan(20)
                 .allSatisfy(route -> assertThat(
                                 paths.path("/v1/" + route.group(2).replace("*", "{name}"))
