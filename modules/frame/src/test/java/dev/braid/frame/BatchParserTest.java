@@ -162,7 +162,7 @@ class BatchParserTest {
     }
 
     /** A byte order mark sends a body to the general parser. */
-    @Property(tries = 50_000)
+    @Property(seed = "1", tries = 50_000)
     void plainAndGeneralParsersAgree(@ForAll long seed) {
         var random = new SplittableRandom(seed);
         var body = new StringBuilder(PLAIN);
@@ -184,7 +184,7 @@ class BatchParserTest {
         }
     }
 
-    @Property(tries = 20_000)
+    @Property(seed = "1", tries = 20_000)
     void damagedInputIsRefusedOrGivesAValidBatch(@ForAll long seed, @ForAll boolean binary) {
         var random = new SplittableRandom(seed);
         byte[] body = binary ? parse(EVERY_TYPE).batch().bytes() : EVERY_TYPE.getBytes(StandardCharsets.UTF_8);

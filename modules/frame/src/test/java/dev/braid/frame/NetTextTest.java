@@ -81,7 +81,7 @@ class NetTextTest {
         assertThat(NetText.formatPrefix(NetText.meaning(text))).isEqualTo(meaning);
     }
 
-    @Property
+    @Property(seed = "1")
     void theJdkReadsWhatIsPrinted(@ForAll long high, @ForAll long low) {
         var net = new Net(high | (1L << 61), low, Net.V6 + 128);
         String text = NetText.formatAddress(net);

@@ -1,3 +1,4 @@
+seed: 1
 about: One trio that saves every batch and runs anomalies twice, under a load that rises by 30% every 12 s.
 warm_up: 24
 duration: 108

@@ -1,3 +1,4 @@
+seed: 1
 about: A trio on each of five continents, small enough for two cores.
 warm_up: 5
 duration: 3600

@@ -104,7 +104,7 @@ class ClientsTest {
         node = HttpServer.create(new InetSocketAddress(Hosts.LOOPBACK, 0), 0, "/", handler);
         node.start();
         String yaml = """
-                {warm_up: 0, duration: 1, cluster: {sites: 1, nodes_per_site: 1}, routes: {feeds: 0},
+                {seed: 1, warm_up: 0, duration: 1, cluster: {sites: 1, nodes_per_site: 1}, routes: {feeds: 0},
                  probes: {count: 1, rows_per_second: 40, resend_pct: 0}, consoles: {count: 1, queries_each: 1}}
                 """;
         Scenario scenario = ScenarioFile.parse(yaml, List.of());

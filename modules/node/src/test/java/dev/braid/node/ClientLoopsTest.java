@@ -21,10 +21,10 @@ import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -171,8 +171,8 @@ class ClientLoopsTest {
     }
 
     private void keepDealing() {
-        var _ = dealer.scheduleWithFixedDelay(
-                () -> node.dealTo(ThreadLocalRandom.current().nextInt(4)), 0, 3, TimeUnit.MILLISECONDS);
+        var random = new Random(1);
+        var _ = dealer.scheduleWithFixedDelay(() -> node.dealTo(random.nextInt(4)), 0, 3, TimeUnit.MILLISECONDS);
     }
 
     private static int post(Wire client, String token) throws IOException {

@@ -17,7 +17,7 @@ import net.jqwik.api.ShrinkingMode;
 class DamagedBytesTest {
     private static final int MUTATIONS = 40;
 
-    @Property(tries = 120, shrinking = ShrinkingMode.OFF)
+    @Property(seed = "1", tries = 120, shrinking = ShrinkingMode.OFF)
     void damageIsRefusedCleanly(@ForAll long seed) {
         var random = new SplittableRandom(seed);
         QueryPlan plan = RandomPlans.draw(random, true);

@@ -12,7 +12,7 @@ import net.jqwik.api.Property;
 
 class KeyRangeTest {
     /** A consumer that left out a slice with no replica would give wrong windows. */
-    @Property(tries = 300)
+    @Property(seed = "1", tries = 300)
     void whateverSlicesAreLostEveryKeyIsInOneRange(@ForAll long seed) {
         var random = new SplittableRandom(seed);
         var ranges = new ArrayList<>(List.of(KeyRange.ALL));

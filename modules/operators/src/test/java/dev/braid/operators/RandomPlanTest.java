@@ -16,12 +16,12 @@ import net.jqwik.api.ShrinkingMode;
 
 /** Random plans over random rows. A failure reports its seed. */
 class RandomPlanTest {
-    @Property(tries = 400, shrinking = ShrinkingMode.OFF)
+    @Property(seed = "1", tries = 400, shrinking = ShrinkingMode.OFF)
     void smallWindowsAreRightAndTheSameEverywhere(@ForAll long seed) {
         check(seed, 8, 8, true);
     }
 
-    @Property(tries = 6, shrinking = ShrinkingMode.OFF)
+    @Property(seed = "1", tries = 6, shrinking = ShrinkingMode.OFF)
     void windowsOfManyChunksAreRightAndTheSameEverywhere(@ForAll long seed) {
         check(seed, 4, 2000, false);
     }

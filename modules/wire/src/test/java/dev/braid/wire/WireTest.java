@@ -8,7 +8,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class WireTest {
-    @Property
+    @Property(seed = "1")
     void numbersComeBackUnchanged(@ForAll long value) {
         var in = new WireReader(
                 new WireWriter(0).varint(value).signedVarint(value).i64(value).toBytes());

@@ -72,7 +72,7 @@ class AtomicFileTest {
         assertThat(new AtomicFile(disk, "value").read()).isEqualTo(VALUE);
     }
 
-    @Property(tries = 300)
+    @Property(seed = "1", tries = 300)
     void itsFilesMayBeDeletedAtAnyMomentOfAWrite(@ForAll long seed) {
         boot(seed);
         var outcomes = new ArrayList<Boolean>();
@@ -87,7 +87,7 @@ class AtomicFileTest {
         assertThat(file.read()).isIn(null, random(1500));
     }
 
-    @Property(tries = 300)
+    @Property(seed = "1", tries = 300)
     void aPowerLossLeavesTheOldValueOrTheNew(@ForAll long seed) {
         boot(seed);
         write(disk, random(900));

@@ -34,7 +34,7 @@ class TokensTest {
         }
     }
 
-    @Property
+    @Property(seed = "1")
     void otherTextIsNoToken(@ForAll String text, @ForAll byte[] bytes) {
         assertThat(tokens.verify("braid1_" + text)).isNull();
         assertThat(tokens.verify("braid1_" + Base64.getUrlEncoder().encodeToString(bytes)))

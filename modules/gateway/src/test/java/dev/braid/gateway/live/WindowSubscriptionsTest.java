@@ -82,7 +82,7 @@ class WindowSubscriptionsTest {
         }
     }
 
-    @Property(tries = 100)
+    @Property(seed = "1", tries = 100)
     void windowsComeOnceInOrderWithTruthfulFlags(@ForAll long seed) {
         var bench = new Bench(seed).subscribe(FIRST);
         var random = new SplittableRandom(seed);

@@ -25,11 +25,14 @@ public final class ScenarioFile {
 
     private ScenarioFile() {}
 
-    /** Each setting is like {@code probes.count=100}. */
+    /** Each setting is like {@code probes.count=100}. A file that gives no seed gets a fresh one. */
     public static Scenario read(Path file, List<String> settings) throws IOException {
-        return finish(withBases(file, 0), settings);
+        ObjectNode own = withBases(file, 0);
+        if (!own.has("seed")) own.put("seed", new SecureRandom().nextInt(Integer.MAX_VALUE));
+        return finish(own, settings);
     }
 
+    /** The text or a setting must give the seed, so that a test is the same in every run. */
     public static Scenario parse(String yaml, List<String> settings) throws IOException {
         return finish(tree(yaml), settings);
     }
@@ -37,7 +40,7 @@ public final class ScenarioFile {
     private static Scenario finish(ObjectNode own, List<String> settings) throws IOException {
         ObjectNode all = merge(tree(LabFiles.resource("defaults.yaml")), own);
         for (String setting : settings) merge(all, asTree(setting));
-        if (!all.has("seed")) all.put("seed", new SecureRandom().nextInt(Integer.MAX_VALUE));
+        require(all.has("seed"), "it needs a seed");
         all.set("steps", unrolled(all.path("steps")));
         try {
             return checked(READER.treeToValue(all, Scenario.class));

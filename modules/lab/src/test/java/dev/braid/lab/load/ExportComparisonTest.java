@@ -31,8 +31,8 @@ class ExportComparisonTest {
     private final Findings findings = new Findings();
 
     ExportComparisonTest() throws IOException {
-        Scenario scenario =
-                ScenarioFile.parse("{cluster: {sites: 1}, probes: {count: 1, rows_per_second: 400}}", List.of());
+        Scenario scenario = ScenarioFile.parse(
+                "{seed: 1, cluster: {sites: 1}, probes: {count: 1, rows_per_second: 400}}", List.of());
         plan = PlanBuilder.of(scenario, Hosts.thisMachine(), 7000, false);
         clock = Clock.of(scenario, START);
         maker = new RowMaker(scenario, clock);

@@ -22,7 +22,7 @@ class LayoutTest {
         try (Stream<Path> files = Files.walk(SCENARIOS)) {
             for (Path file :
                     files.filter(each -> each.toString().endsWith(".yaml")).toList()) {
-                Plan plan = PlanBuilder.of(ScenarioFile.read(file, List.of()), Hosts.thisMachine(), 7000, true);
+                Plan plan = PlanBuilder.of(ScenarioFile.read(file, List.of("seed=1")), Hosts.thisMachine(), 7000, true);
                 assertThat(CheckedQuery.standing(plan.scenario()))
                         .as(file.toString())
                         .isNotEmpty();
@@ -40,7 +40,7 @@ class LayoutTest {
                         region,
                         Set.of(i < 150 ? Hosts.Job.NODE : i < 157 ? Hosts.Job.LOAD : Hosts.Job.WATCH)));
         Plan plan = PlanBuilder.of(
-                ScenarioFile.read(SCENARIOS.resolve("target.yaml"), List.of()), new Hosts(hosts), 7000, false);
+                ScenarioFile.read(SCENARIOS.resolve("target.yaml"), List.of("seed=1")), new Hosts(hosts), 7000, false);
         List<PlannedSource> sources = PlannedSource.allOf(plan);
 
         assertThat(plan.nodes().stream().map(Plan.Node::host).distinct()).hasSize(750);
@@ -67,7 +67,7 @@ class LayoutTest {
     @Test
     void aRampByRowsKeepsItsProbesAndRaisesTheirRows() throws IOException {
         String yaml = """
-                {warm_up: 10, cluster: {sites: 1}, routes: {feeds: 0},
+                {seed: 1, warm_up: 10, cluster: {sites: 1}, routes: {feeds: 0},
                  probes: {count: 4, rows_per_second: 6400, join_over: 8, ramp: {steps: 3, every: 5, factor: 2, by_rows: true}}}
                 """;
         Scenario scenario = ScenarioFile.parse(yaml, List.of());
@@ -83,7 +83,7 @@ class LayoutTest {
 
     @Test
     void aStepThatRepeatsTakesItsTurnsAmongTheOthers() throws IOException {
-        String yaml = "steps: [{at: 1, every: 2, until: 7, do: measure_heap}, {at: 4, do: start, nodes: ams}]";
+        String yaml = "seed: 1\nsteps: [{at: 1, every: 2, until: 7, do: measure_heap}, {at: 4, do: start, nodes: ams}]";
         assertThat(ScenarioFile.parse(yaml, List.of()).steps())
                 .containsExactly(
                         new Step.MeasureHeap(1),
@@ -94,9 +94,9 @@ class LayoutTest {
 
     @Test
     void refusesAMisspeltKey() {
-        assertThatThrownBy(() -> ScenarioFile.parse("probes: {cuont: 5}", List.of()))
+        assertThatThrownBy(() -> ScenarioFile.parse("seed: 1\nprobes: {cuont: 5}", List.of()))
                 .hasMessageContaining("cuont");
-        assertThatThrownBy(() -> ScenarioFile.parse("steps: [{do: explode}]", List.of()))
+        assertThatThrownBy(() -> ScenarioFile.parse("seed: 1\nsteps: [{do: explode}]", List.of()))
                 .hasMessageContaining("explode");
     }
 }

@@ -23,7 +23,7 @@ class WatchTest {
     @Timeout(300)
     void aWatchThatIsStoppedWhileFarBehindGivesItsRecordWithoutDraining() throws Exception {
         Scenario scenario = ScenarioFile.parse(
-                "{warm_up: 0, duration: 1, drain: 3600, cluster: {sites: 1}, consoles: {count: 1, queries_each: 1}}",
+                "{seed: 1, warm_up: 0, duration: 1, drain: 3600, cluster: {sites: 1}, consoles: {count: 1, queries_each: 1}}",
                 List.of());
         Clock clock = Clock.of(scenario, System.currentTimeMillis() / 1000);
         HttpServer silent = HttpServer.create(new InetSocketAddress(Hosts.LOOPBACK, 0), 0, "/", _ -> {});
@@ -45,7 +45,7 @@ class WatchTest {
     @Timeout(300)
     void aConsolesStreamsNeverResumeAtOneNode() throws Exception {
         Scenario scenario = ScenarioFile.parse(
-                "{warm_up: 0, duration: 1, drain: 3600, cluster: {sites: 1}, consoles: {count: 1, queries_each: 1}}",
+                "{seed: 1, warm_up: 0, duration: 1, drain: 3600, cluster: {sites: 1}, consoles: {count: 1, queries_each: 1}}",
                 List.of());
         Clock clock = Clock.of(scenario, System.currentTimeMillis() / 1000);
         var found = new AtomicBoolean();

@@ -11,7 +11,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 
 class LaneCoderTest {
-    @Property(tries = 3000)
+    @Property(seed = "1", tries = 3000)
     void lanesComeBackAsWritten(
             @ForAll Coding coding, @ForAll @IntRange(min = 1, max = Chunk.ROWS) int count, @ForAll long seed) {
         var random = new SplittableRandom(seed);
@@ -37,7 +37,7 @@ class LaneCoderTest {
         assertThat(in.remaining()).isZero();
     }
 
-    @Property(tries = 300)
+    @Property(seed = "1", tries = 300)
     void lanesThatMostlyRepeatEarlierOnesComeBackAndTakeLittleRoom(
             @ForAll @IntRange(min = 500, max = Chunk.ROWS) int count, @ForAll long seed) {
         var random = new SplittableRandom(seed);

@@ -28,7 +28,7 @@ class ReplicaMessageTest {
                     .isEqualTo(message);
     }
 
-    @Property
+    @Property(seed = "1")
     void aDamagedMessageIsReadOrRefused(@ForAll int pick, @ForAll int position, @ForAll byte value) {
         byte[] bytes = SAMPLES.get(Math.floorMod(pick, SAMPLES.size())).encode();
         bytes[Math.floorMod(position, bytes.length)] = value;
