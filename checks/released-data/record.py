@@ -56,6 +56,13 @@ def routes(window):
 
 def events(second, window):
     """What a cluster has besides batches on time."""
+    if second == 5:
+        apply("ALTER STREAM measurements SET (retention = '30 d')", "--streams")
+        apply("CREATE QUERY kept WITH (retention = '30 d') AS SELECT COUNT(*) AS n FROM measurements")
+        apply("CREATE TABLE owners (prefix CIDR, customer VARCHAR NOT NULL, PRIMARY KEY (prefix))")
+    if second == 50:
+        apply("INSERT INTO owners VALUES ('198.18.1.0/24', 'Aurora'), ('198.18.2.0/24', 'Borealis'), ('198.18.3.0/24', 'Cirrus')")
+        apply("DELETE FROM owners WHERE customer = 'Borealis'")
     if second == 30:
         apply("ALTER STREAM measurements ADD COLUMN ttl BIGINT", "--streams")
     if second == 45:

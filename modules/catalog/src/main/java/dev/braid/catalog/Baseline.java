@@ -3,6 +3,7 @@ package dev.braid.catalog;
 import dev.braid.cluster.NodeId;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +29,11 @@ public record Baseline(
         List<String> lackingSites,
         boolean replayable,
         List<Rewind> rewinds) {
+    public Baseline {
+        // Release 0.5 stored none.
+        rewinds = Objects.requireNonNullElse(rewinds, List.of());
+    }
+
     /**
      * A partition's state before a window, and the nodes that keep it on disk.
      *

@@ -12,7 +12,9 @@ import dev.braid.cluster.NodeId;
 import dev.braid.control.Control;
 import dev.braid.frame.Batch;
 import dev.braid.frame.BatchParser;
+import dev.braid.frame.ExportLine;
 import dev.braid.frame.JsonRows;
+import dev.braid.frame.LateRows;
 import dev.braid.frame.Schema;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.SaveOutcome;
@@ -33,6 +35,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -60,11 +63,12 @@ class ReleasedDataTest {
     Path directory;
 
     private final World world = new World(1);
+    private final Map<List<Object>, List<LateRows>> arrivals = new HashMap<>();
     private long clockOffsetMillis;
     private SimulatedCluster cluster;
 
     @ParameterizedTest
-    @ValueSource(strings = {"79992af", "c73b1ab", "f52223d5", "38dce010", "38dce010-tables"})
+    @ValueSource(strings = {"79992af", "c73b1ab", "f52223d5", "38dce010", "38dce010-tables", "a19d894f"})
     void everythingIsThereAndTheQueriesGoOnFromTheirState(String release) throws IOException {
         Map<String, byte[]> files = unpack(release);
         List<String> delivered = Files.readAllLines(directory.resolve("windows.jsonl"));
@@ -84,9 +88,14 @@ class ReleasedDataTest {
             List<String> lines = Files.readAllLines(directory.resolve(stream + ".jsonl"));
             for (NodeId node : nodes)
                 assertThat(export(node, stream, last - lines.size() + 1, last))
+                        // Exports have these fields from 0.5 on.
+                        .map(line -> release.equals("a19d894f")
+                                ? line
+                                : line.replaceAll("\"saved_as\":\"\\p{XDigit}{32}\",|,\"arrived\":\\d+", ""))
                         .containsExactlyInAnyOrderElementsOf(lines);
             for (String line : lines)
                 if (line.contains("\"late_windows\":[]")) batches.get(stream).add(parse(stream, line));
+                else if (line.contains("\"arrived\"")) noteArrival(stream, line);
         }
         for (NodeId node : nodes)
             for (String line : delivered) {
@@ -97,7 +106,11 @@ class ReleasedDataTest {
                                         event.get("query").asText(),
                                         event.get("window").asLong()) + "}");
             }
-        if (release.startsWith("38dce010")) {
+        if (release.equals("a19d894f"))
+            assertThat(JSON.readTree(request(nodes.getFirst(), "GET", "tables/owners/rows", ""))
+                            .findValuesAsText("customer"))
+                    .containsExactlyInAnyOrder("Aurora", "Cirrus");
+        if (release.startsWith("38dce010") || release.equals("a19d894f")) {
             assertThat(delivered.toString()).contains("{\"old_name\":8}", "{\"new_name\":8}");
             assertThat(rows(nodes.getFirst(), "replaced", last + WINDOWS_AFTER)).isEqualTo("[{\"new_name\":8}]");
             assertThat(Files.readString(directory.resolve("measurements.jsonl")))
@@ -109,7 +122,7 @@ class ReleasedDataTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"c73b1ab", "f52223d5", "38dce010"})
+    @ValueSource(strings = {"c73b1ab", "f52223d5", "38dce010", "a19d894f"})
     void aTableOfAnEarlierReleaseOutlivesItsInputAndItsQuerysVersion(String release) throws IOException {
         Map<String, byte[]> files = unpack(release);
         long last = JSON.readTree(
@@ -226,13 +239,15 @@ class ReleasedDataTest {
         return all;
     }
 
-    private void request(NodeId node, String method, String path, String body) {
-        var request = new Control.Request(method, List.of(path), Map.of(), body.getBytes(StandardCharsets.UTF_8));
+    private byte[] request(NodeId node, String method, String path, String body) {
+        var request =
+                new Control.Request(method, List.of(path.split("/")), Map.of(), body.getBytes(StandardCharsets.UTF_8));
         Control.Response response =
                 ask(node, (member, reply) -> member.control().handle(request, reply));
         assertThat(response.status())
                 .as(() -> new String(response.json(), StandardCharsets.UTF_8))
                 .isEqualTo(200);
+        return response.json();
     }
 
     private Map<String, byte[]> unpack(String release) throws IOException {
@@ -289,10 +304,16 @@ class ReleasedDataTest {
             NodeId node, Planner.DeclaredQuery query, Map<String, List<Batch>> batches, long last) {
         long first = cluster.catalog().queries().getFirst().firstWindow();
         var reference = new ReferenceRun(query.plan(), List.of("europe"), first);
-        var inputs = new ArrayList<ReferenceRun.Input>();
-        batches.forEach((stream, all) -> inputs.add(new ReferenceRun.Input("ams", "europe", stream, all)));
         String expected = "[]";
         for (long window = first; window <= last; window++) {
+            var inputs = new ArrayList<ReferenceRun.Input>();
+            for (String stream : STREAMS)
+                inputs.add(new ReferenceRun.Input(
+                        "ams",
+                        "europe",
+                        stream,
+                        batches.get(stream),
+                        arrivals.getOrDefault(List.of(stream, window), List.of())));
             expected = new String(JsonRows.array(reference.next(inputs)), StandardCharsets.UTF_8);
             assertThat(rows(node, query.name(), window))
                     .as("%s in %d", query.name(), window)
@@ -320,11 +341,19 @@ class ReleasedDataTest {
             if (page.isEmpty()) return lines;
             for (var saved : page)
                 lines.add(new String(
-                                JsonRows.exportLine(saved.batch(), schema(stream), saved.lateWindows()),
+                                new ExportLine(saved.batch(), schema(stream), saved.lateWindows(), saved.arrived())
+                                        .next(Integer.MAX_VALUE),
                                 StandardCharsets.UTF_8)
-                        .replaceFirst("\"saved_as\":\"\\p{XDigit}{32}\",", "")
                         .strip());
         }
+    }
+
+    private void noteArrival(String stream, String line) throws IOException {
+        JsonNode saved = JSON.readTree(line);
+        List<Long> windows =
+                saved.get("late_windows").valueStream().map(JsonNode::asLong).toList();
+        arrivals.computeIfAbsent(List.of(stream, saved.get("arrived").asLong()), _ -> new ArrayList<>())
+                .add(new LateRows(parse(stream, line), windows));
     }
 
     private Batch parse(String stream, String json) {

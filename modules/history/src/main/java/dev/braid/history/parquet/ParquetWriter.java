@@ -9,6 +9,7 @@ import dev.braid.frame.Field;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.frame.Type;
+import dev.braid.platform.Release;
 import dev.braid.wire.WireWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -148,7 +149,7 @@ public final class ParquetWriter implements AutoCloseable {
                                 groups.stream().mapToLong(RowGroup::getNum_rows).sum(),
                                 groups)
                         .setKey_value_metadata(notes)
-                        .setCreated_by("braid version 0.5.0")
+                        .setCreated_by("braid version " + Release.VERSION)
                         .setColumn_orders(Collections.nCopies(columns, ColumnOrder.TYPE_ORDER(new TypeDefinedOrder()))),
                 out);
         return new WireWriter()
