@@ -584,6 +584,7 @@ components:
               tenant: {description: "The token's tenant, or null."}
               node: {type: string}
               site: {type: string}
+              regions: {type: integer, description: How many the cluster has}
               other_gateways: {type: array, items: {type: string}}
               server_time: {type: integer, format: int64}
   schemas:

@@ -26,7 +26,7 @@ CREATE TABLE rules (
 
 -- Each region's path to each prefix that has a rule, however many it has.
 -- A path is added only to the longest of them, which passes its sums on, so wide rules and paths don't multiply.
-CREATE VIEW watched_paths AS
+CREATE OR REPLACE VIEW watched_paths AS
 WITH paths AS (
   SELECT region, prefix, COUNT(*) AS sent, COUNT(rtt_us) AS answered, SUM(rtt_us) AS rtt_sum_us
   FROM pings
@@ -45,7 +45,7 @@ GROUP BY p.region, w.prefix;
 
 -- The places that see trouble in this second. What is usual comes from a reading every 15 seconds for 10 minutes.
 -- A condition on time alone would be moved to the sites, which would then count the readings apart.
-CREATE VIEW path_trouble AS
+CREATE OR REPLACE VIEW path_trouble AS
 WITH readings AS (
   SELECT * FROM watched_paths WHERE CASE WHEN sent > 0 THEN EPOCH_MS(ts) % 15000 END = 0
 ), usual AS (
@@ -66,9 +66,10 @@ SELECT customer, name, region AS place, CAST(CEIL(seen) AS BIGINT) AS seen FROM 
 
 -- It knows the routes that have changed since the query was first created.
 -- Routes are looked up by their /16 or /32, so a rule on a shorter prefix sees only that prefix's own.
--- Each route is fetched once, and a rule meets only its prefix's two commonest origins, so rules and routes don't multiply.
--- The LEFT JOIN makes each block look its routes up, and not the reverse.
-CREATE VIEW route_trouble AS
+-- Each route is fetched once, and a rule meets only its prefix's origins, so rules and routes don't multiply.
+-- A peer counts once, however many wrong routes it has. A route with enough peers for every rule needs no list of them.
+-- A LEFT JOIN makes its left side look the routes up, and not the reverse.
+CREATE OR REPLACE VIEW route_trouble AS
 WITH changes AS (
   SELECT ts, prefix, peer, CASE as_path WHEN 'unknown' THEN 'unknown' ELSE kind END AS kind, origin_as FROM route_changes
 ), routes AS (
@@ -77,51 +78,70 @@ WITH changes AS (
   FROM LATEST(TABLE changes, DESCRIPTOR(ts), DESCRIPTOR(prefix, peer))
   GROUP BY 1, 2, 3, 4
 ), watched AS (
-  SELECT DISTINCT PREFIX(prefix, 16, 32) AS block, prefix FROM rules r
+  SELECT PREFIX(prefix, 16, 32) AS block, prefix, MIN(origin_as) AS least_as, MAX(origin_as) AS greatest_as, MAX(places) AS places
+  FROM rules r
   WHERE kind IN ('withdrawn', 'origin')
     AND EXISTS (SELECT * FROM holdings h WHERE h.customer = r.customer AND h.prefix CONTAINS r.prefix)
+  GROUP BY prefix
 ), near AS (
   SELECT b.block, COALESCE(t.prefix, b.block) AS prefix, t.kind, t.origin_as, t.peers
   FROM (SELECT DISTINCT block FROM watched) b LEFT JOIN routes t ON t.block = b.block
-), sightings AS (
-  SELECT w.prefix, t.kind, t.origin_as, MAX(t.peers) AS peers,
-         ROW_NUMBER() OVER (PARTITION BY w.prefix, t.kind ORDER BY MAX(t.peers) DESC, t.origin_as) AS place
+), suspects AS (
+  SELECT w.prefix, t.kind, t.origin_as, t.peers, CASE WHEN t.peers < w.places THEN t.prefix END AS listed
   FROM near t JOIN watched w ON w.block = t.block AND w.prefix CONTAINS t.prefix
-  WHERE CASE t.kind WHEN 'withdraw' THEN t.prefix = w.prefix ELSE t.origin_as IS NOT NULL END
-  GROUP BY w.prefix, t.kind, t.origin_as
+  WHERE CASE t.kind WHEN 'withdraw' THEN t.prefix = w.prefix ELSE t.origin_as <> w.least_as OR t.origin_as <> w.greatest_as END
+), witnesses AS (
+  SELECT s.prefix, s.kind, MIN(s.origin_as) AS least_as, MAX(s.origin_as) AS greatest_as,
+         MAX(CASE WHEN t.prefix IS NULL THEN s.peers ELSE 1 END) AS peers
+  FROM suspects s LEFT JOIN LATEST(TABLE changes, DESCRIPTOR(ts), DESCRIPTOR(prefix, peer)) t
+    ON t.prefix = s.listed AND t.kind = s.kind AND t.origin_as = s.origin_as
+  GROUP BY s.prefix, s.kind, t.peer, CASE WHEN t.prefix IS NULL THEN s.origin_as END
+), sightings AS (
+  SELECT prefix, kind, MIN(least_as) AS least_as, MAX(greatest_as) AS greatest_as, SUM(peers) AS peers
+  FROM witnesses w
+  GROUP BY prefix, kind, CASE WHEN w.least_as = w.greatest_as THEN w.least_as END
 )
-SELECT r.customer, r.name, MAX(s.peers) AS places, ARG_MAX(s.origin_as, s.peers) AS seen
+SELECT r.customer, r.name, SUM(s.peers) AS places, ARG_MAX(COALESCE(NULLIF(s.least_as, r.origin_as), s.greatest_as), s.peers) AS seen
 FROM sightings s JOIN rules r ON r.prefix = s.prefix
-WHERE s.place <= 2 AND CASE r.kind WHEN 'withdrawn' THEN s.kind = 'withdraw' WHEN 'origin' THEN s.origin_as <> r.origin_as END
+WHERE CASE r.kind WHEN 'withdrawn' THEN s.kind = 'withdraw' WHEN 'origin' THEN s.least_as <> r.origin_as OR s.greatest_as <> r.origin_as END
 GROUP BY r.customer, r.name;
 
 -- An alert opens when its rule is met, and closes once it has not been for 30 seconds. So trouble that flickers is one alert.
-CREATE QUERY customer_alerts WITH (tenant_column = 'customer') AS
-WITH trouble AS (
+-- Bad seconds count only for the terms under which they were bad. An alert that was muted stays so when its terms have gone.
+CREATE OR REPLACE QUERY customer_alerts WITH (tenant_column = 'customer') AS
+WITH terms AS (
+  SELECT customer, name, kind, prefix, CASE kind WHEN 'origin' THEN origin_as WHEN 'withdrawn' THEN 0 ELSE threshold END AS bound,
+         COALESCE(places, 1) AS places, COALESCE(seconds, 1) AS seconds, muted_until
+  FROM rules
+), trouble AS (
   SELECT customer, name, COUNT(*) AS places, MAX(seen) AS seen FROM path_trouble GROUP BY customer, name
   UNION ALL
   SELECT * FROM route_trouble
 ), bad_seconds AS (
-  SELECT THIS_SECOND() AS ts, r.customer, r.name, r.kind, r.prefix, t.seen
-  FROM trouble t JOIN rules r ON r.customer = t.customer AND r.name = t.name
-  WHERE t.places >= COALESCE(r.places, 1)
+  SELECT THIS_SECOND() AS ts, r.customer, r.name, r.kind, r.prefix, r.bound, r.places, t.seen
+  FROM trouble t JOIN terms r ON r.customer = t.customer AND r.name = t.name
+  WHERE t.places >= r.places
     AND EXISTS (SELECT * FROM holdings h WHERE h.customer = r.customer AND h.prefix CONTAINS r.prefix)
 ), recent AS (
-  SELECT customer, name, kind, prefix, COUNT(*) AS seconds, ARG_MAX(seen, ts) AS seen
+  SELECT customer, name, kind, prefix, bound, places, COUNT(*) AS seconds, ARG_MAX(seen, ts) AS seen
   FROM HOP(TABLE bad_seconds, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '10' SECOND)
-  GROUP BY customer, name, kind, prefix
+  GROUP BY customer, name, kind, prefix, bound, places
 ), met AS (
-  SELECT THIS_SECOND() AS ts, b.customer, b.name, b.kind, b.prefix, b.seen
-  FROM recent b JOIN rules r ON r.customer = b.customer AND r.name = b.name
-  WHERE b.seconds >= COALESCE(r.seconds, 1)
+  SELECT THIS_SECOND() AS ts, b.customer, b.name, b.kind, b.prefix, b.bound, b.places, b.seen,
+         COALESCE(r.muted_until > THIS_SECOND(), FALSE) AS muted
+  FROM recent b JOIN terms r ON r.customer = b.customer AND r.name = b.name
+  WHERE r.kind = b.kind AND r.prefix = b.prefix AND r.bound = b.bound AND r.places = b.places AND b.seconds >= r.seconds
+    AND EXISTS (SELECT * FROM holdings h WHERE h.customer = b.customer AND h.prefix CONTAINS b.prefix)
 ), alerts AS (
-  SELECT customer, name, kind, prefix, ARG_MAX(seen, ts) AS seen, MAX(ts) AS last_met, COUNT(*) AS times
+  SELECT customer, name, kind, prefix, ARG_MAX(seen, ts) AS seen, MAX(ts) AS last_met, COUNT(*) AS times,
+         ARG_MAX(bound, ts) AS bound, ARG_MAX(places, ts) AS places, ARG_MAX(muted, ts) AS muted
   FROM HOP(TABLE met, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '31' SECOND)
   GROUP BY customer, name, kind, prefix
 )
 SELECT a.customer, a.name, a.kind, a.prefix, a.seen, a.last_met,
        a.times = 1 AND a.last_met = THIS_SECOND() AS opened,
        a.last_met + INTERVAL '30' SECOND = THIS_SECOND() AS closed,
-       COALESCE(r.muted_until > THIS_SECOND(), FALSE) AS braid_muted
-FROM alerts a LEFT JOIN rules r ON r.customer = a.customer AND r.name = a.name
+       COALESCE(r.muted_until > THIS_SECOND(), FALSE)
+         OR a.muted AND (r.kind = a.kind AND r.prefix = a.prefix AND r.bound = a.bound AND r.places = a.places) IS NOT TRUE AS braid_muted
+FROM alerts a LEFT JOIN terms r ON r.customer = a.customer AND r.name = a.name
 ORDER BY a.customer, a.name;

@@ -5,6 +5,7 @@ import { Feed } from './data/feed.js';
 import { recallLab } from './data/lab.js';
 import { Poll } from './data/poll.js';
 import { Question } from './data/questions.js';
+import { claimAddress, loginMark } from './data/viewer.js';
 
 /** @import { Place } from './data/address.js' */
 /** @import { Cluster } from './data/cluster.js' */
@@ -64,9 +65,11 @@ export class App {
     return feed;
   }
 
-  /** A one-off question. It is asked again only in another turn. @param {string} sql */
-  question(sql, turn = 0) {
-    return this.#source(`question ${turn} ${sql}`, () => new Question(this.cluster, sql, () => this.refresh()));
+  /** A user's question is asked again only in another turn, and the page's own until it can be answered.
+   * @param {string} sql @param {number} [turn] */
+  question(sql, turn) {
+    const create = () => new Question(this.cluster, sql, () => this.refresh(), turn === undefined);
+    return this.#source(`question ${turn} ${sql}`, create);
   }
 
   /** A page under /v1, kept fresh. @param {string} path @param {number} seconds */
@@ -91,7 +94,7 @@ export class App {
 
   /** As `go`, but with no step for the Back button. @param {Partial<Place>} changes */
   adjust(changes) {
-    history.replaceState(null, '', this.link(changes));
+    history.replaceState(history.state, '', this.link(changes));
     this.place = readPlace();
     this.refresh();
   }
@@ -135,11 +138,12 @@ export class App {
   redraw() {
     clearTimeout(this.#pending);
     this.#pending = undefined;
-    this.place = readPlace();
     if (this.#closed) return;
+    claimAddress(this.cluster.viewer);
+    this.place = readPlace();
     if (document.hidden) return this.suspend();
     this.#asked.clear();
-    this.poll('session', this.cluster.clock.hasStepped ? 1 : 30, () => this.cluster.checkSession());
+    this.poll(`session ${loginMark()}`, this.cluster.clock.hasStepped ? 1 : 30, () => this.cluster.checkSession());
     this.#draw(this);
     for (const [key, source] of this.#sources) {
       if (this.#asked.has(key)) continue;

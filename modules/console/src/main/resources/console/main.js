@@ -2,7 +2,8 @@ import { App } from './app.js';
 import { takeSecrets } from './data/address.js';
 import { Cluster, messageOf, onSignOutElsewhere, Refusal } from './data/cluster.js';
 import { rememberLab } from './data/lab.js';
-import { render } from './libraries.js';
+import { claimStorage, forgetViewer } from './data/viewer.js';
+import { nothing, render } from './libraries.js';
 import { forgetVerdict } from './views/editor.js';
 import { shell } from './views/shell.js';
 import { signIn } from './views/sign-in.js';
@@ -13,44 +14,56 @@ const landLoaded = loadLand();
 /** @type {App | undefined} */
 let app;
 
-/** @param {string} [token] without one, the browser's cookie may do */
-async function enter(token) {
+/** Without a token, the browser's cookie may do. @param {{token?: string, lab?: string, labToken?: string}} secrets */
+async function enter({ token, lab, labToken }) {
   try {
     const cluster = await Cluster.open(token);
     await landLoaded;
-    app?.close();
-    app = new App(cluster, (shown) => render(shell(shown), document.body), leave);
+    close();
+    claimStorage(cluster.viewer);
+    if (lab && labToken) rememberLab(lab, labToken);
+    const opened = new App(cluster, (shown) => render(shell(shown), document.body), leave);
+    app = opened;
+    cluster.onOtherViewer = () => {
+      if (app !== opened) return;
+      close();
+      enter({});
+    };
   } catch (error) {
     const neverSignedIn = !token && error instanceof Refusal && error.status === 401;
     leave(neverSignedIn ? '' : messageOf(error));
   }
 }
 
-/** @param {string} reason */
-function leave(reason) {
+function close() {
   app?.close();
   app = undefined;
   forgetVerdict();
   document.title = 'Braid';
-  render(signIn(reason, enter), document.body);
+  render(nothing, document.body);
 }
 
-function tokenFromLink() {
-  const { token, lab, labToken } = takeSecrets();
-  if (lab && labToken) rememberLab(lab, labToken);
-  return token;
+/** @param {string} reason */
+function leave(reason) {
+  if (app) close();
+  render(
+    signIn(reason, (token) => enter({ token })),
+    document.body,
+  );
 }
 
 addEventListener('hashchange', () => {
   forgetVerdict();
-  const token = tokenFromLink();
-  if (token) enter(token);
-  else app?.refresh();
+  const secrets = takeSecrets();
+  if (secrets.token) {
+    close();
+    enter(secrets);
+  } else app?.refresh();
 });
 document.addEventListener('visibilitychange', () => app?.refresh());
 addEventListener('pagehide', () => app?.suspend());
 onSignOutElsewhere(() => {
   leave('');
-  sessionStorage.clear();
+  forgetViewer();
 });
-enter(tokenFromLink());
+enter(takeSecrets());

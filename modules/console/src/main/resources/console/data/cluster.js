@@ -1,5 +1,6 @@
 import { Clock } from './clock.js';
 import { RETRY_MS, sleep } from './events.js';
+import { markLogin, viewerOf } from './viewer.js';
 
 /** @import { Session } from './replies.js' */
 
@@ -7,8 +8,12 @@ const READ_TIMEOUT_MS = 6000;
 const CHANGE_TIMEOUT_MS = 45_000;
 /** Counted no further, so that a gateway that was down for long gets its turn again. */
 const MOST_FAILURES = 3;
+const OPERATORS_ADVICE = /[.;,] see `braid status`(, and try again)?/i;
 /** Set while the browser holds the cookie of a login that its user has ended. */
 const SIGNED_OUT = `braid.signed-out.${new URL('.', location.href).pathname}`;
+
+/** A request to remove the cookie must not overtake the next login. @type {Promise<unknown>} */
+let signingOut = Promise.resolve();
 
 /** @param {() => void} listener called when another tab of this browser signs out */
 export function onSignOutElsewhere(listener) {
@@ -71,6 +76,9 @@ export class Gateway {
 export class Cluster {
   /** @type {(reason: string) => void} */
   onSignedOut = () => {};
+  /** The browser's login is now another user's. This object never takes that on. */
+  onOtherViewer = () => {};
+  viewer = '';
   #own = new Gateway(new URL('.', location.href));
   #gateways = [this.#own];
   clock = new Clock();
@@ -81,14 +89,27 @@ export class Cluster {
   /** @param {string} [token] */
   static async open(token) {
     const cluster = new Cluster();
-    if (token && !/^[!-~]+$/.test(token)) throw new Error('that is not a token');
     if (!token && localStorage.getItem(SIGNED_OUT)) {
       cluster.signOut();
       throw new Refusal(401, {});
     }
-    await cluster.#askForSession(token ? { method: 'POST', headers: { Authorization: `Bearer ${token}` } } : {});
-    localStorage.removeItem(SIGNED_OUT);
+    await (token ? cluster.#signIn(token) : cluster.#askForSession({}));
     return cluster;
+  }
+
+  /** @param {string} token */
+  async #signIn(token) {
+    await signingOut;
+    try {
+      if (!/^[!-~]+$/.test(token)) throw new Refusal(401, { error: 'that is not a token' });
+      await this.#askForSession({ method: 'POST', headers: { Authorization: `Bearer ${token}` } });
+    } catch (error) {
+      // The page will say that nobody is signed in.
+      if (error instanceof Refusal && error.isFinal) this.signOut();
+      throw error;
+    }
+    localStorage.removeItem(SIGNED_OUT);
+    markLogin(true);
   }
 
   get isTenant() {
@@ -115,11 +136,17 @@ export class Cluster {
   /** Only the page's own gateway can remove the cookie. Until it does, no page of this browser uses it. */
   async signOut() {
     localStorage.setItem(SIGNED_OUT, 'yes');
-    while (localStorage.getItem(SIGNED_OUT))
-      await this.change('DELETE', 'session').then(
-        () => localStorage.removeItem(SIGNED_OUT),
-        () => sleep(4 * RETRY_MS),
+    while (localStorage.getItem(SIGNED_OUT)) {
+      signingOut = this.#send('DELETE', 'session').then(
+        () => {
+          localStorage.removeItem(SIGNED_OUT);
+          markLogin(false);
+          return true;
+        },
+        () => false,
       );
+      if (!(await signingOut)) await sleep(4 * RETRY_MS);
+    }
   }
 
   async checkSession() {
@@ -156,9 +183,15 @@ export class Cluster {
     throw failure;
   }
 
-  /** Only the page's own gateway gets the cookie, which holds the user's role.
+  /** Only the page's own gateway gets the cookie, which holds the user's role. Another tab may have replaced it.
    * @param {string} method @param {string} path @param {string} [body] */
   async change(method, path, body) {
+    await this.#minding(this.#askForSession({}, CHANGE_TIMEOUT_MS));
+    return this.#send(method, path, body);
+  }
+
+  /** @param {string} method @param {string} path @param {string} [body] */
+  async #send(method, path, body) {
     const options = {
       method,
       body,
@@ -183,6 +216,8 @@ export class Cluster {
       return await outcome;
     } catch (error) {
       if (error instanceof Refusal && error.status === 401) this.onSignedOut('The login has ended. Sign in again.');
+      if (error instanceof Refusal && this.isTenant)
+        error.message = error.message.replace(OPERATORS_ADVICE, '. Try again');
       throw error;
     }
   }
@@ -200,12 +235,18 @@ export class Cluster {
   }
 
   /** @param {RequestInit} options */
-  async #askForSession(options) {
+  async #askForSession(options, timeoutMs = READ_TIMEOUT_MS) {
     const askedAt = performance.now();
-    const signal = AbortSignal.timeout(READ_TIMEOUT_MS);
+    const signal = AbortSignal.timeout(timeoutMs);
     const response = await request(new URL('v1/session', this.#own.base), { ...options, signal });
     const answeredAt = performance.now();
-    this.session = await response.json();
+    const session = await response.json();
+    this.viewer ||= viewerOf(session);
+    if (viewerOf(session) !== this.viewer) {
+      this.onOtherViewer();
+      throw new Refusal(409, { error: 'another user has signed in' });
+    }
+    this.session = session;
     this.clock.set(this.session.server_time, askedAt, answeredAt);
     const known = new Map(this.#gateways.map((gateway) => [gateway.base.href, gateway]));
     const others = this.session.other_gateways.map((address) => new URL(address)).filter((url) => this.#mayUse(url));

@@ -4,7 +4,9 @@ import { readEvents } from './events.js';
 /** @import { Cluster } from './cluster.js' */
 /** @import { Answer } from './replies.js' */
 
-/** One SELECT about the past. It is asked once, at the first gateway that can answer. */
+const RETRY_MS = 5000;
+
+/** One SELECT about the past. It is asked at the first gateway that can answer. */
 export class Question {
   /** @type {Answer | undefined} */
   answer;
@@ -14,11 +16,15 @@ export class Question {
   #cluster;
   #sql;
   #onChange;
+  #retries;
+  #retryAt = Infinity;
   /** @type {AbortController | undefined} */
   #asking;
 
-  /** @param {Cluster} cluster @param {string} sql @param {() => void} onChange */
-  constructor(cluster, sql, onChange) {
+  /** @param {Cluster} cluster @param {string} sql @param {() => void} onChange
+   * @param {boolean} [retries] whether to ask again after a failure that may pass */
+  constructor(cluster, sql, onChange, retries = false) {
+    this.#retries = retries;
     this.#cluster = cluster;
     this.#sql = sql;
     this.#onChange = onChange;
@@ -29,7 +35,8 @@ export class Question {
   }
 
   start() {
-    if (this.#asking || this.isOver) return;
+    if ((this.#asking || this.isOver) && performance.now() < this.#retryAt) return;
+    this.#retryAt = Infinity;
     this.#asking = new AbortController();
     this.#ask(this.#asking.signal).then(this.#onChange);
   }
@@ -43,6 +50,7 @@ export class Question {
   /** @param {AbortSignal} stop */
   async #ask(stop) {
     let reason = '';
+    let isFinal = false;
     for (const gateway of this.#cluster.gateways) {
       const open = (/** @type {AbortSignal} */ signal) =>
         this.#cluster.get(gateway, 'select?progress=true', { method: 'POST', body: this.#sql, signal });
@@ -55,11 +63,13 @@ export class Question {
         }
       } catch (error) {
         if (error instanceof Refusal) reason ||= messageOf(error);
-        if (error instanceof Refusal && error.isFinal) break;
+        isFinal = error instanceof Refusal && error.isFinal;
+        if (isFinal) break;
       }
       if (this.answer || stop.aborted) return;
     }
     this.error = reason || 'the server did not answer';
+    if (this.#retries && !isFinal) this.#retryAt = performance.now() + RETRY_MS;
   }
 }
 

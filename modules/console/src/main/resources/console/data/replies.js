@@ -12,7 +12,7 @@
  * @typedef {{window: number, late: boolean, missing_sources: number, left_out_sites?: string[], more_rows?: number,
  *   partial?: boolean, allowed_lateness_ms?: number, rows: Row[]}} Result
  * @typedef {{name: string, role: string, tenant: string | null, read_token: string, node: string, other_gateways: string[],
- *   server_time: number}} Session
+ *   server_time: number, regions?: number}} Session
  * @typedef {{code: string, problem: string, affects: string, advice: string}} Problem
  * @typedef {{name: string, health: string}} Node
  * @typedef {{name: string, region: string, location?: [number, number], suspended: boolean, nodes: Node[]}} Site

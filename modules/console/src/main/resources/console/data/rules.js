@@ -60,13 +60,16 @@ const NAMED_KINDS = [
 ];
 export const KINDS = new Map(NAMED_KINDS);
 
-/** Why a rule can never fire, if so. The table takes any row. @param {Rule} rule @param {string[] | undefined} holdings */
-export function flawOf(rule, holdings) {
+/** Why a rule can never fire, if so. The table takes any row. @param {Rule} rule @param {string[] | undefined} holdings
+ * @param {number} [regions] how many the cluster has */
+export function flawOf(rule, holdings, regions = Infinity) {
   const kind = KINDS.get(rule.kind);
   if (!kind) return `there is no kind of rule called ${rule.kind}`;
   if (kind.limit && rule[kind.limit.column] === null) return `it has no ${kind.limit.column}`;
   if (rule.kind === 'loss' && Number(rule.threshold) >= 100) return 'loss is never over 100%';
   if (Number(rule.seconds) > LAST_SECONDS) return `only the last ${LAST_SECONDS} seconds count`;
+  if (kind.place === 'region' && Number(rule.places) > regions)
+    return `it asks for ${rule.places} regions of ${regions}`;
   if (!parsePrefix(rule.prefix)) return `${rule.prefix} is not a prefix, such as 192.0.2.0/24`;
   if (holdings && !holdings.some((held) => contains(held, rule.prefix)))
     return `${rule.prefix} is not within your prefixes`;
@@ -87,17 +90,55 @@ function isTooLong(text) {
   return !!prefix && prefix.length > (prefix.width === 32 ? 24 : 48);
 }
 
-/** It replaces the rule of that name. @param {Cluster} cluster @param {Rule} rule */
-export function saveRule(cluster, rule) {
-  return cluster.change('POST', RULES, JSON.stringify([rule]));
+/** @param {Cluster} cluster @param {Rule} rule @param {number | null} until */
+export async function muteRule(cluster, { name }, until) {
+  await write(cluster, { ...existing(await readRule(cluster, name), name), muted_until: until });
+}
+
+/** It keeps the rule's muting, and undoes nobody's edit. @param {Cluster} cluster @param {Rule} rule
+ * @param {Rule | undefined} before the rule as its form first showed it, unless it is new */
+export async function saveRule(cluster, rule, before) {
+  const current = await readRule(cluster, rule.name);
+  // An earlier try may have got no answer.
+  if (current && haveSameTerms(current, rule)) return;
+  if (current && !before) throw new Error(`you already have a rule named ${rule.name}`);
+  if (before && !haveSameTerms(existing(current, rule.name), before))
+    throw new Error(`${rule.name} has been changed elsewhere. Cancel, and edit it again`);
+  await write(cluster, { ...rule, muted_until: current?.muted_until ?? null });
 }
 
 /** @param {Cluster} cluster @param {Rule} rule */
-export function deleteRule(cluster, { customer, name }) {
+export async function deleteRule(cluster, rule) {
+  const { customer, name } = rule;
+  if (!haveSameTerms(existing(await readRule(cluster, name), name), rule))
+    throw new Error(`${name} has been changed elsewhere, and was not deleted`);
   const quoted = (/** @type {string} */ text) => `'${text.replaceAll("'", "''")}'`;
-  return cluster.change(
+  await cluster.change(
     'POST',
     'sql',
     `DELETE FROM rules WHERE customer = ${quoted(customer)} AND name = ${quoted(name)}`,
   );
+}
+
+/** A write replaces the whole row, so it never starts from the page's copy, which may be a minute old.
+ * @param {Cluster} cluster @param {string} name @returns {Promise<Rule | undefined>} */
+async function readRule(cluster, name) {
+  return (await cluster.read(RULES)).rows.find((/** @type {Rule} */ rule) => rule.name === name);
+}
+
+/** @param {Rule | undefined} rule @param {string} name */
+function existing(rule, name) {
+  if (!rule) throw new Error(`${name} has been deleted elsewhere`);
+  return rule;
+}
+
+/** @param {Rule} a @param {Rule} b */
+function haveSameTerms(a, b) {
+  const columns = /** @type {(keyof Rule)[]} */ (Object.keys(a));
+  return columns.every((column) => column === 'muted_until' || a[column] === b[column]);
+}
+
+/** @param {Cluster} cluster @param {Rule} rule */
+function write(cluster, rule) {
+  return cluster.change('POST', RULES, JSON.stringify([rule]));
 }

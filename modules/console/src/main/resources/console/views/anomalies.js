@@ -104,7 +104,7 @@ function dashboard(app, query) {
       </section>
       <div class="stack">
         ${since.length ? nothing : charts}
-        ${pastPanel(app, names, last)}
+        ${pastPanel(app, names, Math.min(last, staleAfter))}
         ${regionMap(app, regions)}
         ${regionMatrix(app, regions)}
       </div>

@@ -84,7 +84,8 @@ function options({ unit, height, leastTop, series }, width) {
         ...AXIS,
         size: 24,
         gap: 5,
-        space: 80,
+        // A label with a date is about 80 px wide.
+        space: (_, __, from, to) => (to - from > DAY / 2 ? 110 : 80),
         incrs: TICK_SECONDS,
         values: (plot, ticks) => ticks.map((tick) => timeIn(plot, tick)),
       },

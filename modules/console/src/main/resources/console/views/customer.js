@@ -1,6 +1,7 @@
 import { timestamp } from '../data/clock.js';
 import { freshness } from '../data/freshness.js';
-import { ALERTS, deleteRule, flawOf, HOLDINGS, KINDS, LAST_SECONDS, RULES, saveRule } from '../data/rules.js';
+import { overlap, parsePrefix } from '../data/prefixes.js';
+import { ALERTS, deleteRule, flawOf, HOLDINGS, KINDS, LAST_SECONDS, muteRule, RULES } from '../data/rules.js';
 import { html, nothing, repeat } from '../libraries.js';
 import { count, duration, entered, plural, sentence } from './format.js';
 import { editRule, ruleForm } from './rule-form.js';
@@ -34,7 +35,7 @@ export function customerView(app) {
         ${app.cluster.mayChangeRows && rules ? html`<button class="primary" @click=${() => editRule(app)}>New rule</button>` : nothing}
       </header>
       ${page.error ? html`<p class="failure foot">${sentence(page.error)}</p>` : nothing}
-      ${ruleForm(app, rules ?? [], holdings, () => page.update())}
+      ${ruleForm(app, holdings, () => page.update())}
       ${rules ? rulesTable(app, rules, holdings) : html`<p class="placeholder">Loading…</p>`}
     </section>`;
 }
@@ -62,7 +63,14 @@ function newestAlerts(app) {
 /** @template {{name?: string, prefix: string}} T @param {App} app @param {T[]} items */
 function searched(app, items) {
   const wanted = app.place.search.trim().toLowerCase();
-  const found = items.filter(({ name = '', prefix }) => `${name} ${prefix}`.toLowerCase().includes(wanted));
+  const address = parsePrefix(wanted);
+  const isNear = (/** @type {string} */ text) => {
+    const prefix = address && parsePrefix(text);
+    return prefix && overlap(prefix, address);
+  };
+  const found = items.filter(
+    ({ name = '', prefix }) => `${name} ${prefix}`.toLowerCase().includes(wanted) || isNear(prefix),
+  );
   const shown = found.slice(0, MOST_SHOWN);
   const note = html`<p class="hint foot">Showing ${count(shown.length)} of ${count(items.length)}. Search to find others.</p>`;
   return { shown, note: shown.length < items.length ? note : nothing };
@@ -82,24 +90,26 @@ function alertsCard(app, rules) {
         <tbody>${repeat(
           shown,
           (alert) => `${alert.kind} ${alert.prefix} ${alert.name}`,
-          (alert) => alertRow(app, alert, byName.get(alert.name), result?.window ?? 0),
+          (alert) => alertRow(app, alert, byName.get(alert.name), result?.window ?? 0, isKnown),
         )}</tbody>
       </table>
     </div>`;
   return html`
     <section class="card alerts">
-      <header><h2>Open alerts <small>${result ? count(open.length) : nothing}</small></h2></header>
+      <header><h2>Open alerts <small>${result && isKnown ? count(open.length) : nothing}</small></h2></header>
       ${open.length ? table : html`<p class="placeholder">${isKnown ? 'No alert is open.' : 'Waiting for results.'}</p>`} ${note}
     </section>`;
 }
 
-/** @param {App} app @param {Alert} alert @param {Rule | undefined} rule @param {number} window */
-function alertRow(app, alert, rule, window) {
-  const quietSeconds = window - alert.last_met / 1000;
-  const grade = alert.braid_muted ? 'minor' : quietSeconds ? 'warning' : 'critical';
+/** @param {App} app @param {Alert} alert @param {Rule | undefined} rule @param {number} window
+ * @param {boolean} isKnown whether that window is the present one */
+function alertRow(app, alert, rule, window, isKnown) {
+  const quietSeconds = (isKnown ? window : Math.max(window + 1, app.cluster.now() / 1000)) - alert.last_met / 1000;
+  const grade = alert.braid_muted || !isKnown ? 'minor' : quietSeconds ? 'warning' : 'critical';
   return html`
     <tr>
-      <td class="name"><span class="score ${grade}">${alert.name}</span> ${alert.braid_muted ? html`<span class="chip">muted</span>` : nothing}</td>
+      <td class="name"><span class="score ${grade}">${alert.name}</span> ${alert.braid_muted ? html`<span class="chip">muted</span>` : nothing}
+        ${isKnown ? nothing : html`<span class="chip">stale</span>`}</td>
       <td class="address">${alert.prefix}</td>
       <td>${sentence(alert.kind)} ${KINDS.get(alert.kind)?.amount(alert.seen)}</td>
       <td>${quietSeconds ? `${duration(quietSeconds)} ago` : 'now'}</td>
@@ -129,7 +139,8 @@ function prefixesCard(app, holdings) {
 function rulesTable(app, rules, holdings) {
   if (!rules.length) return html`<p class="placeholder">You have no rule yet.</p>`;
   const { shown, note } = searched(app, rules);
-  for (const rule of shown) if (holdings && !flaws.has(rule)) flaws.set(rule, flawOf(rule, holdings));
+  for (const rule of shown)
+    if (holdings && !flaws.has(rule)) flaws.set(rule, flawOf(rule, holdings, app.cluster.session.regions));
   return html`
     <div class="scroll">
       <table>
@@ -177,8 +188,7 @@ function isMuted(app, rule) {
 /** @param {App} app @param {Rule} rule */
 function muteButton(app, rule) {
   /** @param {number | null} until @param {string} done */
-  const mute = (until, done) =>
-    change(app, saveRule(app.cluster, { ...rule, muted_until: until }), `${done} ${rule.name}`);
+  const mute = (until, done) => change(app, muteRule(app.cluster, rule, until), `${done} ${rule.name}`);
   return isMuted(app, rule)
     ? html`<button @click=${() => mute(null, 'Unmuted')}>Unmute</button>`
     : html`<button @click=${() => mute(Math.round(app.cluster.now() + MUTE_MS), 'Muted')}>Mute 1 h</button>`;
@@ -187,8 +197,7 @@ function muteButton(app, rule) {
 /** @param {App} app @param {Promise<unknown>} request @param {string} done */
 function change(app, request, done) {
   app.attempt(async () => {
-    await request;
-    await rulesPage(app).update();
+    await request.finally(() => rulesPage(app).update());
     return done;
   });
 }

@@ -11,7 +11,7 @@ import {
 import { isQuestion } from '../data/questions.js';
 import { html, live, nothing } from '../libraries.js';
 import { answerCard } from './answer.js';
-import { entered, sentence } from './format.js';
+import { count, entered, plural, sentence } from './format.js';
 import { highlight, wordAt } from './sql-text.js';
 
 /** @import { App } from '../app.js' */
@@ -60,6 +60,7 @@ export function editorView(app) {
   const allowed = asks || app.cluster.mayWriteQueries;
   if (allowed && !asks && sql !== scheduled) checkSoon(app, sql);
   const current = verdict?.sql === sql ? verdict : undefined;
+  if (asked?.sql !== sql) asked = undefined;
   const type = (/** @type {Event} */ event) => {
     setDraft(entered(event));
     app.redraw();
@@ -178,18 +179,34 @@ async function submit(app) {
   submitting = true;
   app.refresh();
   try {
-    const { queries, definitions } = await app.changeQueries('POST', scriptPath(app), sql);
+    const { queries, ...others } = await app.changeQueries('POST', scriptPath(app), sql);
     markSaved(sql, app.queries?.map((query) => query.sql) ?? []);
     forgetVerdict();
     const unfiltered = { search: '', region: '', family: '', at: undefined };
     if (queries.length) app.go({ view: 'queries', query: queries.at(-1).name, ...unfiltered });
-    else app.attempt(async () => (definitions.length ? `Declared ${definitions.join(', ')}` : NO_STATEMENT));
+    const effects = effectsOf(others);
+    if (effects || !queries.length) app.attempt(async () => effects || 'Nothing was changed.');
   } catch (error) {
     clearTimeout(timer);
     verdict = { sql, ...refusalOf(error) };
   }
   submitting = false;
   app.refresh();
+}
+
+/** What a script did, besides starting queries.
+ * @param {{definitions?: string[], dropped?: string[], changes?: {table: string, inserted: number, deleted: number}[]}} reply */
+function effectsOf({ definitions = [], dropped = [], changes = [] }) {
+  return [
+    dropped.length && `Dropped ${dropped.join(', ')}`,
+    definitions.length && `Declared ${definitions.join(', ')}`,
+    ...changes.map(
+      ({ table, inserted, deleted }) =>
+        `Inserted ${plural(inserted, 'row')} into ${table}, and deleted ${count(deleted)}`,
+    ),
+  ]
+    .filter(Boolean)
+    .join('. ');
 }
 
 /** @param {unknown} error */

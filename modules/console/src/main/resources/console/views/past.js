@@ -29,14 +29,17 @@ const PERIODS = [
   ['all', 'All that is kept'],
 ];
 
-/** The charts stay as they were drawn, or each new window would ask again. */
-let opened = { address: '', last: 0 };
+/** The charts stay as they were drawn, or each new window would ask again.
+ * @type {WeakMap<App, {address: string, last: number}>} */
+const panels = new WeakMap();
 
 /** The chosen prefix or region over a long time, up to a window. @param {App} app @param {string[]} regions @param {number} last */
 export function pastPanel(app, regions, last) {
   const { prefix, region, past, at } = app.place;
-  const address = JSON.stringify([prefix, region, past, at]);
-  if (opened.address !== address || !opened.last) opened = { address, last };
+  const address = JSON.stringify([prefix, region, past, at, last === at]);
+  let opened = panels.get(app);
+  if (opened?.address !== address || !opened.last) opened = { address, last };
+  panels.set(app, opened);
   if (!(prefix || region) || !last) return nothing;
   return html`
     <section class="card past">

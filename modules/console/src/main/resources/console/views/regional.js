@@ -33,18 +33,18 @@ export function regionalResults(app, query, staleAfter) {
   const regions = declared.map((each) => {
     const feed = each.running ? app.feed(each.query) : undefined;
     const onTime = feed && ['live', 'late'].includes(freshness(feed, app.cluster.now(), true).state);
-    return { ...each, windows: onTime ? feed.windows : undefined };
+    return { ...each, feed: onTime ? feed : undefined };
   });
-  const newests = regions.flatMap(({ windows }) => windows?.newest ?? []);
+  const newests = regions.flatMap(({ feed }) => feed?.windows.newest ?? []);
   const newest = newests.length ? Math.min(...newests) : undefined;
   const window = Math.min(app.place.at ?? Infinity, newest ?? staleAfter);
   const first = Math.min(window - TREND_SECONDS, Math.max(staleAfter, window - CHART_SECONDS));
-  for (const { windows } of regions) windows?.want(first, window);
-  const resultsOf = (/** @type {number} */ second) => regions.flatMap(({ windows }) => windows?.get(second) ?? []);
+  for (const { feed } of regions) feed?.want(first, window);
+  const resultsOf = (/** @type {number} */ second) => regions.flatMap(({ feed }) => feed?.windows.get(second) ?? []);
   return {
     newest,
     window,
-    regions: regions.map(({ windows, ...each }) => ({ ...each, result: windows?.get(window) })),
+    regions: regions.map(({ feed, ...each }) => ({ ...each, result: feed?.windows.get(window) })),
     history: range(first, window).flatMap((second) => together(resultsOf(second)) ?? []),
   };
 }

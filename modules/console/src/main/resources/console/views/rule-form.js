@@ -31,8 +31,8 @@ export function editRule(app, existing) {
   /** @type {HTMLElement | null} */ (document.querySelector('.rule-form input:enabled'))?.focus();
 }
 
-/** @param {App} app @param {Rule[]} rules @param {string[] | undefined} holdings @param {() => Promise<void>} reload */
-export function ruleForm(app, rules, holdings, reload) {
+/** @param {App} app @param {string[] | undefined} holdings @param {() => Promise<void>} reload */
+export function ruleForm(app, holdings, reload) {
   const draft = drafts.get(app);
   if (!draft) return nothing;
   const { first, rule } = draft;
@@ -52,11 +52,8 @@ export function ruleForm(app, rules, holdings, reload) {
         @input=${set(column, (text) => (text ? Number(text) : null))}></label>`;
   const submit = (/** @type {Event} */ event) => {
     event.preventDefault();
-    const saved = rules.find(({ name }) => name === rule.name);
     draft.problem =
-      draft.isNew && saved ? `you already have a rule named ${rule.name}` : (flawOf(rule, holdings) ?? '');
-    // It may have been muted since the form opened.
-    rule.muted_until = saved?.muted_until ?? null;
+      draft.isNew && !rule.name ? 'give it a name' : (flawOf(rule, holdings, app.cluster.session.regions) ?? '');
     if (!draft.problem) save(app, draft, reload);
     app.redraw();
   };
@@ -65,13 +62,13 @@ export function ruleForm(app, rules, holdings, reload) {
     draft,
     html`
     <form class="rule-form" @submit=${submit}>
-      <label>Name <input required maxlength="100" value=${first.name} ?disabled=${!draft.isNew} @input=${set('name', trimmed)}></label>
-      <label>Prefix <input required list="holdings" class="address" value=${first.prefix} @input=${set('prefix', trimmed)}></label>
+      <label>Name <input required maxlength="100" value=${rule.name} ?disabled=${!draft.isNew} @input=${set('name', trimmed)}></label>
+      <label>Prefix <input required list="holdings" class="address" value=${rule.prefix} @input=${set('prefix', trimmed)}></label>
       <datalist id="holdings">${holdings?.slice(0, MOST_SUGGESTED).map((prefix) => html`<option value=${prefix}></option>`)}</datalist>
       <label>Condition
         <select aria-label="Condition" @change=${set('kind', trimmed)}>
           ${KINDS.has(first.kind) ? nothing : html`<option>${first.kind}</option>`}
-          ${[...KINDS].map(([name, { title }]) => html`<option value=${name} ?selected=${name === first.kind}>${title}</option>`)}
+          ${[...KINDS].map(([name, { title }]) => html`<option value=${name} ?selected=${name === rule.kind}>${title}</option>`)}
         </select></label>
       ${kind?.limit ? afresh(kind.limit.column, number(kind.limit.label, kind.limit.column, 0, 2 ** 32 - 1)) : nothing}
       ${number(`${sentence(kind?.place ?? 'place')}s, at least`, 'places', 1, 1000)}
@@ -96,8 +93,7 @@ function afresh(key, content) {
 async function save(app, draft, reload) {
   draft.saving = true;
   try {
-    await saveRule(app.cluster, draft.rule);
-    await reload();
+    await saveRule(app.cluster, draft.rule, draft.isNew ? undefined : draft.first).finally(reload);
     close(app, draft);
     app.attempt(async () => `Saved ${draft.rule.name}`);
   } catch (error) {

@@ -1,4 +1,5 @@
 import { ALERTS } from '../data/rules.js';
+import { forgetViewer } from '../data/viewer.js';
 import { html, nothing } from '../libraries.js';
 import { anomaliesView } from './anomalies.js';
 import { customerView } from './customer.js';
@@ -57,6 +58,6 @@ function notice({ notice }) {
 /** @param {App} app */
 function signOut(app) {
   app.leave('');
-  sessionStorage.clear();
+  forgetViewer();
   app.cluster.signOut();
 }

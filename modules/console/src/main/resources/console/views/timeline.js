@@ -119,8 +119,9 @@ function diagnosis(app, feed) {
 function caveats(app, feed, at) {
   const result = feed.windows.get(at ?? feed.windows.newest);
   const arrival = at === undefined ? undefined : feed.windows.arrivals.get(at);
+  const age = app.cluster.now() / 1000 - (at ?? 0);
   const remarks = [
-    at !== undefined && `Below is ${clock(at)} UTC, ${duration(Math.max(0, app.cluster.now() / 1000 - at))} ago.`,
+    at !== undefined && `Below is ${clock(at)} UTC, ${duration(Math.abs(age))} ${age < 0 ? 'from now' : 'ago'}.`,
     arrival?.late && `▲ This window came late, after ${count(Math.round(arrival.delayMs))} ms.`,
     result?.partial && 'This window is partial: it looks back on input that the query never had.',
     result?.more_rows && `It had ${plural(result.more_rows, 'more row')} than a result can hold.`,

@@ -84,6 +84,12 @@ final class Sessions {
                             .text());
             out.writeStringField("node", backend.self().name());
             out.writeStringField("site", site.name());
+            out.writeNumberField(
+                    "regions",
+                    backend.catalog().topology().sites().stream()
+                            .map(Site::region)
+                            .distinct()
+                            .count());
             Json.texts(out, "other_gateways", others);
             out.writeNumberField("server_time", backend.loop().wallMillis());
         }));

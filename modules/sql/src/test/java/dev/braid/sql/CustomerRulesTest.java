@@ -14,6 +14,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +30,9 @@ class CustomerRulesTest {
 
     private final Map<String, BatchParser> parsers = new HashMap<>();
     private final List<ReferenceRun.Input> inputs = new ArrayList<>();
+    private final Map<String, TableEdit> tables = new HashMap<>();
+    private final Set<String> unmuted = new TreeSet<>();
+    private ReferenceRun run;
     private long window;
 
     @Test
@@ -83,9 +90,76 @@ class CustomerRulesTest {
                 .containsExactly("11 gone opened null", "21 stolen opened 666", "109 gone closed", "114 stolen closed");
     }
 
+    @Test
+    void anOriginRuleCountsEachPeerWithAWrongRouteOnce() throws IOException {
+        var random = new Random(1);
+        var rules = new StringJoiner(",");
+        var routes = new ArrayList<Runnable>();
+        var expected = new TreeSet<String>();
+        for (int net = 0; net < 60; net++) {
+            var origins = new ArrayList<Set<Integer>>();
+            for (String peer : List.of("a", "b", "c", "d")) {
+                origins.add(new TreeSet<>());
+                for (int part = 0; part < 3; part++) {
+                    String prefix = "10.1." + (4 * net + part) + ".0/24";
+                    int origin = 1 + random.nextInt(3);
+                    boolean stays = random.nextInt(3) == 0;
+                    if (stays) origins.getLast().add(origin);
+                    routes.add(() -> route(peer, prefix, stays ? "announce" : "withdraw", origin));
+                }
+            }
+            for (int own : net % 2 == 0 ? List.of(1) : List.of(1, 2, 9))
+                for (int places = 1; places <= 5; places++) {
+                    String name = net + "-" + own + "-" + places;
+                    rules.add("('c1', '%s', 'origin', '10.1.%d.0/22', NULL, %d, %d, 1)"
+                            .formatted(name, 4 * net, own, places));
+                    if (origins.stream()
+                                    .filter(seen -> !Set.of(own).containsAll(seen))
+                                    .count()
+                            >= places) expected.add(name);
+                }
+        }
+        changes(rules.toString(), second -> {
+            if (second == 0) routes.forEach(Runnable::run);
+        });
+        assertThat(unmuted).isNotEmpty().isEqualTo(expected);
+    }
+
+    @Test
+    void anEditedRuleIsNotMetByTheBadSecondsOfItsOldText() throws IOException {
+        String rules = """
+                ('c1', 'raised', 'latency', '10.1.1.0/24', 100, NULL, 1, 8), ('c1', 'moved', 'latency', '10.1.1.0/24', 100, NULL, 1, 8),
+                ('c1', 'wider', 'latency', '10.1.1.0/24', 100, NULL, 1, 8), ('c1', 'sooner', 'latency', '10.1.1.0/24', 100, NULL, 1, 8),
+                ('c2', 'sold', 'latency', '10.2.1.0/24', 100, NULL, 1, 8)""";
+        assertThat(changes(rules, second -> {
+                    if (second % 2 == 0)
+                        for (String target : List.of("10.1.1.1", "10.2.1.1")) ping("europe", target, "150000");
+                    if (second == 20) change("DELETE FROM holdings WHERE customer = 'c2';" + INSERT + """
+                            ('c1', 'raised', 'latency', '10.1.1.0/24', 5000, NULL, 1, 1), ('c1', 'moved', 'latency', '10.1.2.0/24', 100, NULL, 1, 1),
+                            ('c1', 'wider', 'latency', '10.1.1.0/24', 100, NULL, 2, 1), ('c1', 'sooner', 'latency', '10.1.1.0/24', 100, NULL, 1, 1),
+                            ('c2', 'sold', 'latency', '10.2.1.0/24', 100, NULL, 1, 1)""");
+                }))
+                .containsExactly("20 sooner opened 150");
+    }
+
+    @Test
+    void aMutedAlertIsSentOnlyIfItsVeryRuleIsUnmuted() throws IOException {
+        changes("('c1', 'loud', 'loss', '10.1.1.0/24', 5, NULL, 1, 1)", second -> {
+            ping("europe", "10.1.1.1", "null");
+            if (second == 0)
+                for (String name : List.of("deleted", "moved", "retuned", "unmuted"))
+                    change("INSERT INTO rules VALUES ('c1', '" + name
+                            + "', 'loss', '10.1.1.0/24', 5, NULL, 1, 1, TIMESTAMP '2100-01-01 00:00:00')");
+            if (second == 20) change("DELETE FROM rules WHERE name = 'deleted';" + INSERT + """
+                    ('c1', 'moved', 'loss', '10.1.2.0/24', 5, NULL, 1, 1), ('c1', 'retuned', 'loss', '10.1.1.0/24', 5, NULL, 2, 1),
+                    ('c1', 'unmuted', 'loss', '10.1.1.0/24', 5, NULL, 1, 1)""");
+        });
+        assertThat(unmuted).containsExactly("loud", "unmuted");
+    }
+
     /** The openings and closings of two minutes, each after its second. */
     private List<String> changes(String rules, IntConsumer eachSecond) throws IOException {
-        ReferenceRun run = start(rules);
+        start(rules);
         var changes = new ArrayList<String>();
         for (int second = 0; second < 120; second++) {
             window = run.window();
@@ -94,6 +168,8 @@ class CustomerRulesTest {
             for (JsonNode row :
                     new ObjectMapper().readTree(run.nextDelivered(inputs).rowsJson())) {
                 String alert = second + " " + row.get("name").asText();
+                if (!row.get("braid_muted").asBoolean())
+                    unmuted.add(row.get("name").asText());
                 if (row.get("opened").asBoolean()) changes.add(alert + " opened " + row.get("seen"));
                 if (row.get("closed").asBoolean()) changes.add(alert + " closed");
             }
@@ -101,8 +177,16 @@ class CustomerRulesTest {
         return changes;
     }
 
-    private ReferenceRun start(String rules) {
-        var tables = new HashMap<String, TableEdit>();
+    private void change(String statements) {
+        for (Planner.Declaration declared : new SqlPlanner()
+                .plan(List.of(), Examples.script("lanternet") + Examples.script("customers") + statements)) {
+            if (!(declared instanceof Planner.DeclaredChange it)) continue;
+            tables.get(it.name()).apply(it.change());
+            run.fillTable(it.name(), tables.get(it.name()).frames());
+        }
+    }
+
+    private void start(String rules) {
         var plans = new HashMap<String, QueryPlan>();
         String script = Examples.script("lanternet") + Examples.script("customers") + HOLDINGS + INSERT + rules;
         for (Planner.Declaration declared : new SqlPlanner().plan(List.of(), script))
@@ -115,9 +199,8 @@ class CustomerRulesTest {
                 case Planner.DeclaredQuery it -> plans.put(it.name(), it.plan());
                 default -> {}
             }
-        ReferenceRun run = ReferenceRun.asInCluster(plans.get("customer_alerts"), List.of("europe", "asia"), FIRST);
+        run = ReferenceRun.asInCluster(plans.get("customer_alerts"), List.of("europe", "asia"), FIRST);
         tables.forEach((name, table) -> run.fillTable(name, table.frames()));
-        return run;
     }
 
     private void ping(String region, String target, String rtt) {

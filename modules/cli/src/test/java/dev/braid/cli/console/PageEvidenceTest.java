@@ -2,52 +2,16 @@ package dev.braid.cli.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.microsoft.playwright.Browser;
-import com.microsoft.playwright.BrowserContext;
-import com.microsoft.playwright.Playwright;
-import com.microsoft.playwright.Route;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** What the page claims, in a real browser, when scripted gateways put events in an awkward order. */
 @Timeout(300)
-class PageEvidenceTest {
+class PageEvidenceTest extends ScriptedSite {
     private static final String TOTALS = "view=queries&query=totals";
-
-    private static Playwright playwright;
-    private static Browser browser;
-
-    private ConsolePage tab;
-
-    @BeforeAll
-    static void start() {
-        Path chromium = Programs.find("chromium");
-        playwright = Programs.playwright();
-        browser = Programs.browser(playwright, chromium);
-    }
-
-    @AfterAll
-    static void stop() {
-        if (playwright != null) playwright.close();
-    }
-
-    @AfterEach
-    void nothingWentWrongInThePage() {
-        tab.page.context().close();
-        assertThat(tab.faults).isEmpty();
-    }
 
     @Test
     void aRegionIsExactOnlyIfItsWindowLacksNothing() {
@@ -276,38 +240,64 @@ class PageEvidenceTest {
         tab.await("table[data-window='" + earlier + "']");
     }
 
+    @Test
+    void aPausedSecondDuringACutHasTheRegionsThatReport() {
+        open("", "[data-state=live]");
+        long shared = cutLongAgo("");
+        tab.await(".regional:has-text('Exact for america, asia, europe') table[data-window='" + shared + "']");
+        tab.press("Next second");
+        tab.await(".regional:has-text('Exact for america, asia, europe') table[data-window='" + (shared + 1) + "']");
+    }
+
+    @Test
+    void andItsRowsHaveAPastWhoseGapsFillWhenTheCutHeals() {
+        open("", "[data-state=live]");
+        run("site.lacksRawRows = true");
+        cutLongAgo("&prefix=10.0.0.0/24&past=3600");
+        tab.await(".past:has-text('Mean latency'):has(.refusal)");
+        run("site.lacksRawRows = false");
+        tab.await(".past:has-text('Changes to covering routes'):not(:has(.refusal))");
+    }
+
+    /** Opens a link to a second within a cut, on a page that has none of its windows yet. */
+    private long cutLongAgo(String fragment) {
+        long second = System.currentTimeMillis() / 1000 - 300;
+        run("""
+                site.queries['anomalies.asia'].rows = [site.anomaly('asia', '10.0.0.0/24', 900)];
+                site.queries.anomalies.last = %d;
+                location.hash = 'token=staff&at=%d%s';
+                """.formatted(second - 60, second, fragment));
+        return second;
+    }
+
+    @Test
+    void theEditorSaysWhatAScriptChanged() {
+        open("view=sql", ".editor");
+        run("site.effects = {dropped: ['old'], changes: [{table: 'owners', inserted: 2, deleted: 1}]}");
+        tab.field("SQL").fill("DROP VIEW old; DELETE FROM owners; INSERT INTO owners VALUES (1), (2)");
+        tab.press("Run");
+        tab.awaitText("Dropped old. Inserted 2 rows into owners, and deleted 1");
+    }
+
+    @Test
+    void anAnswerGoesWithItsQuestion() {
+        open("view=sql", ".editor");
+        tab.field("SQL").fill("SELECT 1");
+        tab.press("Run");
+        tab.await(".answer:has-text('0 rows')");
+        tab.field("SQL").fill("SELECT 2");
+        tab.await("main:not(:has(.answer))");
+    }
+
+    @Test
+    void aPauseInTheFutureSaysSo() {
+        open("at=" + (System.currentTimeMillis() / 1000 + 9000), ".remark:has-text('2 h from now')");
+    }
+
     private void pauseWithAnOutdatedList() {
         open(TOTALS, ".rows td:text-is('3')");
         tab.press("Pause");
         tab.awaitText("Paused");
         run("site.list = Object.values(site.queries)");
-    }
-
-    private void run(String script) {
-        tab.page.evaluate("async () => {" + script + "}");
-    }
-
-    private void open(String fragment, String awaited) {
-        BrowserContext context = browser.newContext();
-        context.addInitScript(new String(resource("scripted-site.js"), StandardCharsets.UTF_8));
-        context.route("**", PageEvidenceTest::serveFile);
-        tab = new ConsolePage(context, "http://first.test/index.html", fragment);
-        tab.await(awaited);
-    }
-
-    private static void serveFile(Route route) {
-        String path = URI.create(route.request().url()).getPath();
-        String type = path.endsWith(".js") ? "text/javascript" : "text/" + path.substring(path.lastIndexOf('.') + 1);
-        route.fulfill(new Route.FulfillOptions()
-                .setContentType(type + "; charset=utf-8")
-                .setBodyBytes(resource((path.startsWith("/webjars/") ? "/META-INF/resources" : "/console") + path)));
-    }
-
-    private static byte[] resource(String name) {
-        try (InputStream in = Objects.requireNonNull(PageEvidenceTest.class.getResourceAsStream(name), name)) {
-            return in.readAllBytes();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

@@ -4,6 +4,7 @@ import dev.braid.cluster.AlertmanagerSettings;
 import dev.braid.cluster.HttpAddress;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Warning;
+import dev.braid.wire.Digest;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;

@@ -5,6 +5,7 @@ import dev.braid.operators.TenantLayout;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.results.ResultWindow;
+import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.Comparator;
 import java.util.HashMap;
