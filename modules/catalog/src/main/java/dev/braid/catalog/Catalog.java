@@ -115,6 +115,11 @@ public record Catalog(
         return oldest == firstInput() ? 0 : oldest;
     }
 
+    /** Whether a trio takes batches. A new one waits until its nodes run, and the queries are ready to count it. */
+    public boolean isOpened(String trio) {
+        return inputs.stream().anyMatch(feed -> feed.trio().equals(trio));
+    }
+
     /** The window in which the cluster formed. */
     public long firstInput() {
         return inputs.stream().mapToLong(TrioInput::firstWindow).min().orElse(0);

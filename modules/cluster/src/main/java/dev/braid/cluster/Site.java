@@ -91,6 +91,11 @@ public record Site(
         return trios.stream().filter(trio -> !trio.retired()).toList();
     }
 
+    /** Whether a trio has to open. Even a retired one must if it began with buckets, since it has to agree to their move. */
+    public boolean needs(Trio trio) {
+        return !trio.retired() || buckets.founders().contains(trio.name());
+    }
+
     /** The members of a trio that have yet to give their seats up. */
     public List<NodeId> leavers(Trio trio) {
         return trio.members().stream()

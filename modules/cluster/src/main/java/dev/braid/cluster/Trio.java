@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param listed the nodes that the site's {@code ingest} list last named for it. Its seats go to them one at a time, unless it is retired.
  * @param retired it has been taken off that list. Its buckets go to the site's other trios and its seats to their nodes, where it goes on
  *     serving what it has saved.
- * @param before its members until a seat moved, while the heir has yet to merge. Otherwise it is empty.
+ * @param before its members until a seat began to move, while the heir prepares and takes no part. Otherwise it is empty.
  * @param guests the nodes that only hold a dead member's seat for it. Sources don't know them.
  */
 public record Trio(
@@ -30,11 +30,12 @@ public record Trio(
         return name.equals(Topology.TABLES);
     }
 
-    /** The nodes that sources may be using for it. One whose seat is lent still forwards their batches. */
+    /** The nodes that take its sources' batches. One whose seat is lent, or whose trio is retired, still forwards them. */
     public List<NodeId> inUse() {
-        return retired
-                ? members
-                : Stream.concat(members.stream(), listed.stream()).distinct().toList();
+        return Stream.of(members, listed, before)
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
     }
 
     /** The member whose seat can still go back, if there is one. */
@@ -43,6 +44,11 @@ public record Trio(
                 .filter(member -> !before.isEmpty() && !before.contains(member))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Whether a node's seat has gone to the {@link #heir}, and may come back to it. */
+    public boolean isStandingBy(NodeId node) {
+        return before.contains(node) && !members.contains(node);
     }
 
     public Trio listing(List<NodeId> nodes) {

@@ -15,6 +15,7 @@ import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.SealedLog;
+import dev.braid.ingest.Seating;
 import dev.braid.ingest.TrioState;
 import dev.braid.overlay.Routes;
 import dev.braid.overlay.link.Link;
@@ -201,6 +202,18 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
                         List.of(),
                         1))
                 .toList();
+    }
+
+    @Override
+    public Seating seating() {
+        var moves = new TreeMap<String, Seating.Step>();
+        var fenced = new TreeMap<String, NodeId>();
+        for (TrioState trio : trios()) {
+            if (trio.ready() && self.equals(catalog.topology().trio(trio.trio()).heir()))
+                moves.put(trio.trio(), Seating.Step.PREPARED);
+            for (NodeId node : trio.fenced()) fenced.put(trio.trio(), node);
+        }
+        return new Seating(moves, fenced);
     }
 
     @Override

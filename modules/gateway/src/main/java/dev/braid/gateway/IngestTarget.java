@@ -41,10 +41,8 @@ record IngestTarget(String site, Buckets buckets, StreamDefinition stream) {
                     503, "the site " + site.name() + " takes " + stream.name() + " once every query reads it there");
         if (!site.streams().contains(stream.name()))
             throw backend.onceReady(new HttpError(404, "the site " + site.name() + " doesn't ingest " + stream.name()));
-        // Sources still use a node whose seat is lent, or whose trio is retired, so it forwards their batches.
         for (Trio trio : site.trios())
-            if (trio.members().contains(backend.self()) || trio.listed().contains(backend.self()))
-                return new IngestTarget(site.name(), site.buckets(), stream);
+            if (trio.inUse().contains(backend.self())) return new IngestTarget(site.name(), site.buckets(), stream);
         List<NodeId> members =
                 site.trios().stream().flatMap(trio -> trio.members().stream()).toList();
         throw backend.onceReady(new HttpError(421, "the batches of " + site.name() + " are taken by " + members));

@@ -157,6 +157,10 @@ public interface Ingest extends IngestCondition {
         return Collections.emptySortedMap();
     }
 
+    default Seating seating() {
+        return Seating.NONE;
+    }
+
     default List<TrioState> trios() {
         return List.of();
     }

@@ -126,6 +126,22 @@ final class Seat {
         return first.recovery.isReady();
     }
 
+    boolean isHeir() {
+        return self.equals(trio.heir());
+    }
+
+    /** Null unless a seat is moving, and the placer can act on this node's word. */
+    Seating.@Nullable Step step() {
+        if (!(trio.heir() instanceof NodeId heir)) return null;
+        List<ShardState> states = usedShards().stream().map(LocalShard::state).toList();
+        if (isHeir() && states.stream().allMatch(state -> state.isPrepared() && !state.isRefusing()))
+            return Seating.Step.PREPARED;
+        boolean isStalled = isHeir()
+                ? states.stream().anyMatch(state -> state.hasLostHistory() || state.isRefusing())
+                : !state().notStoring().stream().allMatch(heir::equals);
+        return isStalled ? Seating.Step.STALLED : null;
+    }
+
     boolean isBeingHedged() {
         for (int i = 0; i < further.size(); i++) if (further.get(i).state().isBeingHedged()) return true;
         return first.intake.isBeingHedged();

@@ -8,6 +8,8 @@ import java.util.List;
  *
  * @param members those that it knew its trio to have
  * @param oldestKept it has let earlier windows go, or 0
+ * @param isPrepared it has merged, and lacks at most the catalog's word that the seat is its own
+ * @param isRefusing its disk is full or stuck
  */
 record ShardState(
         List<NodeId> members,
@@ -15,6 +17,8 @@ record ShardState(
         long oldestKept,
         long closedBefore,
         boolean hasLostHistory,
+        boolean isPrepared,
+        boolean isRefusing,
         boolean isBeingHedged) {
     /** Of one that is still opening its log. */
     static final ShardState UNHEARD = new ShardState(
@@ -22,6 +26,8 @@ record ShardState(
             new TrioState("", false, false, List.of(), List.of(), 0, 0, null, List.of(), 0),
             0,
             0,
+            false,
+            false,
             false,
             false);
 }

@@ -11,6 +11,7 @@ import dev.braid.frame.Batch;
 import dev.braid.ingest.closing.Availability;
 import dev.braid.ingest.closing.Hearing;
 import dev.braid.ingest.closing.ReadThrough;
+import dev.braid.ingest.closing.SeatlessWitness;
 import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.link.TrioPeer;
 import dev.braid.ingest.store.SourceId;
@@ -25,7 +26,7 @@ import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -34,6 +35,7 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -62,8 +64,12 @@ public final class TrioIngest implements Ingest {
     private final ShardLoop ownLoop;
     private final ShardLoops loops;
     private final TreeMap<String, Seat> seats = new TreeMap<>();
+    /** The seats that have gone to an heir, and may come back. */
+    private final TreeMap<String, Seat> standingBy = new TreeMap<>();
+
     private final Forwarding forwarding;
     private @Nullable Catalog catalog;
+    private @Nullable SeatlessWitness seatless;
     private boolean isChecking;
 
     /** @param retentionBytes the most that this node's logs may take together, if batches may go early for that */
@@ -114,20 +120,51 @@ public final class TrioIngest implements Ingest {
             expireFormerLogs();
         }
         catalog = next;
-        var current = new HashSet<String>();
-        for (Trio trio : own) {
-            long firstWindow = Long.MAX_VALUE;
-            for (TrioInput feed : next.inputs())
-                if (feed.trio().equals(trio.name())) firstWindow = Math.min(firstWindow, feed.firstWindow());
-            if (firstWindow == Long.MAX_VALUE) continue;
-            current.add(trio.name());
-            if (seats.get(trio.name()) instanceof Seat seat) seat.configure(trio, next);
-            else seats.put(trio.name(), new Seat(loops, this::carry, trio, next, firstWindow));
+        var former = new TreeMap<>(seats);
+        former.putAll(standingBy);
+        standingBy.clear();
+        var firstSpans = new TreeMap<String, TrioInput>();
+        for (TrioInput feed : next.inputs())
+            firstSpans.merge(feed.trio(), feed, BinaryOperator.minBy(Comparator.comparingLong(TrioInput::firstWindow)));
+        for (TrioInput feed : firstSpans.values()) {
+            Trio trio = next.topology().trio(feed.trio());
+            Seat seat = former.remove(trio.name());
+            if (trio.members().contains(self)) take(trio, seat, next, feed);
+            else if (seat != null) leave(trio, seat, next);
         }
-        for (String name : List.copyOf(seats.keySet()))
-            if (!current.contains(name))
-                Objects.requireNonNull(seats.remove(name)).retire();
+        former.values().forEach(this::retire);
         if (!isChecking) checkShards();
+        boolean onlyForwards = seats.isEmpty()
+                && next.topology().trios().stream()
+                        .anyMatch(trio -> trio.inUse().contains(self));
+        if (onlyForwards && seatless == null) seatless = new SeatlessWitness(loop, readThrough, hearing);
+        else if (!onlyForwards && seatless != null) {
+            seatless.end();
+            seatless = null;
+        }
+    }
+
+    private void take(Trio trio, @Nullable Seat held, Catalog next, TrioInput feed) {
+        // Another node has had the seat in versions that this one has missed.
+        if (held != null && self.equals(trio.heir()) && !held.isHeir()) {
+            retire(held);
+            held = null;
+        }
+        if (held != null) held.configure(trio, next);
+        seats.put(trio.name(), held != null ? held : new Seat(loops, this::carry, trio, next, feed.firstWindow()));
+    }
+
+    private void leave(Trio trio, Seat seat, Catalog next) {
+        if (trio.isStandingBy(self)) {
+            seats.remove(trio.name());
+            standingBy.put(trio.name(), seat);
+            seat.configure(trio, next);
+        } else retire(seat);
+    }
+
+    private void retire(Seat seat) {
+        seats.remove(seat.trio().name());
+        seat.retire();
     }
 
     @Override
@@ -283,7 +320,7 @@ public final class TrioIngest implements Ingest {
     @Override
     public void mayHaveStoodStill(long sinceNanos) {
         long millis = (loop.nanos() - sinceNanos) / 1_000_000, sinceAt = readThrough.nowAt() - millis;
-        if (Availability.isAStop(millis)) tellAll(member -> member.availability.wasStopped(sinceAt));
+        if (Availability.isAStop(millis)) noteFailure(availability -> availability.wasStopped(sinceAt));
     }
 
     @Override
@@ -293,11 +330,12 @@ public final class TrioIngest implements Ingest {
 
     @Override
     public void turnedAway() {
-        tellAll(member -> member.availability.refusedUnknownSource());
+        noteFailure(Availability::refusedUnknownSource);
     }
 
     @Override
     public void turnedAway(String stream, String source) {
+        if (seatless != null) seatless.availability.refused();
         for (Seat seat : seats.values()) seat.refused(new SourceId(stream, source), Windows.of(loop.wallMillis()));
     }
 
@@ -352,6 +390,23 @@ public final class TrioIngest implements Ingest {
         return seats.values().stream().map(Seat::state).toList();
     }
 
+    @Override
+    public Seating seating() {
+        var moves = new TreeMap<String, Seating.Step>();
+        var fenced = new TreeMap<String, NodeId>();
+        for (String trio : standingBy.keySet()) moves.put(trio, Seating.Step.STANDING_BY);
+        seats.forEach((trio, seat) -> {
+            if (seat.step() instanceof Seating.Step step) moves.put(trio, step);
+            for (NodeId node : seat.state().fenced()) fenced.put(trio, node);
+        });
+        return new Seating(moves, fenced);
+    }
+
+    private void noteFailure(Consumer<Availability> failure) {
+        if (seatless != null) failure.accept(seatless.availability);
+        tellAll(member -> failure.accept(member.availability));
+    }
+
     private void tellAll(Consumer<TrioMember> news) {
         for (Seat seat : seats.values()) seat.tell(news);
     }
@@ -396,8 +451,7 @@ public final class TrioIngest implements Ingest {
 
     /** The members of a trio that isn't would never answer. */
     private boolean isOpened(String trio) {
-        return catalog != null
-                && catalog.inputs().stream().anyMatch(feed -> feed.trio().equals(trio));
+        return catalog != null && catalog.isOpened(trio);
     }
 
     /** One that has yet to open has no batches. */
@@ -433,8 +487,11 @@ public final class TrioIngest implements Ingest {
 
     /** A node is asked how far it has read by trios that it isn't in, and any of its own can tell. */
     private void testify(String shard, Consumer<WireWriter> reply) {
-        if (seats.isEmpty()) return;
-        TrioMember member = seats.firstEntry().getValue().first();
-        readThrough.refresh(() -> reply.accept(forwarding.testify(shard, member.soundness())));
+        readThrough.refresh(() -> {
+            if (seatless != null) reply.accept(forwarding.testify(shard, seatless.soundness()));
+            else if (!seats.isEmpty())
+                reply.accept(forwarding.testify(
+                        shard, seats.firstEntry().getValue().first().soundness()));
+        });
     }
 }

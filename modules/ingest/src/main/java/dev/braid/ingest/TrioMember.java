@@ -151,6 +151,9 @@ final class TrioMember implements TrioPeer.Handler {
     private long upkeepNanos;
     private Runnable afterPass = () -> {};
     private boolean retired;
+    /** Its seat has gone to an heir. It is as good as cut off, so that it needs no merge if the seat comes back. */
+    private boolean standingBy;
+
     private boolean trioHasStarted;
 
     TrioMember(ShardLoop on, OtherShards others, String name, Trio trio, Catalog catalog, long firstWindow) {
@@ -262,12 +265,16 @@ final class TrioMember implements TrioPeer.Handler {
 
     /** Follows the catalog, in which another node may have taken a peer's place. */
     void configure(Trio newTrio, Catalog newCatalog) {
-        boolean changed = !newTrio.members().equals(trio.members());
-        trio = newTrio;
+        if (newTrio.isStandingBy(self) && !standingBy) withdraw();
+        if (standingBy && !newTrio.isStandingBy(self)) loop.defer(this::check);
+        standingBy = newTrio.isStandingBy(self);
+        Trio earlier = trio;
+        trio = standingBy ? newTrio.asBefore() : newTrio;
         catalog = newCatalog;
         List<NodeId> outsiders = catalog.topology().site(trio.site()).trios().stream()
                 .flatMap(other -> other.inUse().stream())
-                .filter(node -> !trio.members().contains(node))
+                .filter(node ->
+                        !trio.members().contains(node) && newCatalog.topology().contains(node))
                 .distinct()
                 .toList();
         forwarders.configure(outsiders);
@@ -285,12 +292,14 @@ final class TrioMember implements TrioPeer.Handler {
                 self.equals(trio.heir()),
                 knownSealedBefore(),
                 moves.buckets().newestPlan());
-        if (!changed) return;
+        if (trio.members().equals(earlier.members())) return;
         for (TrioPeer peer : peers)
             if (!trio.members().contains(peer.id()) || !peer.status().ready() || !recovery.isReady()) peer.reset();
         for (NodeId member : trio.members()) {
             if (member.equals(self) || peers.find(member) != null) continue;
-            peers.replace(newPeer(member, trio.members().contains(peers.get(0).id()) ? 1 : 0));
+            TrioPeer peer = newPeer(member, trio.members().contains(peers.get(0).id()) ? 1 : 0);
+            peers.replace(peer);
+            if (earlier.isStandingBy(member)) recovery.mergeAgainFrom(peer);
         }
     }
 
@@ -312,10 +321,14 @@ final class TrioMember implements TrioPeer.Handler {
     /** This node has left the trio. */
     void retire() {
         retired = true;
-        for (TrioPeer peer : peers) peer.reset();
-        receipts.abandon(LEFT);
+        withdraw();
         sealed.retire();
         retention.retire();
+    }
+
+    private void withdraw() {
+        for (TrioPeer peer : peers) peer.reset();
+        receipts.abandon(LEFT);
     }
 
     Trio trio() {
@@ -332,7 +345,7 @@ final class TrioMember implements TrioPeer.Handler {
 
     void save(Offer offer, Consumer<SaveOutcome> reply) {
         peerWatch.wake();
-        if (retired) reply.accept(new SaveOutcome.Unavailable(LEFT));
+        if (retired || standingBy) reply.accept(new SaveOutcome.Unavailable(LEFT));
         else if (!recovery.isReady()) reply.accept(new SaveOutcome.Unavailable(merging()));
         else if (offer.batch().isStamped())
             stamper.save(
@@ -421,7 +434,7 @@ final class TrioMember implements TrioPeer.Handler {
 
     void receive(NodeId from, WireReader envelope) {
         TrioPeer peer = peers.find(from);
-        if (peer == null) return;
+        if (peer == null || standingBy) return;
         fencing.heardFrom(peer);
         if (fencing.shutsOut(peer)) {
             pulse.wake();
@@ -470,6 +483,8 @@ final class TrioMember implements TrioPeer.Handler {
                 ledger.oldestKept(),
                 ledger.closedBefore(),
                 recovery.hasLostHistory(),
+                recovery.isPrepared(),
+                admission.isRefusing(),
                 intake.isBeingHedged());
     }
 
@@ -628,7 +643,7 @@ final class TrioMember implements TrioPeer.Handler {
         peerWatch.wake();
         boolean overdue =
                 Math.max(unsealedMillis(), (loop.nanos() - receipts.oldestNanos()) / 1_000_000) > OVERDUE_MILLIS;
-        for (TrioPeer peer : peers) if (!fencing.shutsOut(peer)) peer.tick(overdue);
+        for (TrioPeer peer : peers) if (!standingBy && !fencing.shutsOut(peer)) peer.tick(overdue);
         fencing.tick(recovery.isReady() && isWhole());
         fencing.askForLaterFence();
         receipts.tick();

@@ -3,6 +3,8 @@ package dev.braid.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cluster.Trio;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A disk is lost while another member, on a new one, has yet to copy the history. */
@@ -16,6 +18,7 @@ class HeirTest {
             Trio trio = site.run(30_000).trios.getFirst();
             site.trios.set(0, trio.withSeat(site.ids.get(2), site.ids.get(3)).remembering(trio.members()));
             site.publish();
+            switchOncePrepared(site);
             loseDisk(site.run(millis), millis % 2);
             if (site.run(8000).warnings(3).contains("ingest-history-lost")) {
                 givenBack++;
@@ -36,6 +39,14 @@ class HeirTest {
         assertThat(site.run(200).ingest(0).trios().getFirst().whole()).isFalse();
         loseDisk(site, 1);
         assertWhole(site.run(10_000));
+    }
+
+    private static void switchOncePrepared(TestSite site) {
+        if (site.ingest(3).seating().moves().containsValue(Seating.Step.PREPARED)) {
+            site.trios.set(0, site.trios.getFirst().remembering(List.of()));
+            site.publish();
+        } else if (site.trios.getFirst().heir() != null)
+            site.world.after(Duration.ofMillis(1), () -> switchOncePrepared(site));
     }
 
     private static void loseDisk(TestSite site, int node) {

@@ -300,4 +300,25 @@ class MembershipTest {
         site.publish();
         assertThat(site.run(200_000).warnings(2)).isEmpty();
     }
+
+    @Test
+    void aSourceThatStillUsesARetiredTriosNodeIsNotLateWhenThatFreezes() {
+        var site = new TestSite(1, 6);
+        site.buckets = site.buckets();
+        site.trios.add(new Trio(
+                "ams+2", TestSite.SITE, site.ids.subList(0, 3), site.ids.subList(3, 6), true, List.of(), List.of()));
+        Probe probe = site.start().addProbe(3, true);
+        for (int i = 0; i < 18; i++) site.addProbe(i % 3, false);
+        site.run(15_000).machine(3).pause();
+        site.run(6000).machine(3).resume();
+        site.addProbes(18, false);
+        site.run(15_000);
+        assertThat(probe.lateWindows()).isEmpty();
+
+        long window = site.window();
+        site.probes.getLast().die();
+        assertThat(site.run(12_000).worstDelayMillis(window))
+                .as("nodes with no seat vouch too")
+                .isLessThan(1000);
+    }
 }

@@ -2,7 +2,6 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cluster.Buckets;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -16,16 +15,15 @@ import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The trios of a site of six nodes change while it runs. A source throws if it gets a late window. */
-class TriosTest extends TableScenario {
-    private static final String FIRST = "[\"s0-1\", \"s0-2\", \"s0-3\"]", SECOND = "[\"s0-4\", \"s0-5\", \"s0-6\"]";
+class TriosTest extends TrioScenario {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
@@ -230,42 +228,36 @@ class TriosTest extends TableScenario {
         assertThat(site("s0").isAsFounded()).isTrue();
     }
 
-    private void startWith(int trios) {
-        Topology topology = DrawnGeography.withSecondTrio(DrawnGeography.draw(2, world.forkRandom()));
-        Site site = topology.site("s0");
-        if (trios == 1) topology = topology.with(Trios.form(site, List.of(List.of()), topology));
-        startScript(query("n", TABLE), PLANNER, topology);
-    }
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTrioThatNeverOpenedKeepsItsSiteFromNothing(boolean isTakenBack) {
+        startWith(1, 4);
+        assertThat(
+                        send(
+                                "POST sql",
+                                "CREATE QUERY lenient WITH (leave_out_after = '10 s') AS SELECT COUNT(*) AS n FROM measurements"))
+                .isEqualTo(200);
+        world.machine("s0-6").kill();
+        world.runFor(Duration.ofSeconds(20));
+        assertThat(list(FIRST, SECOND)).isEqualTo(200);
+        if (isTakenBack) assertThat(list(FIRST)).isEqualTo(200);
 
-    private void probe(int number) {
-        var stream = cluster.catalog().findStream(DrawnGeography.MEASUREMENTS);
-        sources.add(new SimulatedSource(cluster, site("s0"), stream, number, SimulatedSource.Manner.HEDGING));
-        sources.getLast().start();
-    }
+        List<Machine> paused = cluster.topology.trio("s0").members().stream()
+                .sorted(Comparator.comparing(cluster.catalog().members()::contains))
+                .limit(2)
+                .map(cluster::machine)
+                .toList();
+        paused.forEach(Machine::pause);
+        await(() -> newest("lenient").leftOutSites().contains("s0"));
+        paused.forEach(Machine::resume);
+        await(() -> newest("lenient").leftOutSites().isEmpty());
 
-    private int list(String... trios) {
-        return send("POST sites", """
-                {"name": "s0", "region": "r0", "streams": ["measurements"], "consoles": true, "location": [40, -90],
-                 "nodes": [{"name": "s0-1", "peer": "s0:7001", "http": "s0:8001"}], "ingest": [%s]}""".formatted(String.join(", ", trios)));
-    }
-
-    private List<String> problems() {
-        return Requests.ok(cluster, new NodeId("s0-5"), "GET status", "").findValuesAsText("code");
-    }
-
-    private JsonNode ingestList() {
-        return Requests.ok(cluster, new NodeId("s0-4"), "GET network", "").at("/sites/0/ingest");
-    }
-
-    private long bucketsOf(String trio) {
-        return site("s0").buckets().ownedBy(trio).count();
-    }
-
-    private void await(BooleanSupplier condition) {
-        for (int second = 0; second < 120 && !condition.getAsBoolean(); second++) world.runFor(Duration.ofSeconds(1));
-        assertThat(condition.getAsBoolean())
-                .as(() -> Windows.of(world.millis()) + ": " + site("s0").trios()
-                        + site("s0").buckets().moves() + cluster.complaints())
-                .isTrue();
+        assertThat(send("POST sites/s0/release", "")).isEqualTo(200);
+        assertThat(send("POST sql streams=true", "CREATE STREAM gained (ts TIMESTAMP NOT NULL, v BIGINT)"))
+                .isEqualTo(200);
+        assertThat(send("POST sites", """
+ {"name": "s0", "region": "r0", "streams": ["measurements", "gained"], "consoles": true,
+  "nodes": [{"name": "s0-1", "peer": "s0:7001", "http": "s0:8001"}]}""")).isEqualTo(200);
+        await(() -> site("s0").streams().contains("gained"));
     }
 }

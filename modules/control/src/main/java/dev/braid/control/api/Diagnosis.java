@@ -117,7 +117,8 @@ final class Diagnosis {
     }
 
     private void unfinishedSuspension(String site) {
-        boolean seals = state.topology().site(site).trios().stream().allMatch(trio -> Lag.sealsOnTime(view, trio));
+        boolean seals =
+                state.openTrios(state.topology().site(site)).stream().allMatch(trio -> Lag.sealsOnTime(view, trio));
         boolean forced = state.forcedSites().contains(site);
         var reasons = new LinkedHashMap<String, String>();
         for (Query query : running)
@@ -153,9 +154,8 @@ final class Diagnosis {
     }
 
     private void unopened(Site site) {
-        List<Trio> shut = site.activeTrios().stream()
-                .filter(trio -> state.catalog().inputs().stream()
-                        .noneMatch(feed -> feed.trio().equals(trio.name())))
+        List<Trio> shut = site.trios().stream()
+                .filter(trio -> site.needs(trio) && !state.catalog().isOpened(trio.name()))
                 .toList();
         if (shut.isEmpty() || isUnreachable(site)) return;
         List<NodeId> away = shut.stream()

@@ -2,8 +2,10 @@ package dev.braid.control.api;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
+import dev.braid.cluster.Trio;
 import dev.braid.control.Control;
 import dev.braid.control.catalog.Refusal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,7 +27,7 @@ final class IngestOrders {
     void releaseSite(Call call) {
         Site site = Call.site(context.state().topology(), call.name());
         if (site.trios().isEmpty()) throw new Refusal(409, site.name() + " ingests nothing");
-        release(call, site, 0, 0);
+        release(call, site, context.state().openTrios(site), 0, new ArrayList<>());
     }
 
     void releaseHere(Call call) {
@@ -64,26 +66,23 @@ final class IngestOrders {
                 }));
     }
 
-    /** Trio by trio. */
-    private void release(Call call, Site site, int trio, int sources) {
-        if (trio == site.trios().size())
+    /** Trio by trio. One that is down doesn't keep the order from the rest. */
+    private void release(Call call, Site site, List<Trio> trios, int sources, List<NodeId> silent) {
+        if (!trios.isEmpty())
+            ask(call, site, trios.getFirst().members(), 0, NO_ANSWER, more -> {
+                if (more == NO_ANSWER) silent.addAll(trios.getFirst().members());
+                release(call, site, trios.subList(1, trios.size()), sources + Math.max(0, more), silent);
+            });
+        else if (silent.isEmpty())
             call.confirm(site.name() + " has stopped waiting for " + sources + (sources == 1 ? " source" : " sources"));
         else
-            ask(
-                    call,
-                    site,
-                    site.trios().get(trio).members(),
-                    0,
-                    NO_ANSWER,
-                    more -> release(call, site, trio + 1, sources + more));
+            throw new Refusal(503, "none of " + silent + " answers; if the site is cut off, ask one of them with --at");
     }
 
     /** Member by member, until one answers that can tell its peers. */
     private void ask(Call call, Site site, List<NodeId> members, int member, int sources, IntConsumer done) {
         if (member == members.size()) {
-            if (sources == NO_ANSWER)
-                throw new Refusal(
-                        503, "none of " + members + " answers; if the site is cut off, ask one of them with --at");
+
             done.accept(sources);
             return;
         }

@@ -95,6 +95,8 @@ final class NodeChanges {
                                                                     .name())
                                             ? "; if its site is retired, force this, and that site's batches may be lost"
                                             : ""));
+                if (node.equals(heir) && state.triosOf(old).stream().anyMatch(trio -> report.holdsASeatIn(trio.name())))
+                    throw new Refusal(409, heir + " is still giving up its earlier seat in that trio; try again");
                 if (!node.equals(heir)
                         && !call.isForced()
                         && report.notStoring().contains(node)

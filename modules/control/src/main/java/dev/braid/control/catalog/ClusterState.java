@@ -7,6 +7,7 @@ import dev.braid.catalog.Replica;
 import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.operators.plan.QueryOptions;
@@ -119,7 +120,10 @@ public record ClusterState(
 
     /** Whether some operation waits only for the nodes' next reports. */
     public boolean hasUnfinishedWork() {
-        return !moves.isEmpty() || !handovers.isEmpty() || !failures.isEmpty();
+        return !moves.isEmpty()
+                || !handovers.isEmpty()
+                || !failures.isEmpty()
+                || topology().trios().stream().anyMatch(trio -> !trio.before().isEmpty());
     }
 
     public @Nullable Handover findHandover(String name) {
@@ -135,6 +139,13 @@ public record ClusterState(
     public @Nullable SiteSilence findSilence(String site) {
         for (SiteSilence silence : silences) if (silence.site().equals(site)) return silence;
         return null;
+    }
+
+    /** A site's trios that take batches. One that has yet to open has no rows, and may never have any, so nothing may wait for it. */
+    public List<Trio> openTrios(Site site) {
+        return site.trios().stream()
+                .filter(trio -> catalog.isOpened(trio.name()))
+                .toList();
     }
 
     public List<Trio> triosOf(NodeId node) {

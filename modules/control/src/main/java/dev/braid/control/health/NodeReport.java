@@ -4,6 +4,7 @@ import dev.braid.catalog.Partition;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.witness.Testimony;
 import dev.braid.ingest.Ingest;
+import dev.braid.ingest.Seating;
 import dev.braid.ingest.TrioState;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Hardware;
@@ -61,7 +62,8 @@ public record NodeReport(
         SortedMap<String, BucketNews> buckets,
         Hardware hardware,
         Ingest.LogSpace logSpace,
-        SortedMap<NodeId, Long> peersAwayMillis) {
+        SortedMap<NodeId, Long> peersAwayMillis,
+        Seating seating) {
 
     /** No version has this id. Its standing is for all that have no replicas, and is there only if the node lacks some of their windows. */
     public static final long ENDED_VERSIONS = 0;
@@ -81,6 +83,11 @@ public record NodeReport(
 
     public BucketNews newsOf(String trio) {
         return buckets.getOrDefault(trio, BucketNews.NONE);
+    }
+
+    /** If so, it would take a seat in that trio for the one that it has, and not merge. */
+    public boolean holdsASeatIn(String trio) {
+        return sealedBefore.containsKey(trio) || seating.moves().containsKey(trio);
     }
 
     public boolean isSettled(String trio) {

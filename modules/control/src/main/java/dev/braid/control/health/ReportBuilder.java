@@ -13,6 +13,7 @@ import dev.braid.control.messaging.Seconds;
 import dev.braid.control.witness.Witness;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SealedLog;
+import dev.braid.ingest.Seating;
 import dev.braid.ingest.TrioState;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Platform;
@@ -59,6 +60,8 @@ public final class ReportBuilder {
     private long version;
     private long detailsSinceAllLinks;
     private boolean awaited;
+    private boolean isReseating;
+    private Seating reportedSeating = Seating.NONE;
 
     public ReportBuilder(
             Platform platform,
@@ -107,6 +110,7 @@ public final class ReportBuilder {
         for (Move move : state.moves()) for (ReplicaId joiner : move.joiners()) compared.add(joiner.partition());
         running.clear();
         for (Query query : state.running()) running.add(query.id());
+        isReseating = state.triosOf(self).stream().anyMatch(trio -> trio.heir() != null);
         awaited = !state.handovers().isEmpty() && state.topology().siteOf(self).consoles();
         for (Replica replica : state.replicasOn(self))
             awaited |=
@@ -115,7 +119,16 @@ public final class ReportBuilder {
 
     /** Whether the placer is waiting to hear from this node. */
     boolean isAwaited() {
-        return awaited;
+        return awaited || isReseating;
+    }
+
+    /** Whether a seat of one of its trios is moving. */
+    boolean isReseating() {
+        return isReseating;
+    }
+
+    boolean hasNewsOfSeats() {
+        return !ingest.seating().equals(reportedSeating);
     }
 
     /** A retired site's trio may never merge again, and must not keep its neighbour from being ready. Nor must the table trio at a site that is cut off. */
@@ -159,6 +172,7 @@ public final class ReportBuilder {
             else endedSafeBefore = Math.min(endedSafeBefore, standing.safeBeforeWindow());
         if (endedSafeBefore < Long.MAX_VALUE)
             standings.add(new Results.Standing(NodeReport.ENDED_VERSIONS, 0, endedSafeBefore, false, null));
+        reportedSeating = ingest.seating();
         return new NodeReport(
                 version,
                 platform.loop().wallMillis(),
@@ -186,7 +200,8 @@ public final class ReportBuilder {
                 buckets,
                 platform.host().hardware(),
                 ingest.logSpace(),
-                ingest.peersAwayMillis());
+                ingest.peersAwayMillis(),
+                reportedSeating);
     }
 
     /** A member's loads are of the batches that it takes itself, and its peers probably take as many. */

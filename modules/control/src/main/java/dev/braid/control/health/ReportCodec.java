@@ -4,6 +4,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.Fields;
 import dev.braid.control.witness.Testimony;
 import dev.braid.ingest.Ingest;
+import dev.braid.ingest.Seating;
 import dev.braid.ingest.TrioState;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Hardware;
@@ -71,6 +72,7 @@ final class ReportCodec {
             Fields.writeNode(out, peer.getKey());
             out.varint(peer.getValue());
         });
+        writeSeating(out, report.seating());
         return out.toBytes();
     }
 
@@ -128,7 +130,23 @@ final class ReportCodec {
                 buckets,
                 new Hardware(in.i64(), Fields.readInt(in), Fields.readInt(in)),
                 new Ingest.LogSpace(in.varint(), in.varint()),
-                readMap(in, Fields::readNode, WireReader::varint));
+                readMap(in, Fields::readNode, WireReader::varint),
+                readSeating(in));
+    }
+
+    private static void writeSeating(WireWriter out, Seating seating) {
+        out.list(
+                seating.moves().entrySet(),
+                (_, move) -> out.text(move.getKey()).u8(move.getValue().ordinal()));
+        out.list(
+                seating.fenced().entrySet(),
+                (_, fence) -> Fields.writeNode(out.text(fence.getKey()), fence.getValue()));
+    }
+
+    private static Seating readSeating(WireReader in) {
+        return new Seating(
+                readMap(in, WireReader::text, _ -> in.oneOf(Seating.Step.values())),
+                readMap(in, WireReader::text, Fields::readNode));
     }
 
     private static void writeBuckets(WireWriter out, NodeReport.BucketNews news) {

@@ -46,6 +46,7 @@ public final class Reporter {
     private long forwardedNanos;
     private boolean forwardingSoon;
     private boolean wasHead;
+    private boolean watchingSeats;
 
     public Reporter(Loop loop, ControlChannel channel, ReportBuilder reportBuilder) {
         this.loop = loop;
@@ -83,6 +84,17 @@ public final class Reporter {
             reportBuilder.repeatAllLinks();
         }
         if (newPlacer || reportBuilder.isAwaited()) loop.defer(() -> report(true));
+        if (!watchingSeats) watchSeats();
+    }
+
+    /** A trio has only two members that count while a seat moves, so that mustn't wait for the next beat. */
+    private void watchSeats() {
+        watchingSeats = reportBuilder.isReseating();
+        if (watchingSeats)
+            loop.schedule(GATHER_NANOS, () -> {
+                if (reportBuilder.hasNewsOfSeats()) report(true);
+                watchSeats();
+            });
     }
 
     public void tick() {

@@ -142,6 +142,7 @@ public final class QuerySites {
         QueryOptions options = query.plan().options();
         if (!options.leavesSitesOut()) return List.of();
         return Zones.trios(state.topology(), query.plan()).stream()
+                .filter(state.catalog()::isOpened)
                 .map(state.topology()::trio)
                 .filter(trio -> !state.suspendedSites().contains(trio.site()))
                 .filter(trio -> query.leftOutSites().contains(trio.site())
@@ -211,12 +212,14 @@ public final class QuerySites {
     public void openGainedStreams(ClusterState state, Draft draft) {
         for (Site site : state.topology().sites())
             for (String stream : site.gainedStreams().keySet()) {
-                if (site.streams().contains(stream) || !site.trios().stream().allMatch(trio -> keepsUp(state, trio)))
-                    continue;
+                List<Trio> open = state.openTrios(site);
+                if (site.streams().contains(stream)
+                        || open.isEmpty()
+                        || !open.stream().allMatch(trio -> keepsUp(state, trio))) continue;
                 if (state.running().stream()
                         .anyMatch(version -> Zones.misses(version, site, stream)
                                 && !version.leftOutSites().contains(site.name())
-                                && !hasSealedAllOf(site, version))) continue;
+                                && !hasSealedAllOf(open, version))) continue;
                 Site edited = draft.topology.site(site.name());
                 var streams = new ArrayList<>(edited.streams());
                 streams.add(stream);
@@ -224,9 +227,9 @@ public final class QuerySites {
             }
     }
 
-    private boolean hasSealedAllOf(Site site, Query version) {
+    private boolean hasSealedAllOf(List<Trio> trios, Query version) {
         long lateness = version.plan().latenessWindows();
-        return site.trios().stream().allMatch(trio -> Lag.sealedBefore(view, trio) - lateness >= version.endWindow());
+        return trios.stream().allMatch(trio -> Lag.sealedBefore(view, trio) - lateness >= version.endWindow());
     }
 
     /**
@@ -248,7 +251,7 @@ public final class QuerySites {
     static List<String> newcomers(ClusterView view, Draft draft) {
         return draft.topology.trios().stream()
                 .filter(trio -> !draft.isOpened(trio.name())
-                        && !trio.retired()
+                        && draft.topology.site(trio.site()).needs(trio)
                         && trio.members().stream().allMatch(member -> view.report(member) != null))
                 .map(Trio::name)
                 .toList();
@@ -258,6 +261,7 @@ public final class QuerySites {
     public @Nullable String whyShut(ClusterState state, Site site) {
         var draft = new Draft(state);
         List<String> shut = site.trios().stream()
+                .filter(site::needs)
                 .map(Trio::name)
                 .filter(trio -> !draft.isOpened(trio))
                 .toList();

@@ -49,6 +49,7 @@ public final class Placer {
         /** These finish what has begun, and run as soon as a report or a plan may let them. */
         final List<Passes.Pass> prompt = List.of(
                 handovers::advance,
+                new Reseating(view)::finish,
                 new Stops(view, sharing)::advance,
                 reconciler::apply,
                 new Migrations(loop, view, fitness, catchUps, incidents, sizing, reconciler)::advance);

@@ -9,13 +9,18 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
+import dev.braid.control.table.TableSeats;
+import dev.braid.ingest.Seating;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Moves a trio's seats to the nodes that its site's {@code ingest} list has for it, each once the last one's heir has copied everything. */
+/**
+ * Moves a trio's seats to the nodes that they belong on, each once the last one's heir has copied everything. One version of the catalog names an
+ * heir, which prepares. The next switches to it, or gives the seat back. See journal/changing-layout.md.
+ */
 final class Reseating {
     private static final Logger LOG = LoggerFactory.getLogger(Reseating.class);
 
@@ -28,11 +33,16 @@ final class Reseating {
         this.view = view;
     }
 
-    void advance(ClusterState state, Draft draft) {
+    void finish(ClusterState state, Draft draft) {
         for (Trio trio : state.topology().trios()) {
-            Trio next = trio.heir() instanceof NodeId heir ? confirmed(state, trio, heir) : trio;
+            Trio next = trio.heir() instanceof NodeId heir ? outcome(state, trio, heir) : trio;
             if (!next.equals(trio)) draft.topology = draft.topology.with(next);
         }
+    }
+
+    void advance(ClusterState state, Draft draft) {
+        if (state.topology().tableTrio() instanceof Trio tables
+                && tables.before().isEmpty()) advanceTables(state, draft, tables);
         for (Site site : state.topology().sites())
             for (Trio trio : site.trios())
                 for (NodeId leaver : site.leavers(trio)) {
@@ -46,24 +56,50 @@ final class Reseating {
                         continue;
                     if (draft.isOpened(trio.name()) && !canDoWithout(state, trio, leaver, view)) continue;
                     if (!(heir(state, site, trio, view) instanceof NodeId heir)) continue;
-                    LOG.info("{} takes the seat of {} in {}", heir, leaver, trio.name());
-                    draft.topology = draft.topology.with(trio.withSeat(leaver, heir)
-                            .remembering(draft.isOpened(trio.name()) ? trio.members() : List.of()));
+                    begin(draft, trio, leaver, heir);
                     return;
                 }
     }
 
-    /** A member that loses its disk before the heir has merged leaves two blank disks. The leaver still has its own, and comes back. */
-    private Trio confirmed(ClusterState state, Trio trio, NodeId heir) {
-        boolean hasMerged = view.report(heir) instanceof NodeReport report
+    private void advanceTables(ClusterState state, Draft draft, Trio trio) {
+        for (TableSeats.Change change :
+                new TableSeats(draft).improvements(trio.members(), node -> mayInherit(state, trio, node, view)))
+            if (canDoWithout(state, trio, change.leaver(), view)) {
+                begin(draft, trio, change.leaver(), change.heir());
+                return;
+            }
+    }
+
+    private static void begin(Draft draft, Trio trio, NodeId leaver, NodeId heir) {
+        LOG.info("{} takes the seat of {} in {}", heir, leaver, trio.name());
+        draft.topology = draft.topology.with(
+                trio.withSeat(leaver, heir).remembering(draft.isOpened(trio.name()) ? trio.members() : List.of()));
+    }
+
+    /** The heir has had no part in anything, so the seat can go back at any time. The move is tried again once all are sound. */
+    private Trio outcome(ClusterState state, Trio trio, NodeId heir) {
+        boolean isPrepared = view.report(heir) instanceof NodeReport report
                 && report.version() >= state.catalog().version()
-                && report.sealedBefore().getOrDefault(trio.name(), 0L) > 0;
-        if (hasMerged || !trio.before().stream().allMatch(state.topology()::contains))
+                && report.seating().moves().get(trio.name()) == Seating.Step.PREPARED;
+        if (isPrepared || !trio.before().stream().allMatch(state.topology()::contains))
             return trio.remembering(List.of());
-        if (view.details(heir).warnings().stream()
-                .noneMatch(warning -> warning.code().equals("ingest-history-lost"))) return trio;
-        LOG.warn("{} has lost a disk while {} was joining, so it goes back to {}", trio.name(), heir, trio.before());
-        return trio.asBefore();
+        if (trio.members().stream().noneMatch(member -> stalls(trio, member))) return trio;
+        LOG.warn(
+                "A node or disk of {} has failed while {} was joining, so it goes back to {}",
+                trio.name(),
+                heir,
+                trio.before());
+        return trio.keepsTables() ? trio.asBefore().listing(trio.before()) : trio.asBefore();
+    }
+
+    private boolean stalls(Trio trio, NodeId member) {
+        return switch (view.health(member)) {
+            case DOWN, UNREACHABLE -> true;
+            case UNKNOWN -> false;
+            case UP ->
+                view.report(member) instanceof NodeReport report
+                        && report.seating().moves().get(trio.name()) == Seating.Step.STALLED;
+        };
     }
 
     /** Whether a listed node that has no seat is not to get one, so that the trio had better stay as it is. */
@@ -99,10 +135,16 @@ final class Reseating {
                 .flatMap(List::stream)
                 .filter(node ->
                         !trio.members().contains(node) && state.topology().contains(node))
-                .filter(node -> view.report(node) instanceof NodeReport report
-                        && report.upMillis() >= STEADY_MILLIS
-                        && !view.isOverdue(node))
+                .filter(node -> mayInherit(state, trio, node, view))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** With an older catalog it might still hold what it merged in an earlier attempt. */
+    private static boolean mayInherit(ClusterState state, Trio trio, NodeId node, ClusterView view) {
+        return view.report(node) instanceof NodeReport report
+                && report.upMillis() >= STEADY_MILLIS
+                && report.version() >= state.catalog().version()
+                && TrioRepairs.mayTakeASeat(node, trio, view);
     }
 }

@@ -9,7 +9,7 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.messaging.Seconds;
-import dev.braid.control.table.TableCreation;
+import dev.braid.control.table.TableSeats;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,12 +36,16 @@ final class TrioRepairs {
     /** Its members are at three sites, and one that is merely cut off shouldn't lose its seat for good. */
     private static final long TABLE_DEAD_NANOS = Seconds.nanos(600);
 
+    /** A disk with less is as good as full. */
+    private static final long LEAST_FREE_BYTES = 4 << 20;
+
     private TrioRepairs() {}
 
     static void advance(ClusterState state, Draft draft, ClusterView view, NodeFitness fitness) {
         for (Trio trio : state.topology().trios())
             for (NodeId member : trio.members()) {
                 if (trio.retired()
+                        || trio.heir() != null
                         || view.silentNanos(member) < (trio.keepsTables() ? TABLE_DEAD_NANOS : DEAD_NANOS)
                         || !isFencedOff(trio, member, view)) continue;
                 NodeId heir = trio.keepsTables()
@@ -64,9 +68,17 @@ final class TrioRepairs {
             if (!member.equals(dead)
                     && (report == null
                             || !report.isSettled(trio.name())
-                            || !report.fenced().contains(dead))) return false;
+                            || !dead.equals(report.seating().fenced().get(trio.name())))) return false;
         }
         return true;
+    }
+
+    static boolean mayTakeASeat(NodeId node, Trio trio, ClusterView view) {
+        return view.report(node) instanceof NodeReport report
+                && !view.isOverdue(node)
+                && !report.holdsASeatIn(trio.name())
+                && report.freeDiskBytes() >= LEAST_FREE_BYTES
+                && !report.notStoring().contains(node);
     }
 
     /** One on a machine of its own, if there is any. */
@@ -75,7 +87,7 @@ final class TrioRepairs {
                 trio.members().stream().filter(view::isUp).map(view::machineOf).toList();
         return state.topology().site(trio.site()).nodes().stream()
                 .filter(node -> state.triosOf(node.id()).stream().allMatch(Trio::keepsTables))
-                .filter(node -> view.report(node.id()) != null && fitness.isUsable(node.id()))
+                .filter(node -> mayTakeASeat(node.id(), trio, view) && fitness.isUsable(node.id()))
                 .min(Comparator.comparing(node -> machines.contains(view.machineOf(node.id()))))
                 .map(Node::id)
                 .orElse(null);
@@ -91,6 +103,7 @@ final class TrioRepairs {
                 .filter(node -> state.triosOf(node).stream()
                         .noneMatch(own -> own.guests().contains(node)))
                 .filter(node -> !trio.members().contains(node) && fitness.isUsable(node) && hasRoom(node, trio, view))
+                .filter(node -> mayTakeASeat(node, trio, view))
                 .findFirst()
                 .orElse(null);
     }
@@ -113,7 +126,8 @@ final class TrioRepairs {
             Draft draft, Trio trio, NodeId dead, ClusterView view, NodeFitness fitness) {
         List<NodeId> staying =
                 trio.members().stream().filter(member -> !member.equals(dead)).toList();
-        return TableCreation.candidates(draft, staying, node -> view.report(node) != null && fitness.isUsable(node))
+        return new TableSeats(draft)
+                .candidates(staying, node -> mayTakeASeat(node, trio, view) && fitness.isUsable(node))
                 .findFirst()
                 .orElse(null);
     }

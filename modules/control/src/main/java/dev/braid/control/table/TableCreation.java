@@ -2,9 +2,7 @@ package dev.braid.control.table;
 
 import dev.braid.catalog.KeyedTable;
 import dev.braid.catalog.Table;
-import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
-import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Outliner;
@@ -12,12 +10,8 @@ import dev.braid.control.catalog.Refusal;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.TableDefinition;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Creates the tables that have a primary key, and with the first of them the trio that keeps them all. See journal/keyed-tables.md. */
 public final class TableCreation {
@@ -49,32 +43,11 @@ public final class TableCreation {
                 definition, new Table(TableDefinition.streamOf(name), window, window, name + "-" + draft.version)));
     }
 
-    /**
-     * The nodes that could take a seat beside these members, best first. Seats go to different sites, so that no one site's loss stops the
-     * trio, and to near ones, since each change waits for two of them. Members of other trios are meant to stay, and come first at their site.
-     */
-    public static Stream<NodeId> candidates(Draft draft, List<NodeId> members, Predicate<NodeId> usable) {
-        Topology topology = draft.topology;
-        Site centre = topology.siteOf(members.isEmpty() ? draft.placer : members.getFirst());
-        Set<NodeId> seated = topology.trios().stream()
-                .flatMap(trio -> trio.members().stream())
-                .collect(Collectors.toSet());
-        return topology.nodes().stream()
-                .filter(node -> !members.contains(node.id()) && usable.test(node.id()))
-                .filter(node -> !draft.draining.contains(node.id()) && !draft.suspendedSites.contains(node.site()))
-                .sorted(Comparator.comparingLong((Node node) -> members.stream()
-                                .filter(member -> topology.node(member).site().equals(node.site()))
-                                .count())
-                        .thenComparingDouble(node -> centre.kilometresTo(topology.site(node.site())))
-                        .thenComparing(Node::site)
-                        .thenComparing(node -> !seated.contains(node.id())))
-                .map(Node::id);
-    }
-
     private static List<NodeId> members(Draft draft, Predicate<NodeId> usable) {
         var members = new ArrayList<NodeId>();
         while (members.size() < Math.min(TRIO_SIZE, draft.topology.nodes().size()))
-            members.add(candidates(draft, members, usable)
+            members.add(new TableSeats(draft)
+                    .candidates(members, usable)
                     .findFirst()
                     .orElseThrow(() -> new Refusal(
                             503, "the first table with a primary key needs three running nodes to keep it")));

@@ -106,7 +106,7 @@ public final class Recovery {
     }
 
     /**
-     * @param heir whether this member's seat has just come to it, and can still go back to a node that has the history
+     * @param heir whether this member's seat can still go back to the node that had it. That node goes on with no merge, so an heir must take no part.
      * @param sealedBefore how far the catalog knows the trio to have sealed
      * @param plan the last move of the site's buckets that the catalog has planned
      */
@@ -157,7 +157,20 @@ public final class Recovery {
 
     /** Whether this member knows which windows it may have closed, and so may store batches. */
     public boolean mayStore() {
-        return inherited;
+        return inherited && !isHeir;
+    }
+
+    /** Whether it has merged, even if it is an heir and so not yet ready. */
+    public boolean isPrepared() {
+        return ready
+                || (merged[0] && merged[1] && readyTicket != 0 && store.log().reached(readyTicket));
+    }
+
+    /** A seat has gone back to this peer. Its heir may have had nothing. */
+    public void mergeAgainFrom(TrioPeer peer) {
+        if (ready) return;
+        merged[peer.slot()] = false;
+        readyTicket = 0;
     }
 
     /** Whether it has merged, and so may close, vote and answer. */
@@ -255,7 +268,7 @@ public final class Recovery {
             refill.mergedLiveWindows();
             readyTicket = store.log().barrier();
         }
-        if (!store.log().reached(readyTicket)) return;
+        if (isHeir || !isPrepared()) return;
         ready = true;
         history.mergedFrom(mergedFrom);
         LOG.info("Merged with {}, from window {} on", members, ledger.sealedBefore());

@@ -87,4 +87,18 @@ class ModelTest {
         assertThat(new MoveModel(EnumSet.complementOf(EnumSet.of(rule))).explore())
                 .isNotNull();
     }
+
+    @Test
+    void aSeatMovesOrGoesBackWithNothingForgotten() {
+        var model = new SeatModel(EnumSet.allOf(SeatModel.Rule.class));
+        assertThat(model.explore()).isNull();
+        assertThat(model.outcomes()).containsExactly("switched", "went back without the third");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aSeatsMoveIsUnsafeWithout(SeatModel.Rule rule) {
+        assertThat(new SeatModel(EnumSet.complementOf(EnumSet.of(rule))).explore())
+                .isNotNull();
+    }
 }

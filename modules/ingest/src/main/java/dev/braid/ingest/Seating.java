@@ -1,0 +1,24 @@
+package dev.braid.ingest;
+
+import dev.braid.cluster.NodeId;
+import java.util.Collections;
+import java.util.SortedMap;
+
+/**
+ * What the placer must know of a node's seats before it moves one.
+ *
+ * @param moves its part in each trio in which a seat is moving, if it has something to say
+ * @param fenced for each of its trios that has a standing fence, the member that is shut out
+ */
+public record Seating(SortedMap<String, Step> moves, SortedMap<String, NodeId> fenced) {
+    public static final Seating NONE = new Seating(Collections.emptySortedMap(), Collections.emptySortedMap());
+
+    public enum Step {
+        /** It has given its seat up, and could go on in it with no merge. */
+        STANDING_BY,
+        /** It is the heir, and has merged. */
+        PREPARED,
+        /** It is the heir and can't get ready, or it stays and misses the other that does. */
+        STALLED
+    }
+}

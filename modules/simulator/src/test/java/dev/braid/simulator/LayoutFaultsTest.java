@@ -1,0 +1,76 @@
+package dev.braid.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.cluster.NodeId;
+import dev.braid.simulator.check.ExportCheck;
+import dev.braid.wire.Windows;
+import dev.braid.world.Machine;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** One node fails at some step of a change of layout, and stays so. Saving and results go on, and nothing is lost. */
+class LayoutFaultsTest extends TrioScenario {
+    enum Fault {
+        KILL,
+        PAUSE
+    }
+
+    private Machine victim;
+
+    /** The delays span the versions of a change, and the merge between them. */
+    static Stream<Arguments> faults() {
+        return Stream.of(Fault.values())
+                .flatMap(fault -> IntStream.rangeClosed(1, 4)
+                        .boxed()
+                        .flatMap(
+                                node -> IntStream.of(0, 8, 150).mapToObj(millis -> Arguments.of(fault, node, millis))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("faults")
+    void asASeatMoves(Fault fault, int node, int millis) {
+        long from = startProbed();
+        whenCatalog(() -> cluster.topology.trio("s0").members().contains(new NodeId("s0-4")), fault, node, millis);
+        send("POST nodes/s0-1/replace", "{\"with\": \"s0-4\"}");
+        assertGoesOn(from);
+        await(() -> site("s0").isAsFounded());
+        assertThat(cluster.topology.trio("s0").members()).contains(new NodeId("s0-4"));
+    }
+
+    private long startProbed() {
+        startWith(1);
+        IntStream.range(0, 4).forEach(this::probe);
+        world.runFor(Duration.ofSeconds(3));
+        return Windows.of(world.millis()) - 3;
+    }
+
+    private void whenCatalog(BooleanSupplier step, Fault fault, int node, int millis) {
+        cluster.onChange((_, _) -> {
+            if (victim != null || !step.getAsBoolean()) return;
+            victim = world.machine("s0-" + node);
+            world.after(Duration.ofMillis(millis), () -> {
+                switch (fault) {
+                    case KILL -> victim.kill();
+                    case PAUSE -> victim.pause();
+                }
+            });
+        });
+    }
+
+    private void assertGoesOn(long from) {
+        await(() -> victim != null);
+        world.runFor(Duration.ofSeconds(15));
+        assertThat(console.nextWindow()).as(cluster::complaints).isGreaterThan(Windows.of(world.millis()) - 2);
+        assertThat(sources).allMatch(source -> source.batches.get(source.batches.size() - 5).receipt != null);
+        victim.resume();
+        victim.start();
+        world.runFor(Duration.ofSeconds(5));
+        new ExportCheck(cluster, from, Windows.of(world.millis()) - 3).run(sources);
+    }
+}
