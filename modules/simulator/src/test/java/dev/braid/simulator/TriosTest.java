@@ -253,7 +253,7 @@ class TriosTest extends TrioScenario {
         await(() -> newest("lenient").leftOutSites().isEmpty());
 
         assertThat(send("POST sites/s0/release", "")).isEqualTo(200);
-        assertThat(send("POST sql streams=true", "CREATE STREAM gained (ts TIMESTAMP NOT NULL, v BIGINT)"))
+        assertThat(send("POST sql", "CREATE STREAM gained (ts TIMESTAMP NOT NULL, v BIGINT)"))
                 .isEqualTo(200);
         assertThat(send("POST sites", """
  {"name": "s0", "region": "r0", "streams": ["measurements", "gained"], "consoles": true,

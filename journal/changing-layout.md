@@ -1,0 +1,17 @@
+# Changing a layout with one node dead
+
+## A seat's move
+
+The heir needed both peers to merge, and the leaver had already retired. One crash in between stopped the trio for good.
+
+| Option | Why, or why not |
+| --- | --- |
+| The heir merges from the leaver and one peer | It needs a third session, with a node that isn't a member, in every part of recovery. |
+| Give the seat back, and let the leaver start afresh | A start needs both peers too. |
+| Give it back if the heir says that it has not merged | It may merge just afterwards, or forget its word in a restart. Then the heir and one peer, and the leaver and the other, are two quorums. |
+| **The heir takes no part until the catalog switches to it. The leaver keeps its state, as if cut off.** | Chosen. The catalog orders the switch and the undoing, so nobody else has to decide. |
+
+`SeatModel` came first. It refuted my first version: a member that has yet to hear that an earlier attempt went back lets the heir merge, and then returns to the leaver.
+So an heir is named only while it and both others have reported the present version.
+
+The price is that only two members count from the naming to the switch: one report and one round of the catalog. Members report each step at once. A crash in that time holds the trio until the next version, which takes about a second, or an election if the placer has died.
