@@ -18,6 +18,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [moving-buckets](moving-buckets.md) | Adding and retiring trios, and moving sources between them |
 | [heirs](heirs.md) | A disk that is lost while a new member copies the history |
 | [changing-layout](changing-layout.md) | Moving a seat, and opening a trio, with one node dead |
+| [two-machines](two-machines.md) | Counting machines for receipts and seats, and what a trial is |
 | [lent-seats](lent-seats.md) | Surviving a second death in a trio: a spare sooner, or an epoch in the catalog |
 | [one-round-receipts](one-round-receipts.md) | A receipt after one round of syncs, and why two old disks can't be noticed |
 | [ingest-agreement](ingest-agreement.md) | How a trio agrees on a window's batches |

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param keepWindows how long batches and results are kept
  * @param safeBeforeWindow no running query needs batches from before this window, except of the trios whose feeds are held
  * @param revokedTokens each matches a token's id or its name
- *
+ * @param spansMachines whether nodes have run on different machines at once. If not, it is a trial, in which each node counts as a machine.
  */
 public record Catalog(
         long version,
@@ -33,7 +33,8 @@ public record Catalog(
         long safeBeforeWindow,
         List<String> revokedTokens,
         List<SharedJob> sharedJobs,
-        List<KeyedTable> keyedTables) {
+        List<KeyedTable> keyedTables,
+        boolean spansMachines) {
     public static final long DEFAULT_KEEP_WINDOWS = ClusterFile.DEFAULT_KEEP_WINDOWS;
 
     public Catalog {
@@ -63,7 +64,8 @@ public record Catalog(
                 safeBeforeWindow,
                 List.of(),
                 List.of(),
-                List.of());
+                List.of(),
+                false);
     }
 
     /** A first version, in which every trio feeds every window from {@code firstWindow} on. */

@@ -4,6 +4,7 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.operators.plan.QueryPlan;
 import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -14,6 +15,7 @@ import java.util.TreeMap;
  * @param sealedBefore the trio is known to have sealed the windows before this one, whatever its disks now say, or 0
  * @param heldFromWindow a query that waits for suspended sites alone, or a table that its region is to return to, needs its batches from this window on, or {@link Query#OPEN}
  * @param gainedAt for each stream that its site has gained, a window before which it has no rows of it
+ * @param founders the lives of the members' processes that ran when the trio opened. No earlier life of theirs can have had a part in it.
  */
 public record TrioInput(
         String trio,
@@ -21,9 +23,14 @@ public record TrioInput(
         long endWindow,
         long sealedBefore,
         long heldFromWindow,
-        SortedMap<String, Long> gainedAt) {
+        SortedMap<String, Long> gainedAt,
+        List<Long> founders) {
+    public TrioInput {
+        founders = Objects.requireNonNullElse(founders, List.of());
+    }
+
     public TrioInput(String trio, long firstWindow, long endWindow, long sealedBefore) {
-        this(trio, firstWindow, endWindow, sealedBefore, Query.OPEN, Collections.emptySortedMap());
+        this(trio, firstWindow, endWindow, sealedBefore, Query.OPEN, Collections.emptySortedMap(), List.of());
     }
 
     public TrioInput(String trio, long firstWindow, long endWindow) {
@@ -31,17 +38,21 @@ public record TrioInput(
     }
 
     public TrioInput withSealedBefore(long window) {
-        return new TrioInput(trio, firstWindow, endWindow, window, heldFromWindow, gainedAt);
+        return new TrioInput(trio, firstWindow, endWindow, window, heldFromWindow, gainedAt, founders);
     }
 
     public TrioInput heldFrom(long window) {
-        return new TrioInput(trio, firstWindow, endWindow, sealedBefore, window, gainedAt);
+        return new TrioInput(trio, firstWindow, endWindow, sealedBefore, window, gainedAt, founders);
     }
 
     public TrioInput gaining(String stream, long window) {
         var gained = new TreeMap<>(gainedAt);
         gained.put(stream, window);
-        return new TrioInput(trio, firstWindow, endWindow, sealedBefore, heldFromWindow, gained);
+        return new TrioInput(trio, firstWindow, endWindow, sealedBefore, heldFromWindow, gained, founders);
+    }
+
+    public TrioInput foundedBy(List<Long> lives) {
+        return new TrioInput(trio, firstWindow, endWindow, sealedBefore, heldFromWindow, gainedAt, lives);
     }
 
     /** The first window that can have rows of a stream. */

@@ -98,7 +98,7 @@ final class Alarms {
                                         + (member.fencing.excuses(peer)
                                                 ? "It is fenced off, so either of the others may restart."
                                                 : "A member that restarts has to wait for it.")
-                                : "This node is alone, and refuses batches.",
+                                : "This machine is alone, and refuses batches.",
                         "Start or reconnect " + peer.id() + ", or replace it.");
         if (member.refill.unfilledPeer() instanceof TrioPeer peer)
             found.add(

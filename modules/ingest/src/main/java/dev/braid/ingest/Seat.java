@@ -35,13 +35,14 @@ final class Seat {
     private Buckets buckets;
     private boolean hasLostHistory;
 
-    Seat(ShardLoops loops, Offer.Carrier carrier, Trio trio, Catalog catalog, long firstWindow) {
+    Seat(ShardLoops loops, Offer.Carrier carrier, Trio trio, Catalog catalog, long firstWindow, boolean isFounder) {
         this.loops = loops;
         this.carrier = carrier;
         this.trio = trio;
         self = loops.numbered(Shard.FIRST).self;
         buckets = catalog.topology().site(trio.site()).buckets();
         first = start(Shard.FIRST, catalog, firstWindow).member();
+        if (isFounder) first.recovery.startAsFounder();
         log = new JoinedLog(first, further);
         followShards(catalog);
     }

@@ -7,11 +7,12 @@ import java.util.SortedMap;
 /**
  * What the placer must know of a node's seats before it moves one.
  *
+ * @param life drawn at its start
  * @param moves its part in each trio in which a seat is moving, if it has something to say
  * @param fenced for each of its trios that has a standing fence, the member that is shut out
  */
-public record Seating(SortedMap<String, Step> moves, SortedMap<String, NodeId> fenced) {
-    public static final Seating NONE = new Seating(Collections.emptySortedMap(), Collections.emptySortedMap());
+public record Seating(long life, SortedMap<String, Step> moves, SortedMap<String, NodeId> fenced) {
+    public static final Seating NONE = new Seating(0, Collections.emptySortedMap(), Collections.emptySortedMap());
 
     public enum Step {
         /** It has given its seat up, and could go on in it with no merge. */

@@ -27,11 +27,13 @@ import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -67,6 +69,10 @@ public final class TrioIngest implements Ingest {
     /** The seats that have gone to an heir, and may come back. */
     private final TreeMap<String, Seat> standingBy = new TreeMap<>();
 
+    /** The trios that were open in some earlier catalog of this life. */
+    private final Set<String> seenOpen = new HashSet<>();
+
+    private final long life;
     private final Forwarding forwarding;
     private @Nullable Catalog catalog;
     private @Nullable SeatlessWitness seatless;
@@ -77,11 +83,13 @@ public final class TrioIngest implements Ingest {
             Platform platform, NodeId self, Messengers messengers, OptionalLong retentionBytes, long heapBytes) {
         this.self = self;
         loop = platform.loop();
+        life = loop.random().nextLong();
         readThrough = new ReadThrough(loop);
         hearing = new Hearing(loop, readThrough);
         disk = platform.disk();
         budget = new LogBudget(retentionBytes.orElse(Long.MAX_VALUE));
-        var common = new ShardLoop.Common(self, hearing, budget, heapBytes, new AtomicLong());
+        var common = new ShardLoop.Common(
+                self, platform.host().hardware().machine(), hearing, budget, heapBytes, new AtomicLong());
         ownLoop = new ShardLoop(
                 platform,
                 common,
@@ -133,6 +141,7 @@ public final class TrioIngest implements Ingest {
             else if (seat != null) leave(trio, seat, next);
         }
         former.values().forEach(this::retire);
+        seenOpen.addAll(firstSpans.keySet());
         if (!isChecking) checkShards();
         boolean onlyForwards = seats.isEmpty()
                 && next.topology().trios().stream()
@@ -151,7 +160,10 @@ public final class TrioIngest implements Ingest {
             held = null;
         }
         if (held != null) held.configure(trio, next);
-        seats.put(trio.name(), held != null ? held : new Seat(loops, this::carry, trio, next, feed.firstWindow()));
+        boolean isFounder = feed.founders().contains(life) && !seenOpen.contains(trio.name());
+        seats.put(
+                trio.name(),
+                held != null ? held : new Seat(loops, this::carry, trio, next, feed.firstWindow(), isFounder));
     }
 
     private void leave(Trio trio, Seat seat, Catalog next) {
@@ -399,7 +411,7 @@ public final class TrioIngest implements Ingest {
             if (seat.step() instanceof Seating.Step step) moves.put(trio, step);
             for (NodeId node : seat.state().fenced()) fenced.put(trio, node);
         });
-        return new Seating(moves, fenced);
+        return new Seating(life, moves, fenced);
     }
 
     private void noteFailure(Consumer<Availability> failure) {

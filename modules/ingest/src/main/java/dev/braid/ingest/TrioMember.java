@@ -170,7 +170,7 @@ final class TrioMember implements TrioPeer.Handler {
         alarms = new Alarms(platform.loop());
         loop = platform.loop();
         pulse = new Pulse(loop);
-        peers = new TrioPeers(loop);
+        peers = new TrioPeers(loop, on.common.machine());
 
         availability = new Availability(readThrough, hearing, others.receiptTime);
         store = new Store(platform, name, pulse::wake);
@@ -278,6 +278,7 @@ final class TrioMember implements TrioPeer.Handler {
                 .distinct()
                 .toList();
         forwarders.configure(outsiders);
+        peers.configure(catalog.spansMachines());
         catalogFence.configure(catalog);
         moves.configure(catalog);
         store.heapShare()
@@ -509,7 +510,8 @@ final class TrioMember implements TrioPeer.Handler {
                 ledger.settledBefore(),
                 peers.knowsSiteClock() ? peers.siteMillis() : 0,
                 moves.buckets().newestPlan(),
-                catalogFence.mark());
+                catalogFence.mark(),
+                peers.ownMachine);
     }
 
     @Override
@@ -543,6 +545,7 @@ final class TrioMember implements TrioPeer.Handler {
     @Override
     public void received(TrioPeer peer, Item item, WireReader in) {
         catalogFence.raise(peer.status().catalogMark());
+        peers.noteMachine(peer);
         switch (item) {
             case GREETING -> recovery.receive(peer, Greeting.read(in));
             case COPY -> loop.atOneMoment(() -> ticker.copied(copies[peer.slot()].receive(in, recovery.mayStore())));

@@ -82,6 +82,7 @@ final class TestSite {
     long knownSealedBefore;
 
     boolean opened = true;
+    boolean spansMachines;
     long version = 1;
 
     /** Whether every member reads every window, and compares its batches with the others'. */
@@ -232,7 +233,8 @@ final class TestSite {
                         safeBeforeWindow,
                         List.of(),
                         List.of(),
-                        List.of()));
+                        List.of(),
+                        spansMachines));
         for (Trio trio : trios) {
             SealedLog log = ingest(node).sealedLog(trio.name());
             if (follows && log != null && reading.get(node).add(trio.name())) {

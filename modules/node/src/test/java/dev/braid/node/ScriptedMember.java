@@ -115,7 +115,8 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultSeries, C
                 0,
                 List.of(idOrName),
                 List.of(),
-                List.of());
+                List.of(),
+                false);
         catalogListeners.forEach(listener -> listener.accept(catalog));
     }
 

@@ -260,4 +260,33 @@ class UnrulyClientsTest {
         open.add(node.connect());
         return open.getLast();
     }
+
+    @Test
+    void aSlowReceiptHidesNoBatchThatIsPipelinedBehindIt() throws Exception {
+        node = new TestNode(directory);
+        node.member.saveOutcome = null;
+        Wire wire = connect().request("POST", BATCHES, INGEST, batch(2));
+        TestNode.await("the first waits", () -> node.member.unanswered.size() == 1);
+        var receipt = new SaveOutcome.Saved(List.of(), 0);
+        node.member.saveOutcome = receipt;
+        for (int i = 0; i < 100; i++) wire.request("POST", BATCHES, INGEST, batch(1));
+        TestNode.await("all are saved", () -> node.member.saved.size() == 101);
+        node.onLoop(() -> node.member.unanswered.getFirst().accept(receipt));
+        assertThat(wire.reply().body()).startsWith("{\"saved\":2,");
+        for (int i = 0; i < 100; i++) assertThat(wire.reply().body()).startsWith("{\"saved\":1,");
+    }
+
+    @Test
+    void ingestHearsOfAPipelineThatIsNoLongerRead() throws Exception {
+        node = new TestNode(directory);
+        node.member.saveOutcome = null;
+        Wire wire = connect();
+        for (int i = 0; i < 70; i++) wire.request("POST", BATCHES, INGEST, batch(1));
+        TestNode.await("ingest is told", () -> node.member.turnedAway && node.member.saved.size() == 64);
+        node.onLoop(() -> {
+            node.member.saveOutcome = new SaveOutcome.Saved(List.of(), 0);
+            node.member.unanswered.forEach(reply -> reply.accept(node.member.saveOutcome));
+        });
+        for (int i = 0; i < 70; i++) assertThat(wire.reply().status()).isEqualTo(200);
+    }
 }

@@ -12,13 +12,15 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** One node fails at some step of a change of layout, and stays so. Saving and results go on, and nothing is lost. */
 class LayoutFaultsTest extends TrioScenario {
     enum Fault {
         KILL,
-        PAUSE
+        PAUSE,
+        FILL
     }
 
     private Machine victim;
@@ -43,6 +45,51 @@ class LayoutFaultsTest extends TrioScenario {
         assertThat(cluster.topology.trio("s0").members()).contains(new NodeId("s0-4"));
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void asALentSeatGoesBack(Fault fault) {
+        long from = startProbed();
+        world.machine("s0-1").kill();
+        await(() -> !cluster.topology.trio("s0").guests().isEmpty());
+        whenCatalog(() -> cluster.topology.trio("s0").members().contains(new NodeId("s0-1")), fault, 2, 0);
+        world.machine("s0-1").start();
+        assertGoesOn(from);
+        await(() -> site("s0").isAsFounded());
+    }
+
+    @ParameterizedTest
+    @MethodSource("faults")
+    void asATrioIsAdded(Fault fault, int node, int millis) {
+        long from = startProbed();
+        whenCatalog(() -> cluster.catalog().isOpened("s0+2"), fault, 2 + node, millis);
+        list(FIRST, SECOND);
+        assertGoesOn(from);
+        await(() -> bucketsOf("s0+2") == 60);
+    }
+
+    @ParameterizedTest
+    @MethodSource("faults")
+    void asTheFirstTableIsMade(Fault fault, int node, int millis) {
+        long from = startProbed();
+        whenCatalog(() -> cluster.topology.tableTrio() != null, fault, node, millis);
+        await(() -> cluster.topology.tableTrio() != null || send("POST sql", OWNERS) == 200);
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(send("POST sql", "INSERT INTO owners VALUES (1, 1)")).isEqualTo(200);
+        assertGoesOn(from);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void asATrioRetires(Fault fault) {
+        startWith(2);
+        long from = Windows.of(world.millis());
+        IntStream.range(0, 4).forEach(this::probe);
+        whenCatalog(() -> cluster.topology.trio("s0+2").members().contains(new NodeId("s0-2")), fault, 6, 0);
+        list(FIRST);
+        assertGoesOn(from);
+        await(() -> ingestList().size() == 1);
+    }
+
     private long startProbed() {
         startWith(1);
         IntStream.range(0, 4).forEach(this::probe);
@@ -58,6 +105,7 @@ class LayoutFaultsTest extends TrioScenario {
                 switch (fault) {
                     case KILL -> victim.kill();
                     case PAUSE -> victim.pause();
+                    case FILL -> victim.disk().capacityBytes = victim.disk().usedBytes();
                 }
             });
         });
@@ -68,6 +116,7 @@ class LayoutFaultsTest extends TrioScenario {
         world.runFor(Duration.ofSeconds(15));
         assertThat(console.nextWindow()).as(cluster::complaints).isGreaterThan(Windows.of(world.millis()) - 2);
         assertThat(sources).allMatch(source -> source.batches.get(source.batches.size() - 5).receipt != null);
+        victim.disk().capacityBytes = 1L << 40;
         victim.resume();
         victim.start();
         world.runFor(Duration.ofSeconds(5));

@@ -240,10 +240,7 @@ class ReleasedDataTest {
     }
 
     private byte[] request(NodeId node, String method, String path, String body) {
-        var request =
-                new Control.Request(method, List.of(path.split("/")), Map.of(), body.getBytes(StandardCharsets.UTF_8));
-        Control.Response response =
-                ask(node, (member, reply) -> member.control().handle(request, reply));
+        Control.Response response = Requests.send(cluster, node, method + " " + path, body);
         assertThat(response.status())
                 .as(() -> new String(response.json(), StandardCharsets.UTF_8))
                 .isEqualTo(200);

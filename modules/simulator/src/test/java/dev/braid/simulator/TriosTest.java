@@ -260,4 +260,16 @@ class TriosTest extends TrioScenario {
   "nodes": [{"name": "s0-1", "peer": "s0:7001", "http": "s0:8001"}]}""")).isEqualTo(200);
         await(() -> site("s0").streams().contains("gained"));
     }
+
+    @Test
+    void aRetiredTrioSurvivesASecondDeathToo() {
+        startWith(2);
+        list(FIRST);
+        await(() -> bucketsOf("s0+2") == 0 && ingestList().size() == 1);
+        keysAfter(10);
+        world.machine("s0-3").kill();
+        keysAfter(50);
+        world.machine("s0-2").kill();
+        keysAfter(15);
+    }
 }

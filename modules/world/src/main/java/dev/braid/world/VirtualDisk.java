@@ -118,6 +118,7 @@ public final class VirtualDisk {
 
         @Override
         public DiskFile open(String name) {
+            if (!exists(name) && freeBytes() == 0) throw new DiskFullException(name);
             if (!exists(name)) untilSynced(link(name, new VirtualFile(new byte[0])));
             return new Handle(name, Objects.requireNonNull(files.get(name)), loop);
         }

@@ -7,7 +7,6 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
-import dev.braid.cluster.Trios;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.health.ClusterView;
@@ -94,7 +93,7 @@ final class Diagnosis {
             running.forEach(this::unfinishedResumes);
             state.topology().sites().forEach(this::unopened);
             state.topology().sites().forEach(this::unfinishedReseating);
-            state.topology().sites().forEach(this::sharedMachines);
+            if (state.catalog().spansMachines()) state.topology().trios().forEach(this::sharedMachine);
             state.draining().forEach(this::unfinishedDrain);
         } else
             add(
@@ -195,18 +194,18 @@ final class Diagnosis {
         }
     }
 
-    /** A site that has too few machines, as on a laptop, can do no better. */
-    private void sharedMachines(Site site) {
-        long possible = Math.min(
-                Trios.SIZE, view.machinesOf(site.nodes().stream().map(Node::id).toList()));
-        for (Trio trio : site.activeTrios())
-            if (trio.members().stream().mapToLong(view::machineOf).distinct().count() < possible)
-                add(
-                        "trio-shares-machine",
-                        "Two of " + trio.members() + " run on one machine",
-                        0,
-                        "Its loss would stop " + site.name() + ", and could lose saved batches",
-                        "Replace one of them with a node on another machine, using `braid nodes replace`");
+    private void sharedMachine(Trio trio) {
+        long machines =
+                trio.members().stream().mapToLong(view::machineOf).distinct().count();
+        if (machines < trio.members().size())
+            add(
+                    "trio-shares-machine",
+                    (machines == 1 ? "All of " : "Two of ") + trio.members() + " run on one machine",
+                    0,
+                    machines == 1
+                            ? trio.name() + " saves nothing, since a receipt needs two machines"
+                            : "The loss of either machine would stop " + trio.name(),
+                    "Replace one of them with a node on another machine, using `braid nodes replace`");
     }
 
     private void unfinishedDrain(NodeId node) {

@@ -59,8 +59,7 @@ record SqlRestore(ApiContext context, BackupSql sql, Definitions basis, Outliner
         draft.definitions = draft.definitions.inserting(sql.shared, sql.saved.at(sql.needed));
         for (Definitions.Definition text : sql.alterations) draft.definitions = draft.definitions.with(text);
         sql.streams.forEach(draft::setStream);
-        for (TableDefinition table : sql.tables)
-            TableCreation.create(draft, table, context.window(), context.view()::isUp);
+        for (TableDefinition table : sql.tables) TableCreation.create(draft, table, context.window(), context.view());
     }
 
     private void start(Draft draft, BackupSql.Planned planned, List<String> restored, List<String> problems) {

@@ -12,6 +12,7 @@ import dev.braid.catalog.Zones;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
+import dev.braid.cluster.Trio;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
@@ -23,6 +24,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -57,6 +59,7 @@ public final class Draft {
     public long keepWindows;
     public long safeBeforeWindow;
     public long expiredBeforeWindow;
+    public boolean spansMachines;
     private long nextQueryId;
     /** The replicas as they were last indexed, which takes longer than to see that they have not changed. */
     private Placement indexed;
@@ -76,6 +79,7 @@ public final class Draft {
         inputs = new ArrayList<>(catalog.inputs());
         replicas = new ArrayList<>(catalog.replicas());
         keepWindows = catalog.keepWindows();
+        spansMachines = catalog.spansMachines();
         safeBeforeWindow = catalog.safeBeforeWindow();
         revokedTokens = new TreeSet<>(catalog.revokedTokens());
         placer = base.placer();
@@ -228,8 +232,8 @@ public final class Draft {
         return inputs.stream().anyMatch(feed -> feed.trio().equals(trio));
     }
 
-    public void open(String trio, long firstWindow) {
-        inputs.add(new TrioInput(trio, firstWindow, Long.MAX_VALUE));
+    public void open(String trio, long firstWindow, Function<Trio, List<Long>> lives) {
+        inputs.add(new TrioInput(trio, firstWindow, Long.MAX_VALUE).foundedBy(lives.apply(topology.trio(trio))));
     }
 
     /** Keeps a plan's input from a window on. That of a held trio reaches back further than the other trios' does. */
@@ -362,7 +366,8 @@ public final class Draft {
                 safeBeforeWindow,
                 List.copyOf(revokedTokens),
                 List.copyOf(sharedJobs),
-                List.copyOf(keyedTables));
+                List.copyOf(keyedTables),
+                spansMachines);
         return new ClusterState(
                 catalog,
                 placer,

@@ -94,7 +94,8 @@ final class FormerCatalog {
                 head.safeBeforeWindow(),
                 sections.read("revoked", in -> TokenNames.idsAndNames(Fields.readTexts(in))),
                 List.copyOf(jobs),
-                List.of());
+                List.of(),
+                false);
         FormerQueries.Handovers handovers = sections.read("handovers", FormerQueries::readHandovers);
         return new ClusterState(
                 catalog,

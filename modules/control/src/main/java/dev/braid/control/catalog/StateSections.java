@@ -64,6 +64,7 @@ final class StateSections {
                         .map(job -> new Job(job.id(), job.members(), job.served()))
                         .toList());
         parts.put("tables", catalog.keyedTables());
+        parts.put("spans-machines", catalog.spansMachines());
         parts.put("placer", state.placer());
         parts.put("next-id", state.nextQueryId());
         parts.put("definitions", state.definitions().all());
@@ -145,7 +146,8 @@ final class StateSections {
                 one("safe", Long.class),
                 list("revoked", String.class),
                 jobs,
-                list("tables", KeyedTable.class));
+                list("tables", KeyedTable.class),
+                sections.has("spans-machines") && one("spans-machines", Boolean.class));
     }
 
     /** Also notes its replicas. */

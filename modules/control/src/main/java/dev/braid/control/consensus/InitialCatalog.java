@@ -70,7 +70,7 @@ public final class InitialCatalog {
                                 earliest)
                         .with(Priority.PROTECTED));
             } else if (declaration instanceof Planner.DeclaredTable table)
-                TableCreation.declare(draft, table, outliner, firstWindow, _ -> true);
+                TableCreation.declare(draft, table, outliner, firstWindow, null);
             else draft.define(declaration, outliner);
         }
         for (SharedJob job : jobs) {

@@ -195,6 +195,15 @@ public final class ClusterView {
                 : ~(long) node.code();
     }
 
+    /** See {@link dev.braid.catalog.TrioInput#founders}. */
+    public List<Long> livesOf(Trio trio) {
+        return trio.members().stream()
+                .map(this::lastReport)
+                .filter(Objects::nonNull)
+                .map(report -> report.seating().life())
+                .toList();
+    }
+
     /** How many cores each node that has reported can count on, and at least one. Nodes that share a machine share its cores. */
     public Map<NodeId, Integer> cores(Topology topology) {
         var sharers = new HashMap<Long, Integer>();

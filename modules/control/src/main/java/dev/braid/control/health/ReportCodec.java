@@ -135,9 +135,10 @@ final class ReportCodec {
     }
 
     private static void writeSeating(WireWriter out, Seating seating) {
-        out.list(
-                seating.moves().entrySet(),
-                (_, move) -> out.text(move.getKey()).u8(move.getValue().ordinal()));
+        out.i64(seating.life())
+                .list(
+                        seating.moves().entrySet(),
+                        (_, move) -> out.text(move.getKey()).u8(move.getValue().ordinal()));
         out.list(
                 seating.fenced().entrySet(),
                 (_, fence) -> Fields.writeNode(out.text(fence.getKey()), fence.getValue()));
@@ -145,6 +146,7 @@ final class ReportCodec {
 
     private static Seating readSeating(WireReader in) {
         return new Seating(
+                in.i64(),
                 readMap(in, WireReader::text, _ -> in.oneOf(Seating.Step.values())),
                 readMap(in, WireReader::text, Fields::readNode));
     }

@@ -188,7 +188,8 @@ public final class Handovers {
     }
 
     private void admit(ClusterState state, Draft draft, List<Handover> group, long[] ends) {
-        for (String trio : group.getFirst().admits()) draft.open(trio, firstWindowOfNewcomers(state, group, ends));
+        for (String trio : group.getFirst().admits())
+            draft.open(trio, firstWindowOfNewcomers(state, group, ends), view::livesOf);
     }
 
     private void concludeAll(ClusterState state, Draft draft, List<Handover> group, long[] ends) {

@@ -243,7 +243,7 @@ public final class QuerySites {
         if (!readers.stream()
                 .allMatch(query -> judge.canConfirmAhead(state, query) && handovers.mayPlan(state, query, newcomers)))
             return;
-        if (readers.isEmpty()) for (String trio : newcomers) draft.open(trio, Windows.of(view.millis()));
+        if (readers.isEmpty()) for (String trio : newcomers) draft.open(trio, Windows.of(view.millis()), view::livesOf);
         for (Query query : readers) renewAhead(state, draft, query.leavingOut(silentSites(state, query)), newcomers);
     }
 

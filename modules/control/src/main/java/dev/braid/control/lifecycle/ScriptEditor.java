@@ -54,7 +54,7 @@ public final class ScriptEditor {
                     case Planner.DeclaredQuery query ->
                         declareQuery(draft, query, draft.definitions.all().size(), from);
                     case Planner.DeclaredTable table ->
-                        TableCreation.declare(draft, table, script.outliner(), Windows.of(view.millis()), view::isUp);
+                        TableCreation.declare(draft, table, script.outliner(), Windows.of(view.millis()), view);
                     case Planner.DeclaredStream _, Planner.DeclaredName _ ->
                         draft.define(declaration, script.outliner());
                     case Planner.Dropped dropped -> Drops.drop(draft, dropped.name(), script.outliner());

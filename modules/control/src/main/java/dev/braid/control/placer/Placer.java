@@ -69,6 +69,7 @@ public final class Placer {
                 new MemberRenewal(view, fitness, election)::advance,
                 (state, draft) -> TrioRepairs.advance(state, draft, view, fitness),
                 new Reseating(view)::advance,
+                (state, draft) -> MachineCensus.advance(state, draft, view),
                 (state, draft) -> Sharding.advance(state, draft, view),
                 new BucketMover(view)::advance,
                 retirement::advance,

@@ -55,15 +55,15 @@ final class Reseating {
                     if (site.buckets().planned() instanceof BucketMove plan && plan.involvesAShardOf(trio.name()))
                         continue;
                     if (draft.isOpened(trio.name()) && !canDoWithout(state, trio, leaver, view)) continue;
-                    if (!(heir(state, site, trio, view) instanceof NodeId heir)) continue;
+                    if (!(heir(state, site, trio, leaver, view) instanceof NodeId heir)) continue;
                     begin(draft, trio, leaver, heir);
                     return;
                 }
     }
 
     private void advanceTables(ClusterState state, Draft draft, Trio trio) {
-        for (TableSeats.Change change :
-                new TableSeats(draft).improvements(trio.members(), node -> mayInherit(state, trio, node, view)))
+        for (TableSeats.Change change : new TableSeats(draft, view::machineOf)
+                .improvements(trio.members(), node -> mayInherit(state, trio, node, view)))
             if (canDoWithout(state, trio, change.leaver(), view)) {
                 begin(draft, trio, change.leaver(), change.heir());
                 return;
@@ -124,7 +124,7 @@ final class Reseating {
     }
 
     /** A retired trio keeps to the nodes of one other, so that no more pairs of failures stop the site than before. */
-    private static @Nullable NodeId heir(ClusterState state, Site site, Trio trio, ClusterView view) {
+    private static @Nullable NodeId heir(ClusterState state, Site site, Trio trio, NodeId leaver, ClusterView view) {
         List<Trio> hosts = trio.retired() ? site.activeTrios() : List.of(trio);
         return hosts.stream()
                 .map(Trio::listed)
@@ -136,6 +136,7 @@ final class Reseating {
                 .filter(node ->
                         !trio.members().contains(node) && state.topology().contains(node))
                 .filter(node -> mayInherit(state, trio, node, view))
+                .filter(node -> !state.catalog().spansMachines() || keepsMachinesApart(site, trio, leaver, node, view))
                 .findFirst()
                 .orElse(null);
     }
@@ -146,5 +147,18 @@ final class Reseating {
                 && report.upMillis() >= STEADY_MILLIS
                 && report.version() >= state.catalog().version()
                 && TrioRepairs.mayTakeASeat(node, trio, view);
+    }
+
+    /** Two seats share a machine only if the site's list for one trio says so, and three never do. */
+    private static boolean keepsMachinesApart(Site site, Trio trio, NodeId leaver, NodeId heir, ClusterView view) {
+        List<NodeId> beside = trio.members().stream()
+                .filter(member -> !member.equals(leaver) && view.machineOf(member) == view.machineOf(heir))
+                .toList();
+        return beside.isEmpty()
+                || view.machineOf(leaver) == view.machineOf(heir)
+                || (beside.size() == 1
+                        && site.activeTrios().stream()
+                                .map(Trio::listed)
+                                .anyMatch(list -> list.contains(heir) && list.containsAll(beside)));
     }
 }

@@ -12,6 +12,7 @@ import dev.braid.control.messaging.Seconds;
 import dev.braid.control.table.TableSeats;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,15 +45,25 @@ final class TrioRepairs {
     static void advance(ClusterState state, Draft draft, ClusterView view, NodeFitness fitness) {
         for (Trio trio : state.topology().trios())
             for (NodeId member : trio.members()) {
-                if (trio.retired()
-                        || trio.heir() != null
+                if (trio.heir() != null
                         || view.silentNanos(member) < (trio.keepsTables() ? TABLE_DEAD_NANOS : DEAD_NANOS)
                         || !isFencedOff(trio, member, view)) continue;
+                List<NodeId> staying = trio.members().stream()
+                        .filter(other -> !other.equals(member))
+                        .toList();
+                Predicate<NodeId> fit = node -> !trio.members().contains(node)
+                        && fitness.isUsable(node)
+                        && mayTakeASeat(node, trio, view)
+                        && !(draft.spansMachines
+                                && staying.stream().anyMatch(other -> view.machineOf(other) == view.machineOf(node)));
                 NodeId heir = trio.keepsTables()
-                        ? tableSpare(draft, trio, member, view, fitness)
-                        : spare(state, trio, view, fitness);
+                        ? new TableSeats(draft, view::machineOf)
+                                .candidates(staying, fit)
+                                .findFirst()
+                                .orElse(null)
+                        : spare(state, trio, staying, fit);
                 if (heir == null && !trio.keepsTables() && view.silentNanos(member) >= LONG_DEAD_NANOS)
-                    heir = neighbour(state, trio, view, fitness);
+                    heir = neighbour(state, trio, view, fit);
                 if (heir == null) continue;
                 LOG.warn("{} is dead, so {} takes its seat in {}", member, heir, trio.name());
                 draft.topology = draft.topology.with(
@@ -81,29 +92,33 @@ final class TrioRepairs {
                 && !report.notStoring().contains(node);
     }
 
-    /** One on a machine of its own, if there is any. */
-    private static @Nullable NodeId spare(ClusterState state, Trio trio, ClusterView view, NodeFitness fitness) {
-        List<Long> machines =
-                trio.members().stream().filter(view::isUp).map(view::machineOf).toList();
+    /**
+     * A node of the site that is in no active trio. A retired trio costs next to nothing, and takes any. Trios that share two members keep to the
+     * same third, so that no more pairs of failures stop the site than before.
+     */
+    private static @Nullable NodeId spare(ClusterState state, Trio trio, List<NodeId> staying, Predicate<NodeId> fit) {
+        Predicate<NodeId> isIdle =
+                node -> state.triosOf(node).stream().allMatch(own -> own.keepsTables() || own.retired());
         return state.topology().site(trio.site()).nodes().stream()
-                .filter(node -> state.triosOf(node.id()).stream().allMatch(Trio::keepsTables))
-                .filter(node -> mayTakeASeat(node.id(), trio, view) && fitness.isUsable(node.id()))
-                .min(Comparator.comparing(node -> machines.contains(view.machineOf(node.id()))))
                 .map(Node::id)
+                .filter(node -> fit.test(node) && (trio.retired() || isIdle.test(node)))
+                .min(Comparator.comparing((NodeId node) -> state.triosOf(node).stream()
+                                .noneMatch(own -> own.members().containsAll(staying)))
+                        .thenComparing(node -> !isIdle.test(node)))
                 .orElse(null);
     }
 
     /** The idlest node with room for the trio at the nearest site that has one. A site's batches never leave its region. */
-    private static @Nullable NodeId neighbour(ClusterState state, Trio trio, ClusterView view, NodeFitness fitness) {
+    private static @Nullable NodeId neighbour(ClusterState state, Trio trio, ClusterView view, Predicate<NodeId> fit) {
         Site home = state.topology().site(trio.site());
         return state.topology().nearestTo(home).stream()
                 .filter(site -> site.region().equals(home.region()))
                 .filter(site -> !state.suspendedSites().contains(site.name()))
                 .flatMap(site -> site.nodes().stream().map(Node::id).sorted(Comparator.comparingDouble(view::load)))
                 .filter(node -> state.triosOf(node).stream()
-                        .noneMatch(own -> own.guests().contains(node)))
-                .filter(node -> !trio.members().contains(node) && fitness.isUsable(node) && hasRoom(node, trio, view))
-                .filter(node -> mayTakeASeat(node, trio, view))
+                        .noneMatch(own -> own.guests().contains(node)
+                                && !(own.site().equals(trio.site()) && (own.retired() || trio.retired()))))
+                .filter(node -> fit.test(node) && hasRoom(node, trio, view))
                 .findFirst()
                 .orElse(null);
     }
@@ -120,15 +135,5 @@ final class TrioRepairs {
             if (!inheritsCpu && view.load(member) + view.load(node) > MOST_JOINT_LOAD) return false;
         }
         return true;
-    }
-
-    private static @Nullable NodeId tableSpare(
-            Draft draft, Trio trio, NodeId dead, ClusterView view, NodeFitness fitness) {
-        List<NodeId> staying =
-                trio.members().stream().filter(member -> !member.equals(dead)).toList();
-        return new TableSeats(draft)
-                .candidates(staying, node -> mayTakeASeat(node, trio, view) && fitness.isUsable(node))
-                .findFirst()
-                .orElse(null);
     }
 }

@@ -10,11 +10,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Says where the table trio's seats belong. They go to different sites and hosts, so that no one loss stops the trio, and to near ones, since
+ * Says where the table trio's seats belong. They go to different machines and sites, so that no one loss stops the trio, and to near ones, since
  * each change waits for two of them. The nodes that a site lists for its ingest are meant to stay, and come first there.
  */
 public final class TableSeats {
@@ -22,9 +23,11 @@ public final class TableSeats {
 
     private final Draft draft;
     private final Topology topology;
+    private final ToLongFunction<NodeId> machines;
     private final Set<NodeId> listed;
 
-    public TableSeats(Draft draft) {
+    public TableSeats(Draft draft, ToLongFunction<NodeId> machines) {
+        this.machines = machines;
         this.draft = draft;
         topology = draft.topology;
         listed = topology.sites().stream()
@@ -70,12 +73,13 @@ public final class TableSeats {
     }
 
     private Comparator<Node> bySafety(List<NodeId> others) {
-        return Comparator.comparing(this::isLeaving)
+        return Comparator.<Node>comparingLong(node -> sharing(node, others, each -> machines.applyAsLong(each.id())))
+                .thenComparing(this::isLeaving)
                 .thenComparingLong(node -> sharing(node, others, Node::site))
                 .thenComparingLong(node -> sharing(node, others, Node::host));
     }
 
-    private long sharing(Node node, List<NodeId> others, Function<Node, String> place) {
+    private long sharing(Node node, List<NodeId> others, Function<Node, Object> place) {
         return others.stream()
                 .map(topology::node)
                 .map(place)

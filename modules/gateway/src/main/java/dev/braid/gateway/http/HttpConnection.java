@@ -63,6 +63,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private int stalledSeconds;
     private int silentSeconds;
     private long unreadBytes;
+    private int queuedReplies;
 
     private long batchBytes;
     private long lastTicksBatchBytes;
@@ -123,6 +124,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     public void channelInactive(ChannelHandlerContext context) {
         loop.forget(this);
         closing = true;
+        keepRoomForReplies(0);
         for (Exchange exchange : List.copyOf(conversation.exchanges())) exchange.clientLeft();
         consume(input);
     }
@@ -160,6 +162,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     void answered(Exchange exchange) {
         conversation.answered(exchange);
         consume(input);
+    }
+
+    void resume() {
+        consume(input);
+    }
+
+    /** Sets the room for the small replies that wait behind a slow one, beyond those that any connection may have. False if there is none. */
+    boolean keepRoomForReplies(int count) {
+        int more = (closing ? 0 : Math.max(0, count)) - queuedReplies;
+        if (more > 0 && !server.replyBudget().tryTakeSpare(more * ReplyBudget.LARGE_BYTES)) return false;
+        if (more < 0) server.replyBudget().release(-more * ReplyBudget.LARGE_BYTES);
+        queuedReplies += more;
+        return true;
     }
 
     /** Starts the time limits afresh. */

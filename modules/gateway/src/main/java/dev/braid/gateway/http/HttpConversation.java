@@ -13,11 +13,18 @@ import org.jspecify.annotations.Nullable;
 final class HttpConversation implements Conversation {
     private static final int MOST_AT_ONCE = 64;
 
+    /** Well within any grace, and longer than receipts take. */
+    private static final long STALL_NANOS = 150_000_000;
+
     private final HttpConnection connection;
     private final RequestReader reader;
     private final Deque<Exchange> exchanges = new ArrayDeque<>(2);
+    /** Those that may count towards the limit. One that only waits for its turn to be answered doesn't, or a slow reply would hide all later batches. */
+    private final Deque<Exchange> working = new ArrayDeque<>(2);
+
     private @Nullable Request waiting;
     private boolean unreadable;
+    private boolean watchingForStall;
     private long begun;
 
     HttpConversation(HttpConnection connection) {
@@ -86,11 +93,16 @@ final class HttpConversation implements Conversation {
     }
 
     private boolean beginIfAllowed(Request request) {
-        if (!connection.channel.isWritable() || !mayJoinOthers(request)) return false;
+        if (!connection.channel.isWritable()) return false;
+        if (!mayJoinOthers(request)) {
+            watchForStall();
+            return false;
+        }
         if (needsNodesLoop() && !connection.loop.isNodesOwn()) return false;
         waiting = null;
         var exchange = new Exchange(connection, request, begun++, reader.declaredBytes());
         exchanges.add(exchange);
+        working.add(exchange);
         if (hasFailed(exchange)) return true;
         connection.serve(exchange);
         if (connection.isTrusted()) reader.rememberHead();
@@ -100,8 +112,25 @@ final class HttpConversation implements Conversation {
     private boolean mayJoinOthers(Request request) {
         Exchange last = exchanges.peekLast();
         if (last == null) return true;
-        if (exchanges.size() >= MOST_AT_ONCE || !last.keepAlive()) return false;
-        return last.request().isBatch && request.isBatch;
+        if (!last.keepAlive() || !last.request().isBatch || !request.isBatch) return false;
+        if (working.size() == MOST_AT_ONCE) working.removeIf(Exchange::answered);
+        return working.size() < MOST_AT_ONCE && connection.keepRoomForReplies(exchanges.size() + 1 - MOST_AT_ONCE);
+    }
+
+    /** Batches that this node leaves unread are no silence of their sources. A keyed one-off may be waiting for the seal that needs them. */
+    private void watchForStall() {
+        if (watchingForStall || !connection.isTrusted() || !exchanges.element().request().isBatch) return;
+        watchingForStall = true;
+        long begunThen = begun;
+        connection.loop.loop.schedule(STALL_NANOS, () -> {
+            watchingForStall = false;
+            if (waiting == null || connection.hasMoved()) return;
+            if (begun == begunThen) {
+                connection.server.leftRequestsUnread();
+                working.removeIf(exchange -> exchange.request().header("idempotency-key") != null);
+            }
+            connection.resume();
+        });
     }
 
     private boolean readBody(ByteBuf input, Exchange exchange) {
@@ -130,6 +159,8 @@ final class HttpConversation implements Conversation {
             if (first.takeReply() instanceof Exchange.Reply reply) write(first, reply);
             if (!first.received()) return;
             exchanges.remove();
+            if (first.equals(working.peek())) working.remove();
+            connection.keepRoomForReplies(exchanges.size() - MOST_AT_ONCE);
             connection.progressed();
             if (!first.keepAlive()) connection.closeAfterReplies();
         }

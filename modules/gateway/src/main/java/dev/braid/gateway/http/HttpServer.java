@@ -53,7 +53,7 @@ public final class HttpServer {
         /** The server has refused a request before serving it. Its body is still to come. */
         default void turnedAway(Exchange exchange) {}
 
-        /** The server may have dropped a connection unread. */
+        /** The server may have dropped a connection unread, or has stopped reading one. */
         default void overloaded() {}
     }
 
@@ -138,6 +138,11 @@ public final class HttpServer {
     /** Only the node's loop may ask. */
     boolean isSpread() {
         return spread;
+    }
+
+    /** Any loop may call it. */
+    void leftRequestsUnread() {
+        own.run(() -> own.handler().overloaded());
     }
 
     boolean isFull() {

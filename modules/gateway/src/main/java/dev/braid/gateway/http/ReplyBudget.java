@@ -18,6 +18,11 @@ final class ReplyBudget {
         return true;
     }
 
+    /** Takes only what leaves the room far from short. */
+    synchronized boolean tryTakeSpare(int bytes) {
+        return usedBytes + bytes <= limitBytes / 2 && tryTake(bytes);
+    }
+
     /** For a reply that has had room on another loop. */
     synchronized void takeAgain(int bytes) {
         usedBytes += bytes;

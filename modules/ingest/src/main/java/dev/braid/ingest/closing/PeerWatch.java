@@ -109,7 +109,7 @@ public final class PeerWatch {
             side.ready = peer.status().ready();
         }
         merged |= storing;
-        able = storing && (sides[0].storing || sides[1].storing);
+        able = storing && peers.anyStoring();
     }
 
     /** Changes whenever a peer may have forgotten what it was told about the sources. */

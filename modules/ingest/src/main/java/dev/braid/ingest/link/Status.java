@@ -13,6 +13,7 @@ import dev.braid.wire.WireWriter;
  * @param siteMillis the site's clock, or 0 if it is unsure of that
  * @param newestPlan the last move of buckets that it has heard of
  * @param catalogMark a member with an older catalog may have missed the end of a query
+ * @param machine see {@link dev.braid.platform.Hardware#machine}
  */
 public record Status(
         boolean ready,
@@ -21,17 +22,26 @@ public record Status(
         long settledBefore,
         long siteMillis,
         long newestPlan,
-        CatalogMark catalogMark) {
-    static final Status UNKNOWN = new Status(false, false, 0, 0, 0, 0, CatalogMark.NONE);
+        CatalogMark catalogMark,
+        long machine) {
+    static final Status UNKNOWN = new Status(false, false, 0, 0, 0, 0, CatalogMark.NONE, 0);
 
     static Status read(WireReader in) {
         return new Status(
-                in.bool(), in.bool(), in.varint(), in.varint(), in.varint(), in.varint(), CatalogMark.read(in));
+                in.bool(),
+                in.bool(),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                CatalogMark.read(in),
+                in.i64());
     }
 
     void write(WireWriter out) {
         out.bool(ready).bool(storing);
         out.varint(syncedSealsBefore).varint(settledBefore).varint(siteMillis).varint(newestPlan);
         catalogMark.write(out);
+        out.i64(machine);
     }
 }

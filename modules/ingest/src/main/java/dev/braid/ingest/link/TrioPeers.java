@@ -19,14 +19,18 @@ public final class TrioPeers implements Iterable<TrioPeer> {
 
     private static final long UNKNOWN = Long.MIN_VALUE;
 
+    public final long ownMachine;
     private final Loop loop;
     private final List<TrioPeer> both = new ArrayList<>(2);
+    private boolean spansMachines;
+    private boolean hasMetAnotherMachine;
     private long latestMillis;
 
     /** The site's clock as a peer first gave it, less our monotonic one. It stands in for a member that was never heard. */
     private long standInMillis = UNKNOWN;
 
-    public TrioPeers(Loop loop) {
+    public TrioPeers(Loop loop, long ownMachine) {
+        this.ownMachine = ownMachine;
         this.loop = loop;
     }
 
@@ -55,8 +59,25 @@ public final class TrioPeers implements Iterable<TrioPeer> {
         return get(0).isPrompt() && get(1).isPrompt();
     }
 
+    /** See {@link dev.braid.catalog.Catalog#spansMachines}. */
+    public void configure(boolean clusterSpansMachines) {
+        spansMachines = clusterSpansMachines;
+    }
+
+    /** Call with each message. A peer on another machine shows that this is no trial, before the catalog does. */
+    public void noteMachine(TrioPeer peer) {
+        hasMetAnotherMachine |= peer.status().machine() != ownMachine;
+    }
+
+    /** Whether a peer's copy counts as one on a second machine. */
+    public boolean isApart(TrioPeer peer) {
+        return !(spansMachines || hasMetAnotherMachine) || peer.status().machine() != ownMachine;
+    }
+
+    /** Whether some peer can hold the copy that a receipt needs. */
     public boolean anyStoring() {
-        return get(0).isStoring() || get(1).isStoring();
+        for (int slot = 0; slot < 2; slot++) if (get(slot).isStoring() && isApart(get(slot))) return true;
+        return false;
     }
 
     public boolean bothStoring() {

@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Brings a member up to date with the live windows. At every start it merges from both peers, because its own disk may
- * be empty or old, and look current to a peer that missed its writes. Only a standing fence excuses one of them. Later it catches up whenever a session begins.
+ * be empty or old, and look current to a peer that missed its writes. Only a standing fence excuses one of them, or that
+ * this process has run since before the trio opened. Later it catches up whenever a session begins.
  */
 public final class Recovery {
     private static final long LONG_WAIT_NANOS = 120_000_000_000L;
@@ -36,6 +37,9 @@ public final class Recovery {
 
     /** A peer's word of its seals can trail the catalog's for a moment. */
     private static final long LOST_TICKS = 5_000_000_000L / Watchdog.PERIOD_NANOS;
+
+    /** Time for all members to hear that their trio has opened. */
+    private static final long FOUNDING_NANOS = 700_000_000;
 
     /** What concerns one peer, in the current session. */
     private static final class Side {
@@ -71,6 +75,7 @@ public final class Recovery {
     private long lackingTicks;
     private boolean trustsOneDisk;
     private boolean isHeir;
+    private boolean isFounder;
     private boolean inherited;
     private boolean ready;
     private long readyTicket;
@@ -115,6 +120,12 @@ public final class Recovery {
         newestPlan = plan;
         members = trioMembers;
         knownSealedBefore = sealedBefore;
+    }
+
+    /** This process has run since before the trio opened, so its seat has promised nothing that it could have forgotten. */
+    public void startAsFounder() {
+        isFounder = isUnused();
+        if (isFounder) refill.lackNothing();
     }
 
     /** Whether what the trio once saved may be on none of its disks. It would seal those windows again, without their rows. */
@@ -245,7 +256,7 @@ public final class Recovery {
         }
         if (!store.startSynced()) return;
         for (TrioPeer peer : peers)
-            if (!merged[peer.slot()] && fencing.excuses(peer) && isGreeted(peers.other(peer))) doWithout(peer);
+            if (!merged[peer.slot()] && isExcused(peer) && isGreeted(peers.other(peer))) doWithout(peer);
         if (lacksHistory()) {
             // A peer may yet return on its own disk, and must then be merged from anew.
             inherited = false;
@@ -257,7 +268,8 @@ public final class Recovery {
             if (!inherited && !merged[peer.slot()] && (!isGreeted(peer) || peer.isSilent())) return;
         if (awaitsRecopying()) return;
         // A member that died just after the others began would otherwise come back looking as if it had lost its disk.
-        if (!inherited && isUnused() && isUnused(peers.get(0)) && isUnused(peers.get(1)) && !refill.begin()) return;
+        boolean allBegin = !merged[0] && !merged[1] && isUnused() && isUnused(peers.get(0)) && isUnused(peers.get(1));
+        if (!inherited && allBegin && !refill.begin()) return;
         for (TrioPeer peer : peers) if (!inherited && !merged[peer.slot()] && !inherit(peer)) return;
         inherited = true;
         for (TrioPeer peer : peers) if (!merged[peer.slot()] && isGreeted(peer)) catchUp(peer);
@@ -284,7 +296,8 @@ public final class Recovery {
     public void tick() {
         lackingTicks = lacksHistory() ? lackingTicks + 1 : 0;
         // Silence shows only when an answer is owed.
-        for (TrioPeer peer : peers) if (!inherited && isGreeted(peer) && !peer.isSilent()) peer.send(Item.PING);
+        for (TrioPeer peer : peers)
+            if ((!inherited || (isFounder && !ready)) && isGreeted(peer) && !peer.isSilent()) peer.send(Item.PING);
         boolean behind = false;
         for (TrioPeer peer : peers) behind |= peer.status().syncedSealsBefore() > ledger.sealedBefore();
         behindTicks = ready && behind && sealedAtTick == ledger.sealedBefore() ? behindTicks + 1 : 0;
@@ -365,6 +378,11 @@ public final class Recovery {
             reached = Math.max(reached, peer.status().syncedSealsBefore());
         }
         return reached < knownSealedBefore;
+    }
+
+    private boolean isExcused(TrioPeer peer) {
+        return fencing.excuses(peer)
+                || (isFounder && loop.nanos() - startedNanos > FOUNDING_NANOS && (!isGreeted(peer) || peer.isSilent()));
     }
 
     private void doWithout(TrioPeer peer) {

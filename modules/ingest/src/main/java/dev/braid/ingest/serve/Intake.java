@@ -205,7 +205,8 @@ public final class Intake {
             return;
         }
         if (!peers.anyStoring()) {
-            reply.accept(new SaveOutcome.Unavailable("no other member of the trio can take a second copy"));
+            reply.accept(
+                    new SaveOutcome.Unavailable("no member of the trio on another machine can take a second copy"));
             return;
         }
         if (receipts.isOverloaded() || !roster.hasRoomFor(batch.source())) {

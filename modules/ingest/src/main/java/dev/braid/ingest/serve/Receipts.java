@@ -32,7 +32,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Sees a stored batch through to its receipt. That takes two on-time copies or else the seal, and proof against rivals: the
+ * Sees a stored batch through to its receipt. That takes a copy on a second machine, two on-time copies or else the seal, and proof against rivals: the
  * claims of all three members, which the first round of syncs gives, or else an endorsement on two disks, which takes a second.
  */
 public final class Receipts {
@@ -292,7 +292,7 @@ public final class Receipts {
         long now = confirmed.isEmpty() ? 0 : loop.nanos();
         for (Waiting batch; (batch = confirmed.poll()) != null; ) {
             long onTimeFrom = batch.onTimeFrom();
-            if (batch.answered || onTimeFrom == UNHEARD) continue;
+            if (batch.answered || !isOnASecondMachine(batch)) continue;
             if (!log.reached(batch.ticket)) {
                 unsynced.add(batch);
                 continue;
@@ -321,6 +321,12 @@ public final class Receipts {
         }
         endorse();
         for (TrioPeer peer : peers) tellOfReceipts(peer);
+    }
+
+    private boolean isOnASecondMachine(Waiting batch) {
+        for (int slot = 0; slot < 2; slot++)
+            if (batch.peerMarks[slot] != UNHEARD && peers.isApart(peers.get(slot))) return true;
+        return false;
     }
 
     /** A peer that knows of a receipt can answer a hedge at once. */

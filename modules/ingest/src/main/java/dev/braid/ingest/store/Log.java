@@ -304,18 +304,14 @@ public final class Log {
     }
 
     private boolean roll() {
-        Segment next = Segment.create(
-                platform.disk(),
-                directory,
-                active.number + 1,
-                platform.loop().random().nextLong());
+        Segment next = Segment.create(platform, directory, active.number + 1);
         // A reserve that the old segment has to spare moves to the new one, so that a full disk can roll too.
         int keep = active.end + active.indexBytes + SLACK_BYTES;
         allocated = Math.min(allocated, keep);
         active.records().file().truncate(allocated);
         lastSegmentBytes = Math.min(keep, SEGMENT_BYTES);
         spare.becomeIfReady(next);
-        if (!begin(next)) {
+        if (!fill(next.records().file(), 0, ZEROS.length)) {
             next.close();
             platform.disk().delete(next.name);
             rollWanted = false;
@@ -333,14 +329,6 @@ public final class Log {
         if (!fence.equals(Fence.NONE)) append(fence);
         if (!mark.equals(CatalogMark.NONE)) append(mark);
         return true;
-    }
-
-    private static boolean begin(Segment segment) {
-        try {
-            return fill(segment.records().file(), 0, ZEROS.length);
-        } catch (DiskFullException _) {
-            return false;
-        }
     }
 
     /** False if the disk is full. */

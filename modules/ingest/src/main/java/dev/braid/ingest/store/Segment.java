@@ -3,6 +3,7 @@ package dev.braid.ingest.store;
 import dev.braid.platform.Disk;
 import dev.braid.platform.DiskFile;
 import dev.braid.platform.DiskFullException;
+import dev.braid.platform.Platform;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +87,10 @@ final class Segment {
     boolean isDeleted;
 
     private final Disk disk;
+
+    /** It runs only at the first use, since a spare may be given the name before that. */
+    private Supplier<DiskFile> opener;
+
     private @Nullable RecordFile records;
 
     private Segment(Disk disk, String name, long number, long salt) {
@@ -92,12 +98,16 @@ final class Segment {
         this.name = name;
         this.number = number;
         this.salt = salt;
+        opener = () -> disk.open(name);
     }
 
-    static Segment create(Disk disk, String directory, long number, long salt) {
+    static Segment create(Platform platform, String directory, long number) {
         var hex = HexFormat.of();
-        return new Segment(
-                disk, directory + "/" + hex.toHexDigits(number) + hex.toHexDigits(salt) + SUFFIX, number, salt);
+        long salt = platform.loop().random().nextLong();
+        String name = directory + "/" + hex.toHexDigits(number) + hex.toHexDigits(salt) + SUFFIX;
+        var segment = new Segment(platform.disk(), name, number, salt);
+        segment.opener = () -> DeferredFile.open(platform.disk(), platform.loop(), name);
+        return segment;
     }
 
     /** A number identifies a segment, but names repeat them where release 0.3 overlooked a log and began another. */
@@ -116,7 +126,7 @@ final class Segment {
     }
 
     RecordFile records() {
-        if (records == null) records = new RecordFile(disk.open(name), salt);
+        if (records == null) records = new RecordFile(opener.get(), salt);
         return records;
     }
 

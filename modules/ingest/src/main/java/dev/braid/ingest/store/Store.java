@@ -69,8 +69,7 @@ public final class Store {
         for (String name : disk.list(directory))
             if (name.lastIndexOf('/') == directory.length()) segments.add(Segment.load(disk, name, nextNumber()));
         if (segments.isEmpty() || segments.getLast().finished)
-            segments.add(Segment.create(
-                    disk, directory, nextNumber(), platform.loop().random().nextLong()));
+            segments.add(Segment.create(platform, directory, nextNumber()));
         for (Segment segment : segments) adopt(segment, onSynced);
         segments.getLast().progress = progress;
         segments.getLast().fence = fence;

@@ -14,7 +14,7 @@ class EntryTableTest {
     void itBehavesLikeAMapThatKeepsTheOrderOfFirstArrival() {
         var segments = new ArrayList<Segment>();
         new World(1)
-                .add("a", "a:1", platform -> segments.add(Segment.create(platform.disk(), "log", 0, 0)))
+                .add("a", "a:1", platform -> segments.add(Segment.create(platform, "log", 0)))
                 .start();
         Segment segment = segments.getFirst();
         var random = new SplittableRandom(1);

@@ -110,7 +110,8 @@ class FencedStreamsTest {
                         0,
                         List.of(),
                         List.of(job),
-                        List.of()),
+                        List.of(),
+                        false),
                 NODE);
     }
 

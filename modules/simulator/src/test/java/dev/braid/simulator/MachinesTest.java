@@ -1,0 +1,75 @@
+package dev.braid.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.world.Machine;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Some nodes share a machine. */
+class MachinesTest extends TrioScenario {
+    @Test
+    void oneMachineGivesNoReceiptThoughTwoMembersRunOnIt() {
+        startWith(1);
+        moveTo("s0-1", "s0-2");
+        probe(0);
+        keysAfter(3);
+        world.machine("s0-3").kill();
+        world.runFor(Duration.ofSeconds(1));
+        long receipts = receipts();
+        world.runFor(Duration.ofSeconds(3));
+        moveTo("s0-1", "s0-1", "s0-2");
+        assertThat(receipts()).isPositive().isEqualTo(receipts);
+        keysAfter(50);
+        assertThat(receipts()).isGreaterThan(receipts);
+    }
+
+    @Test
+    void noSeatIsLentToANodeOnAMembersMachine() {
+        startWith(1);
+        moveTo("s0-1", "s0-4", "s0-5", "s0-6");
+        world.machine("s0-3").kill();
+        keysAfter(50);
+        assertThat(site("s0").isAsFounded()).isTrue();
+    }
+
+    @Test
+    void theTableTrioTakesThreeMachines() {
+        startWith(1);
+        moveTo("s0-1", "s0-2");
+        moveTo("s1-1", "s1-2");
+        assertThat(send("POST sql", OWNERS)).isEqualTo(200);
+        assertThat(cluster.topology.tableTrio().members())
+                .map(node -> cluster.machine(node).hardware.machine())
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void seatsThatMoveToOtherNodesOfTheirMachinesNeverShareOne() {
+        startWith(1);
+        moveTo("s0-2", "s0-4");
+        moveTo("s0-3", "s0-5");
+        moveTo("s0-1", "s0-6");
+        cluster.onChange((_, _) -> assertThat(cluster.topology.trio("s0").members())
+                .map(node -> cluster.machine(node).hardware.machine())
+                .doesNotHaveDuplicates());
+        assertThat(list(SECOND)).isEqualTo(200);
+        await(() -> site("s0").isAsFounded());
+    }
+
+    private long receipts() {
+        return sources.getFirst().batches.stream()
+                .filter(sent -> sent.receipt != null)
+                .count();
+    }
+
+    private void moveTo(String host, String... nodes) {
+        for (String node : nodes) {
+            Machine moved = world.machine(node);
+            moved.kill();
+            moved.hardware = world.machine(host).hardware;
+            moved.start();
+        }
+        world.runFor(Duration.ofSeconds(12));
+    }
+}
