@@ -95,6 +95,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [catalog](catalog.md) | Agreeing on the catalog |
 | [restores](restores.md) | Restores that can be run again, and undo nothing |
 | [catalog-format](catalog-format.md) | A library for the stored catalog, and none for reports |
+| [placer-faults](placer-faults.md) | Why no content of the catalog can end a node: drafts that are taken back, and limits on growth |
 | [query-life](query-life.md) | A query's states, pending operations, and passes that run in any order |
 | [placement](placement.md) | Where replicas run, and how they move |
 | [placer-liveness](placer-liveness.md) | Why a large cluster never finished its splits |

@@ -141,3 +141,25 @@ A deleted key is needed only while an older row can still come. A change to a ke
 
 For a stream's `LATEST` I first fixed a week: replicas forgot hidden keys after that, and an older row reached no table. That lost withdrawals in clusters that keep batches for longer, and it bounded nothing.
 Shares must keep every key, since a row that one filter hides is a row to the next reader, and a new replica is seeded with them all. So the week is gone, and the bound is the number of keys.
+
+## One rule for which table
+
+Testers then found five more ways to a second table. Each path had its own conditions for who keeps a table and who may move. `KeptTables.readBy` now decides for all: the oldest table of the definition that some query kept before the change.
+
+**Ids had to change,** since they counted a ranking's candidates, and could take gigabytes to write out.
+
+| Option | Why not |
+| --- | --- |
+| Accept the old id beside the new | The old one is what can't be computed, and it differs between two readers. |
+| Rewrite the stored ids | They name files. |
+| **Derive a stored table's definition from its reader's plan** | Chosen. A stored id is then only a name, and a later release may change the wording again. |
+
+**A reader with earlier input** computed other first rows.
+
+| Option | Why not |
+| --- | --- |
+| Mask the earlier input below each table | The operators below a table can also feed a live use of the same view, so they would have to be built twice. |
+| Always give that reader an older table | The two disagree until the first has moved, a look-back later. |
+| **Have it read no earlier input, and only otherwise give it an older table** | Chosen. |
+
+Readers of two tables still differ until the move. A `LATEST` over a view that reads another `LATEST` keeps the rows that it made before the inner one moved.

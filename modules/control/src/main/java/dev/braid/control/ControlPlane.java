@@ -104,7 +104,7 @@ public final class ControlPlane implements Control {
         reportBuilder = new ReportBuilder(
                 platform, self, routes, ingest, replicas, results, witness, this::warnings, heapBytes);
         reporter = new Reporter(loop, channel, reportBuilder);
-        placer = new Placer(loop, self, store, view, catalogAcceptor, proposer, election, planner);
+        placer = new Placer(loop, self, store, view, catalogAcceptor, proposer, election, planner, platform.metrics());
         api = new Api(new ApiContext(
                 loop,
                 channel,
@@ -162,7 +162,7 @@ public final class ControlPlane implements Control {
     @Override
     public List<Warning> warnings() {
         if (store.encoded() == null) return List.of(bootstrap.warning());
-        var warnings = new ArrayList<Warning>();
+        var warnings = new ArrayList<>(placer.faults().warnings());
         if (dismissal.holds())
             warnings.add(new Warning(
                     "not-in-catalog",

@@ -471,7 +471,17 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
         run(12);
         submit(table(0).replace("always", "off"));
         run(5);
+        long sent = Windows.of(world.millis());
         long first = submit(table(1));
+        long begun = cluster.catalog().queries().reversed().stream()
+                .filter(version -> version.name().equals("q"))
+                .findFirst()
+                .orElseThrow()
+                .tables()
+                .getFirst()
+                .table()
+                .firstWindow();
+        assertThat(begun).isBetween(sent, Windows.of(world.millis()));
         run(5);
         rejoin.run();
         request("POST sites/" + String.join(",", sites) + "/resume", "");
@@ -481,7 +491,7 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
             assertThat(feed.inputFromWindow()).isEqualTo(first);
             assertThat(feed.tables())
                     .extracting(use -> use.table().firstWindow())
-                    .containsOnly(first);
+                    .containsOnly(begun);
         });
     }
 

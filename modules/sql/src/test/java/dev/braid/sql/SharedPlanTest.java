@@ -85,7 +85,7 @@ class SharedPlanTest {
         List<Candidate> members = Lists.map(
                 List.of(select.formatted("n > 1", "SUM(n)"), select.formatted("n > 1", "MAX(d) FILTER (WHERE x < 2)")),
                 sql -> new Candidate(Agreement.plan(sql), 0));
-        List<Operator> operators = SharedPlan.of(members).stages().stream()
+        List<Operator> operators = SharedPlan.of(members, Long.MAX_VALUE).stages().stream()
                 .flatMap(stage -> Program.decode(stage.program()).operators().stream())
                 .toList();
         for (Class<?> kind : List.of(Operator.Scan.class, Operator.Aggregate.class, Operator.Slide.class))
@@ -118,7 +118,7 @@ class SharedPlanTest {
         try (var data = new TestData(1)) {
             check(members, data, 3);
         }
-        assertThat(Program.decode(SharedPlan.of(Lists.map(members, Member::candidate))
+        assertThat(Program.decode(SharedPlan.of(Lists.map(members, Member::candidate), Long.MAX_VALUE)
                                 .stages()
                                 .getFirst()
                                 .program())
@@ -193,7 +193,7 @@ class SharedPlanTest {
     }
 
     private static void check(List<Member> family, TestData data, int slices) {
-        QueryPlan fused = SharedPlan.of(Lists.map(family, Member::candidate));
+        QueryPlan fused = SharedPlan.of(Lists.map(family, Member::candidate), Long.MAX_VALUE);
         long first = family.stream().mapToLong(Member::first).min().orElseThrow();
         checkDivision(fused, data);
         var together = new ReferenceRun(fused, Replaying.of(Engine.compile(fused)), TestData.REGIONS, first, slices);

@@ -7,6 +7,7 @@ import dev.braid.catalog.Replica;
 import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Topology;
+import dev.braid.control.catalog.CatalogSize;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Refusal;
@@ -92,9 +93,11 @@ final class Explanations {
         PlacementInput facts = context.placer().isInCharge() ? context.placer().facts() : PlacementInput.guess(state);
         List<Replica> replicas = state.catalog().replicasFor(query);
         underWay++;
-        context.loop()
+        context.placer()
+                .faults()
                 .offload(
                         Loop.Priority.QUERY,
+                        "explaining " + query.name(),
                         () -> new Trial(
                                 query,
                                 replicas,
@@ -103,6 +106,10 @@ final class Explanations {
                         trial -> {
                             underWay--;
                             call.answer(explain(state, trial));
+                        },
+                        refusal -> {
+                            underWay--;
+                            call.refuse(refusal);
                         });
     }
 
@@ -132,7 +139,10 @@ final class Explanations {
                     .filter(other -> other.id() != query.id())
                     .map(Query::name)
                     .toList();
-            return new Shared(others, SharedPlan.addedBy(index, family.candidates()));
+            return SharedPlan.addedBy(index, family.candidates(), CatalogSize.MOST_JOB_BYTES)
+                            instanceof SharedPlan.Addition adds
+                    ? new Shared(others, adds)
+                    : null;
         }
         return null;
     }

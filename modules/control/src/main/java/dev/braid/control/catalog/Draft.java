@@ -17,6 +17,7 @@ import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -33,25 +34,29 @@ import org.jspecify.annotations.Nullable;
 /** The next version while it is being edited. */
 public final class Draft {
     public final long version;
-    public final List<NodeId> members;
-    public final List<StreamDefinition> streams;
-    public final List<KeyedTable> keyedTables;
-    public final List<Query> queries;
-    public final List<SharedJob> sharedJobs;
-    public final List<TrioInput> inputs;
-    public final List<Replica> replicas;
-    public final SortedSet<String> revokedTokens;
-    public final SortedSet<NodeId> draining;
-    public final SortedSet<String> suspendedSites;
-    public final List<Move> moves;
-    public final List<Handover> handovers;
-    public final List<FailureScore> failureScores;
-    public final List<SliceOrder> sliceOrders;
-    public final List<ServedRequest> servedRequests;
-    public final List<SiteSilence> silences;
-    public final SortedSet<String> forcedSites;
-    public final SortedMap<Long, PendingStop> failures;
-    public final List<PendingScript> scripts;
+    public final List<NodeId> members = new ArrayList<>();
+    public final List<StreamDefinition> streams = new ArrayList<>();
+    public final List<KeyedTable> keyedTables = new ArrayList<>();
+    public final List<Query> queries = new ArrayList<>();
+    public final List<SharedJob> sharedJobs = new ArrayList<>();
+    public final List<TrioInput> inputs = new ArrayList<>();
+    public final List<Replica> replicas = new ArrayList<>();
+    public final SortedSet<String> revokedTokens = new TreeSet<>();
+    public final SortedSet<NodeId> draining = new TreeSet<>();
+    public final SortedSet<String> suspendedSites = new TreeSet<>();
+    public final List<Move> moves = new ArrayList<>();
+    public final List<Handover> handovers = new ArrayList<>();
+    public final List<FailureScore> failureScores = new ArrayList<>();
+    public final List<SliceOrder> sliceOrders = new ArrayList<>();
+    public final List<ServedRequest> servedRequests = new ArrayList<>();
+    public final List<SiteSilence> silences = new ArrayList<>();
+    public final SortedSet<String> forcedSites = new TreeSet<>();
+    public final SortedMap<Long, PendingStop> failures = new TreeMap<>();
+    public final List<PendingScript> scripts = new ArrayList<>();
+
+    /** What its editors had to leave undone. They are reported, and are no part of the version. */
+    public final List<Fault> faults = new ArrayList<>();
+
     public Definitions definitions;
     public Topology topology;
     public NodeId placer;
@@ -69,36 +74,55 @@ public final class Draft {
     }
 
     public Draft(ClusterState base, long version) {
-        Catalog catalog = base.catalog();
         this.version = version;
+        resetTo(base);
+    }
+
+    private void resetTo(ClusterState base) {
+        Catalog catalog = base.catalog();
         topology = catalog.topology();
-        members = new ArrayList<>(catalog.members());
-        streams = new ArrayList<>(catalog.streams());
-        queries = new ArrayList<>(catalog.queries());
-        sharedJobs = new ArrayList<>(catalog.sharedJobs());
-        inputs = new ArrayList<>(catalog.inputs());
-        replicas = new ArrayList<>(catalog.replicas());
+        fill(members, catalog.members());
+        fill(streams, catalog.streams());
+        fill(queries, catalog.queries());
+        fill(sharedJobs, catalog.sharedJobs());
+        fill(inputs, catalog.inputs());
+        fill(replicas, catalog.replicas());
         keepWindows = catalog.keepWindows();
         spansMachines = catalog.spansMachines();
         safeBeforeWindow = catalog.safeBeforeWindow();
-        revokedTokens = new TreeSet<>(catalog.revokedTokens());
+        fill(revokedTokens, catalog.revokedTokens());
         placer = base.placer();
-        keyedTables = new ArrayList<>(catalog.keyedTables());
+        fill(keyedTables, catalog.keyedTables());
         expiredBeforeWindow = base.expiredBeforeWindow();
         nextQueryId = base.nextQueryId();
         definitions = base.definitions();
-        draining = new TreeSet<>(base.draining());
-        suspendedSites = new TreeSet<>(base.suspendedSites());
-        moves = new ArrayList<>(base.moves());
-        handovers = new ArrayList<>(base.handovers());
-        failureScores = new ArrayList<>(base.failureScores());
-        sliceOrders = new ArrayList<>(base.sliceOrders());
-        servedRequests = new ArrayList<>(base.servedRequests());
-        silences = new ArrayList<>(base.silences());
-        forcedSites = new TreeSet<>(base.forcedSites());
-        failures = new TreeMap<>(base.failures());
-        scripts = new ArrayList<>(base.scripts());
+        fill(draining, base.draining());
+        fill(suspendedSites, base.suspendedSites());
+        fill(moves, base.moves());
+        fill(handovers, base.handovers());
+        fill(failureScores, base.failureScores());
+        fill(sliceOrders, base.sliceOrders());
+        fill(servedRequests, base.servedRequests());
+        fill(silences, base.silences());
+        fill(forcedSites, base.forcedSites());
+        failures.clear();
+        failures.putAll(base.failures());
+        fill(scripts, base.scripts());
         indexed = catalog.placement();
+    }
+
+    private static <T> void fill(Collection<T> part, Collection<T> content) {
+        part.clear();
+        part.addAll(content);
+    }
+
+    /** Makes an edit whole or not at all, and gives the fault that undid it, if any. */
+    public @Nullable Fault attempt(String work, Runnable edit) {
+        ClusterState before = toState();
+        var met = new ArrayList<Fault>();
+        if (Fault.contain(work, edit, met::add)) return null;
+        resetTo(before);
+        return met.getFirst();
     }
 
     /** A first version, with no streams or queries yet. */

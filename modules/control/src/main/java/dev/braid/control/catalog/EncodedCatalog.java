@@ -135,6 +135,14 @@ public final class EncodedCatalog {
         return out.toBytes();
     }
 
+    /** No less than the length of all its changes since version 0. */
+    long mostBytes() {
+        int mostOfNumbers = 24;
+        return sections.entrySet().stream()
+                .mapToLong(section -> 3L * section.getKey().length() + section.getValue().bytes.length + mostOfNumbers)
+                .sum();
+    }
+
     public long clusterId() {
         return clusterId;
     }

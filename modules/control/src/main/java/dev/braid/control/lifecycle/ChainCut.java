@@ -30,6 +30,22 @@ final class ChainCut {
         else endVersions(agreedEnd);
     }
 
+    /** No console can have had the agreed window, so it is safe to end there whatever else is known. */
+    void withNothingAfter(long agreedEnd) {
+        Query last = new Successors(
+                        view,
+                        state,
+                        draft,
+                        Handover.planned(handover.name(), new Handover.Drop(), agreedEnd, 0),
+                        agreedEnd)
+                .lastKept();
+        for (Query earlier : state.chain(handover.name()))
+            if (earlier.id() < last.id() && earlier.endWindow() > handover.earliestEnd())
+                draft.changeVersion(
+                        earlier.id(), version -> version.endingAt(version.endWindow(), handover.stoppedBecause()));
+        cutChain(state, last, agreedEnd, handover.stoppedBecause());
+    }
+
     private void endVersions(long end) {
         var successors = new Successors(view, state, draft, handover, end);
         cutChain(state, successors.lastKept(), end, null);

@@ -15,13 +15,13 @@ import java.util.TreeSet;
 final class Drops {
     private Drops() {}
 
-    static void drop(Draft draft, String name, Outliner outliner) {
+    static void drop(Draft draft, String name, List<Query> queries, Outliner outliner) {
         Definitions definitions = draft.definitions;
         if (definitions.find(name, definitions.all().size()) < 0) return;
 
         var users = new TreeSet<String>();
         users.addAll(definitionsUsing(definitions, name, outliner));
-        users.addAll(queriesUsing(draft, name, outliner));
+        users.addAll(queriesUsing(draft, name, queries, outliner));
         if (!users.isEmpty())
             throw new Refusal(
                     409, name + " is used by " + String.join(", ", users) + "; drop or replace what uses it first");
@@ -50,9 +50,9 @@ final class Drops {
                 .toList();
     }
 
-    private static List<String> queriesUsing(Draft draft, String name, Outliner outliner) {
+    private static List<String> queriesUsing(Draft draft, String name, List<Query> queries, Outliner outliner) {
         var users = new ArrayList<String>();
-        for (Query query : ScriptEditor.mayBeBackedUp(draft)) {
+        for (Query query : queries) {
             Definitions definitions = draft.definitions;
             int place = definitions
                     .bindings()

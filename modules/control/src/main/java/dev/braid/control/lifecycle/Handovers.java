@@ -1,9 +1,12 @@
 package dev.braid.control.lifecycle;
 
 import dev.braid.catalog.Query;
+import dev.braid.control.catalog.CatalogSize;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Fault;
 import dev.braid.control.catalog.Handover;
+import dev.braid.control.catalog.Refusal;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.lifecycle.QueryLife.Event;
 import dev.braid.operators.plan.Planner;
@@ -14,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -105,35 +107,87 @@ public final class Handovers {
     public void advance(ClusterState state, Draft draft) {
         for (Handover handover : state.handovers())
             if (handover.successor() == null)
-                judge.agreedEnd(state, handover).ifPresent(end -> conclude(state, draft, handover, end));
+                judge.agreedEnd(state, handover).ifPresent(end -> endAlone(state, draft, handover, end));
         Map<Long, List<Handover>> groups = state.handovers().stream()
                 .filter(handover -> handover.successor() != null)
                 .collect(Collectors.groupingBy(Handover::sinceVersion, TreeMap::new, Collectors.toList()));
         patience.follow(groups.keySet());
         scripts.follow(state);
         for (List<Handover> group : groups.values()) {
-            long[] ends = agreedEnds(state, draft, group);
-            if (ends.length < group.size() || scripts.isBeingPlanned(state, group))
-                giveUpIfHopeless(state, draft, group);
-            else if (!mayAdmit(draft, group) || !scripts.canComplete(state, draft, group))
-                group.forEach(handover -> giveUp(draft, handover));
-            else if (rehearse(state, draft, group, ends) instanceof String obstacle) {
-                LOG.warn("A change of {} queries is called off, since {}", group.size(), obstacle);
+            boolean hasScript = scripts.hasOne(state, group);
+            if (draft.attempt("changing " + group.getFirst().name(), () -> settle(state, draft, group))
+                    instanceof Fault fault) {
+                // An obstacle may pass, as when the holder of a checkpoint restarts.
+                if (!(fault.cause() instanceof Refusal)) draft.faults.add(fault);
+                else if (!patience.hasRunOut(group)) continue;
                 patience.noteGivenUp(group);
-                group.forEach(handover -> giveUp(draft, handover));
-            } else {
-                boolean hadScript = scripts.complete(state, draft, group);
-                concludeAll(state, draft, group, ends);
-                // The next script must see this one's queries in the catalog.
-                if (hadScript) break;
+                callOff(draft, group, fault.asRefusal());
             }
+            // The next script must see this one's queries in the catalog.
+            if (hasScript && !draft.handovers.containsAll(group)) break;
         }
         draft.scripts.removeIf(script ->
                 draft.handovers.stream().noneMatch(handover -> handover.sinceVersion() == script.sinceVersion()));
     }
 
+    private void settle(ClusterState state, Draft draft, List<Handover> group) {
+        long[] ends = agreedEnds(state, group);
+        if (ends.length < group.size() || scripts.isBeingPlanned(state, group)) giveUpIfHopeless(state, draft, group);
+        else if (!mayAdmit(draft, group) || !scripts.canComplete(state, draft, group))
+            group.forEach(handover -> giveUp(draft, handover));
+        else {
+            if (patience.hasEndedInVain(group))
+                throw new Refusal(503, "the catalog did not take the change; see `braid status`");
+            scripts.complete(state, draft, group);
+            for (String trio : group.getFirst().admits())
+                draft.open(trio, firstWindowOfNewcomers(state, group, ends), view::livesOf);
+            for (int i = 0; i < ends.length; i++) conclude(view, state, draft, group.get(i), ends[i]);
+            check(state, draft);
+            patience.noteAgreed(
+                    group, draft.queries.stream().filter(Query::isOpen).count());
+            for (int i = 0; i < ends.length; i++) logEnd(group.get(i), ends[i]);
+        }
+    }
+
+    private void callOff(Draft draft, List<Handover> group, Refusal reason) {
+        LOG.warn("A change of {} queries is called off: {}", group.size(), reason.getMessage());
+        scripts.refuse(group, reason);
+        group.forEach(handover -> giveUp(draft, handover));
+    }
+
+    /** A drop or a stop can't be called off. If what should follow it fails, the query ends with nothing after it. */
+    private void endAlone(ClusterState state, Draft draft, Handover handover, long end) {
+        Fault fault = draft.attempt("ending " + handover.name(), () -> {
+            conclude(view, state, draft, handover, end);
+            check(state, draft);
+        });
+        if (fault != null) {
+            draft.faults.add(fault);
+            release(draft, handover);
+            new ChainCut(view, state, draft, handover).withNothingAfter(end);
+        }
+        logEnd(handover, end);
+    }
+
+    private static void check(ClusterState state, Draft draft) {
+        VersionLife.checkStep(state, draft.asChanged(state));
+        CatalogSize.check(state, draft.asChanged(state));
+    }
+
+    /** Ends replacements that have just begun, in a copy of their draft, so that what would call them off refuses them at once. */
+    static void rehearse(ClusterView view, ClusterState state, Draft draft, List<Handover> begun) {
+        var trial = new Draft(draft.toState());
+        for (Handover handover : begun)
+            conclude(
+                    view,
+                    state,
+                    trial,
+                    handover,
+                    Math.max(handover.earliestEnd(), new HandoverJudge(view).cut(state, handover.name())));
+    }
+
     /** Empty unless all can end. A query and its feeds end at one window, if that is planned. */
-    private long[] agreedEnds(ClusterState state, Draft draft, List<Handover> group) {
+    private long[] agreedEnds(ClusterState state, List<Handover> group) {
         long[] ends = group.stream()
                 .flatMapToLong(handover -> judge.agreedEnd(state, handover).stream())
                 .toArray();
@@ -145,7 +199,6 @@ public final class Handovers {
         for (int i = 0; i < ends.length; i++) {
             Handover handover = group.get(i);
             if (!handover.urgent()) ends[i] = planned.getOrDefault(Query.parentName(handover.name()), ends[i]);
-            if (new Successors(view, state, draft, handover, ends[i]).obstacle() != null) return new long[0];
         }
         return ends;
     }
@@ -173,31 +226,6 @@ public final class Handovers {
         return draft.readersOf(group.getFirst().admits()).stream().allMatch(query -> names.contains(query.name()));
     }
 
-    /** Why some table could not go on, once the group's script, its new trios and the cuts before it have taken effect. */
-    private @Nullable String rehearse(ClusterState state, Draft draft, List<Handover> group, long[] ends) {
-        var trial = new Draft(draft.asChanged(state), draft.version);
-        scripts.complete(state, trial, group);
-        admit(state, trial, group, ends);
-        for (int i = 0; i < ends.length; i++) {
-            if (new Successors(view, state, trial, group.get(i), ends[i]).obstacle() instanceof String reason)
-                return reason;
-            release(trial, group.get(i));
-            new ChainCut(view, state, trial, group.get(i)).at(ends[i]);
-        }
-        return null;
-    }
-
-    private void admit(ClusterState state, Draft draft, List<Handover> group, long[] ends) {
-        for (String trio : group.getFirst().admits())
-            draft.open(trio, firstWindowOfNewcomers(state, group, ends), view::livesOf);
-    }
-
-    private void concludeAll(ClusterState state, Draft draft, List<Handover> group, long[] ends) {
-        patience.noteAgreed(group, draft.queries.stream().filter(Query::isOpen).count());
-        admit(state, draft, group, ends);
-        for (int i = 0; i < ends.length; i++) conclude(state, draft, group.get(i), ends[i]);
-    }
-
     /** From there on every query counts the group's new trios. One that is still to start counts them in all its windows. */
     private long firstWindowOfNewcomers(ClusterState state, List<Handover> group, long[] ends) {
         long first = Windows.of(view.millis());
@@ -209,11 +237,14 @@ public final class Handovers {
         return first;
     }
 
-    private void conclude(ClusterState state, Draft draft, Handover handover, long agreedEnd) {
+    private static void conclude(ClusterView view, ClusterState state, Draft draft, Handover handover, long agreedEnd) {
         QueryLife.step(draft, handover.name(), Event.AGREE, () -> {
             release(draft, handover);
             new ChainCut(view, state, draft, handover).at(agreedEnd);
         });
+    }
+
+    private static void logEnd(Handover handover, long agreedEnd) {
         LOG.info("The present version of {} ends before window {}", handover.name(), agreedEnd);
     }
 

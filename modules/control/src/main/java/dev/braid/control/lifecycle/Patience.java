@@ -16,7 +16,11 @@ final class Patience {
     private static final long PAUSED_NANOS = Seconds.nanos(12);
     private static final long RETRY_NANOS = Seconds.nanos(30);
 
+    /** An end is drafted again if its version is not agreed, and for ever if that can't be placed or stored. */
+    private static final int MOST_DRAFTED_ENDS = 20;
+
     private final Loop loop;
+    private final Map<Long, Integer> draftedEnds = new HashMap<>();
     /** By the version that began each group of handovers. */
     private final Map<Long, Long> heldSinceNanos = new HashMap<>();
 
@@ -34,6 +38,7 @@ final class Patience {
     /** Starts the time of the groups that are new, and forgets those that have ended. */
     void follow(Set<Long> groups) {
         heldSinceNanos.keySet().retainAll(groups);
+        draftedEnds.keySet().retainAll(groups);
         for (long group : groups) heldSinceNanos.putIfAbsent(group, loop.nanos());
     }
 
@@ -53,7 +58,12 @@ final class Patience {
         renewalNanos = Math.min(2 * renewalNanos, LONGEST_NANOS);
     }
 
+    boolean hasEndedInVain(List<Handover> group) {
+        return draftedEnds.getOrDefault(group.getFirst().sinceVersion(), 0) >= MOST_DRAFTED_ENDS;
+    }
+
     void noteAgreed(List<Handover> group, long openQueries) {
+        draftedEnds.merge(group.getFirst().sinceVersion(), 1, Integer::sum);
         if (isPlannedRenewal(group) && group.size() >= Math.min(givenUpQueries, openQueries))
             renewalNanos = USUAL_NANOS;
     }

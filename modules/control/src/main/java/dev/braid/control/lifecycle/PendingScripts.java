@@ -1,5 +1,6 @@
 package dev.braid.control.lifecycle;
 
+import dev.braid.control.catalog.CatalogSize;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Handover;
@@ -31,13 +32,15 @@ public final class PendingScripts {
 
     private record Unreadable() implements Reading {}
 
-    /** @param refused tells the caller, if it is waiting here, why the script no longer applies */
-    private record Ready(PlannedScript script, Consumer<Refusal> refused) implements Reading {}
+    private record Ready(PlannedScript script) implements Reading {}
 
     private final Loop loop;
     private final ClusterView view;
     private final Planner planner;
     private final Map<PendingScript, Reading> readings = new HashMap<>();
+
+    /** Those who wait here to hear why their replacements were called off, by the version that began these. */
+    private final Map<Long, Consumer<Refusal>> callers = new HashMap<>();
 
     PendingScripts(Loop loop, ClusterView view, Planner planner) {
         this.loop = loop;
@@ -53,12 +56,14 @@ public final class PendingScripts {
         editor.declare(trial, script, from);
         List<Handover> begun = trial.handovers.subList(draft.handovers.size(), trial.handovers.size());
         boolean doesMore = trial.nextQueryId() != draft.nextQueryId()
+                || !trial.keyedTables.equals(draft.keyedTables)
                 || (script.queryNames().size() < script.declarations().size()
                         && !trial.definitions.all().equals(draft.definitions.all()));
         // The replacement that it found under way may yet be given up.
         for (String name : script.queryNames())
             if ((doesMore || !begun.isEmpty()) && QueryLife.of(draft, name) == QueryLife.REPLACING)
                 throw QueryLife.beingChanged(name);
+        if (!begun.isEmpty()) callers.put(draft.version, refused);
         if (begun.isEmpty() || !doesMore) {
             editor.declare(draft, script, from);
             return;
@@ -66,13 +71,16 @@ public final class PendingScripts {
         for (Handover handover : begun) Handovers.begin(state, draft, handover);
         var pending = new PendingScript(draft.version, names(begun), script.sql());
         draft.scripts.add(pending);
-        ScriptEditor.checkSize(draft);
-        readings.put(pending, new Ready(script, refused));
+        CatalogSize.checkScript(state, draft);
+        readings.put(pending, new Ready(script));
     }
 
     /** Forgets the scripts that have ended, and plans those that an earlier placer began. */
     void follow(ClusterState state) {
         readings.keySet().retainAll(state.scripts());
+        callers.keySet()
+                .retainAll(
+                        state.handovers().stream().map(Handover::sinceVersion).toList());
         for (PendingScript pending : state.scripts()) {
             if (readings.putIfAbsent(pending, new Planning()) != null) continue;
             long nowMillis = view.millis();
@@ -81,6 +89,14 @@ public final class PendingScripts {
                     () -> read(state, pending, nowMillis),
                     reading -> readings.replace(pending, reading));
         }
+    }
+
+    void refuse(List<Handover> group, Refusal reason) {
+        if (callers.get(group.getFirst().sinceVersion()) instanceof Consumer<Refusal> caller) caller.accept(reason);
+    }
+
+    boolean hasOne(ClusterState state, List<Handover> group) {
+        return pendingFor(state, group) != null;
     }
 
     boolean isBeingPlanned(ClusterState state, List<Handover> group) {
@@ -96,26 +112,24 @@ public final class PendingScripts {
         try {
             new ScriptEditor(view, state).declare(trial, ready.script(), OptionalLong.empty());
             if (trial.handovers.size() == draft.handovers.size()) return true;
-            ready.refused().accept(new Refusal(409, "the script's queries changed meanwhile; try again"));
+            refuse(group, new Refusal(409, "the script's queries changed meanwhile; try again"));
         } catch (Refusal refusal) {
-            ready.refused().accept(refusal);
+            refuse(group, refusal);
         }
         return false;
     }
 
-    /** Call just before the group ends. Its replacements are then found under way, so only the rest is added. False if it has no script. */
-    boolean complete(ClusterState state, Draft draft, List<Handover> group) {
-        if (!(pendingFor(state, group) instanceof PendingScript pending
-                && readings.get(pending) instanceof Ready ready)) return false;
-        new ScriptEditor(view, state).declare(draft, ready.script(), OptionalLong.empty());
-        return true;
+    /** Call just before the group ends. Its replacements are then found under way, so only the rest is added. */
+    void complete(ClusterState state, Draft draft, List<Handover> group) {
+        if (pendingFor(state, group) instanceof PendingScript pending && readings.get(pending) instanceof Ready ready)
+            new ScriptEditor(view, state).declare(draft, ready.script(), OptionalLong.empty());
     }
 
     /** Release 0.4 stored no text, and no text may stop the node, even by finding a fault in the planner. */
     private Reading read(ClusterState state, PendingScript pending, long nowMillis) {
         if (pending.sql().isEmpty()) return new Unreadable();
         try {
-            return new Ready(PlannedScript.of(planner, state, pending.sql(), nowMillis), _ -> {});
+            return new Ready(PlannedScript.of(planner, state, pending.sql(), nowMillis));
         } catch (RuntimeException | StackOverflowError | AssertionError failure) {
             LOG.warn("The script that replaces {} is called off", pending.replaced(), failure);
             return new Unreadable();

@@ -7,6 +7,7 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Fault;
 import dev.braid.control.catalog.Handover;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
@@ -58,25 +59,29 @@ public final class QuerySites {
     /** Starts new versions of each query whose sites or streams should change. */
     public void renewVersions(ClusterState state, Draft draft) {
         noteSeals(state);
-        for (Query query : state.catalog().queries()) {
-            if (!query.isOpen()
-                    || !QueryLife.of(draft, query.name()).allows(QueryLife.Event.RENEW)
-                    || freeEarlier(state, draft, query)) continue;
-            List<String> silent = silentSites(state, query);
-            var absent = new ArrayList<>(silent);
-            absent.addAll(notBack(
-                    view, state, query, historyFrom(query, view.ahead(state.chain(query.name()), leadOf(query)))));
-            List<String> wanted = draft.triosFor(query.plan(), absent);
-            if (wanted.isEmpty()) continue;
-            boolean outdated = !wanted.equals(query.trios())
-                    || missesAStream(state, query, wanted)
-                    || omitsASuspendedSite(state, query)
-                    || query.hasThirdSite() != draft.hasThirdSiteFor(query)
-                    || new TableChoice(view, state, draft, query).findsOlderTable();
-            if (outdated && handovers.mayPlan(state, query, List.of()) && keepUp(state, wanted, query))
-                renewAhead(state, draft, query.leavingOut(silent), List.of());
-            else if (!wanted.containsAll(query.trios())) renewAtOnce(state, draft, query.leavingOut(silent));
-        }
+        for (Query query : state.catalog().queries())
+            if (query.isOpen() && QueryLife.of(draft, query.name()).allows(QueryLife.Event.RENEW))
+                Fault.contain(
+                        "changing the sites of " + query.name(), () -> renew(state, draft, query), draft.faults::add);
+    }
+
+    /** Its only edit is its last step. */
+    private void renew(ClusterState state, Draft draft, Query query) {
+        if (freeEarlier(state, draft, query)) return;
+        List<String> silent = silentSites(state, query);
+        var absent = new ArrayList<>(silent);
+        long ready = view.ahead(state.chain(query.name()), leadOf(query));
+        absent.addAll(notBack(view, state, query, historyFrom(query, ready)));
+        List<String> wanted = draft.triosFor(query.plan(), absent);
+        if (wanted.isEmpty()) return;
+        boolean outdated = !wanted.equals(query.trios())
+                || missesAStream(state, query, wanted)
+                || omitsASuspendedSite(state, query)
+                || query.hasThirdSite() != draft.hasThirdSiteFor(query)
+                || new TableChoice(view, state, draft, query).findsOlderTable(Math.max(ready, query.firstWindow()));
+        if (outdated && handovers.mayPlan(state, query, List.of()) && keepUp(state, wanted, query))
+            renewAhead(state, draft, query.leavingOut(silent), List.of());
+        else if (!wanted.containsAll(query.trios())) renewAtOnce(state, draft, query.leavingOut(silent));
     }
 
     /** Goes on with the draft's sites, from far enough ahead that the successor gathers its history as it happens. */

@@ -55,8 +55,7 @@ public final class ReplayedPast {
     private static boolean hasNewPanes(Query old, QueryPlan plan) {
         return StageTable.all(plan).stream()
                 .filter(StageTable::isOfPanes)
-                .anyMatch(panes -> old.tables().stream()
-                        .noneMatch(use -> panes.canRead(use.table().id())));
+                .anyMatch(panes -> old.tables().stream().noneMatch(use -> panes.canRead(use.definition(old.plan()))));
     }
 
     /** The most that one of a version's replicas takes in for a window. The next text is taken to be like it. */

@@ -5,12 +5,12 @@ import dev.braid.catalog.StopReasons;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
+import dev.braid.control.catalog.CatalogSize;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Definitions;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Handover;
 import dev.braid.control.catalog.Outliner;
-import dev.braid.control.catalog.PendingScript;
 import dev.braid.control.catalog.PlanIdentity;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.health.ClusterView;
@@ -24,7 +24,6 @@ import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import dev.braid.wire.Windows;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -35,8 +34,6 @@ import org.jspecify.annotations.Nullable;
 /** Puts planned statements into a draft: it defines what they declare, and creates, replaces or mends their queries. */
 public final class ScriptEditor {
     private static final int MOST_QUERIES = 200;
-    private static final int MOST_VERSIONS = 2000;
-    private static final long MOST_CATALOG_BYTES = 12 << 20;
 
     private final ClusterView view;
     private final ClusterState state;
@@ -49,7 +46,9 @@ public final class ScriptEditor {
     /** @param from the first window of the queries that it creates, if that isn't the present */
     public void declare(Draft draft, PlannedScript script, OptionalLong from) {
         edit(draft, script.basis(), script.outliner(), () -> {
-            for (Planner.Declaration declaration : script.declarations())
+            for (int index = 0; index < script.declarations().size(); index++) {
+                Planner.Declaration declaration = script.declarations().get(index);
+                RelationNames.checkIsFree(draft, declaration);
                 switch (declaration) {
                     case Planner.DeclaredQuery query ->
                         declareQuery(draft, query, draft.definitions.all().size(), from);
@@ -57,10 +56,12 @@ public final class ScriptEditor {
                         TableCreation.declare(draft, table, script.outliner(), Windows.of(view.millis()), view);
                     case Planner.DeclaredStream _, Planner.DeclaredName _ ->
                         draft.define(declaration, script.outliner());
-                    case Planner.Dropped dropped -> Drops.drop(draft, dropped.name(), script.outliner());
+                    case Planner.Dropped dropped ->
+                        Drops.drop(draft, dropped.name(), textsAt(draft, script, index), script.outliner());
                     // The node that took the script makes these afterwards.
                     case Planner.DeclaredChange _ -> {}
                 }
+            }
         });
     }
 
@@ -69,6 +70,7 @@ public final class ScriptEditor {
         if (!draft.definitions.all().equals(basis.all()))
             throw new Refusal(409, "the views and streams changed meanwhile; try again");
         List<Query> before = List.copyOf(draft.queries);
+        int underWay = draft.handovers.size();
         declare.run();
         draft.streams.replaceAll(stream -> withPast(stream, draft));
         draft.definitions = draft.definitions.keptFor(mayBeBackedUp(draft), outliner);
@@ -80,7 +82,8 @@ public final class ScriptEditor {
         long firstNewId = before.stream().mapToLong(Query::id).max().orElse(0) + 1;
         checkCost(
                 draft.queries.stream().filter(query -> query.id() >= firstNewId).toList());
-        checkSize(draft);
+        CatalogSize.checkScript(state, draft);
+        Handovers.rehearse(view, state, draft, draft.handovers.subList(underWay, draft.handovers.size()));
     }
 
     /** Notes from when a stream's history must be whole. Half of the log's time is slack for nodes to hear of a first retention. */
@@ -94,13 +97,6 @@ public final class ScriptEditor {
                     retention, Math.max(present - draft.keepWindows / 2, draft.expiredBeforeWindow));
         if (old.retentionWindows() == retention) return stream.withRetention(retention, old.keptFromWindow());
         return stream.withRetention(retention, Math.max(old.keptFromWindow(), present - old.retentionWindows()));
-    }
-
-    static void checkSize(Draft draft) {
-        if (draft.queries.size() > MOST_VERSIONS || size(draft) > MOST_CATALOG_BYTES)
-            throw new Refusal(
-                    422,
-                    "the catalog is full: its SQL and plans may have 12 MiB, and its queries 2,000 versions. Past versions go when their windows expire");
     }
 
     public static void checkSources(Draft draft, Planner.DeclaredQuery declared) {
@@ -126,11 +122,24 @@ public final class ScriptEditor {
     }
 
     /** The newest version of each query that exists, and those that may be about to take its place. */
-    static List<Query> mayBeBackedUp(Draft draft) {
+    private static List<Query> mayBeBackedUp(Draft draft) {
         var queries = new ArrayList<>(draft.toState().existingQueries());
         for (Handover handover : draft.handovers) if (handover.successor() != null) queries.add(handover.successor());
         queries.removeIf(Query::isRegionalFeed);
         return queries;
+    }
+
+    /** The queries as one of a script's statements sees them: the earlier statements have replaced theirs, and the later ones have not. */
+    private static List<Query> textsAt(Draft draft, PlannedScript script, int statement) {
+        var texts = new ArrayList<>(mayBeBackedUp(draft));
+        for (int index = 0; index < script.declarations().size(); index++) {
+            if (!(script.declarations().get(index) instanceof Planner.DeclaredQuery declared)) continue;
+            boolean isReplaced = index < statement;
+            if (QueryLife.of(draft, declared.name()) == QueryLife.REPLACING)
+                texts.removeIf(
+                        text -> text.name().equals(declared.name()) && draft.queries.contains(text) == isReplaced);
+        }
+        return texts;
     }
 
     /** The query was planned on the draft's definitions before this place. */
@@ -200,7 +209,7 @@ public final class ScriptEditor {
             boolean worthTrying =
                     !StopReasons.isCrashingFunction(stopped.stoppedBecause()) || isSame(stopped, declared);
             new Reruns(view, state, draft).bridge(stopped, first, worthTrying);
-        } else if (from.isEmpty()) first = clearOfEarlierVersions(name, first);
+        } else if (from.isEmpty()) first = clearOfEarlierVersions(name, plan, first);
         var tables = new TableChoice(view, state, draft, stopped);
         long wish = first;
         if (from.isEmpty()) first = tables.earliestStart(plan, draft.triosFor(plan), wish);
@@ -211,10 +220,8 @@ public final class ScriptEditor {
             gap.add(draft, draft.succeeding(stopped, filler).endingAt(first, null));
         }
         long inputFrom = stopped == null ? first : ReplayedPast.inputFrom(view, state, stopped, plan, first);
-        TableChoice.Start start = switch (tables.to(plan, draft.triosFor(plan), first, inputFrom)) {
-            case TableChoice.Start possible -> possible;
-            case TableChoice.Obstacle(String reason) -> throw new Refusal(409, reason);
-        };
+        TableChoice.Start start =
+                tables.to(plan, draft.triosFor(plan), first, inputFrom).orRefuse();
 
         Query created = draft.newVersion(name, declared.sql(), start.plan(), first, start.inputFromWindow());
         if (from.isPresent() && first < view.present(plan))
@@ -237,12 +244,18 @@ public final class ScriptEditor {
                             + " can't start in raw history, since it reads a LATEST table that began before that, and whose rows of the time are no longer known");
     }
 
-    /** A version that was dropped before it began is in nobody's way. */
-    private long clearOfEarlierVersions(String name, long window) {
+    /**
+     * A version that was dropped before it began is in nobody's way. Nor is one that allowed less lateness, since waiting for its end could
+     * take a day: the new one gives those windows again, as if it had been started in the past.
+     */
+    private long clearOfEarlierVersions(String name, QueryPlan plan, long window) {
         long first = window;
-        for (Query version : state.catalog().queries())
-            if (version.name().equals(name) && version.firstWindow() <= Math.max(first, view.present(version.plan())))
-                first = Math.max(first, version.reach() + 1);
+        for (Query version : state.catalog().queries()) {
+            if (!version.name().equals(name) || version.firstWindow() > Math.max(first, view.present(version.plan())))
+                continue;
+            if (version.plan().latenessWindows() >= plan.latenessWindows()
+                    || version.reach() <= first + Handovers.LEAD_WINDOWS) first = Math.max(first, version.reach() + 1);
+        }
         return first;
     }
 
@@ -297,19 +310,5 @@ public final class ScriptEditor {
                                 + " unshared ones, and its nodes have the time for about " + room
                                 + " more; create fewer at once, drop some, or add nodes");
         }
-    }
-
-    private static long size(Draft draft) {
-        long bytes = 0;
-        for (PendingScript script : draft.scripts) bytes += script.sql().getBytes(StandardCharsets.UTF_8).length;
-        for (Definitions.Definition definition : draft.definitions.all())
-            bytes += definition.sql().getBytes(StandardCharsets.UTF_8).length;
-        var queries = new ArrayList<>(draft.queries);
-        for (Handover handover : draft.handovers) if (handover.successor() != null) queries.add(handover.successor());
-        for (Query query : queries) {
-            bytes += query.sql().getBytes(StandardCharsets.UTF_8).length;
-            for (Stage stage : query.plan().stages()) bytes += stage.program().length;
-        }
-        return bytes;
     }
 }

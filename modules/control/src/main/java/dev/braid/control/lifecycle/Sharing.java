@@ -4,12 +4,14 @@ import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.SharedJob;
+import dev.braid.control.catalog.CatalogSize;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.control.placement.Families;
+import dev.braid.control.placer.PlacerFaults;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
@@ -18,6 +20,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +36,7 @@ public final class Sharing {
 
     private record Proposal(Families.Family family, QueryPlan plan) {}
 
-    private final Loop loop;
+    private final PlacerFaults faults;
     private final ClusterView view;
 
     /** The queries that have shown by themselves that they keep up. */
@@ -46,13 +49,15 @@ public final class Sharing {
     private List<Proposal> proposals = List.of();
     private boolean planning;
 
-    public Sharing(Loop loop, ClusterView view) {
-        this.loop = loop;
+    public Sharing(PlacerFaults faults, ClusterView view) {
+        this.faults = faults;
         this.view = view;
     }
 
     public void advance(ClusterState state, Draft draft) {
         for (SharedJob job : state.catalog().sharedJobs()) {
+            if (CatalogSize.bytesOf(job.query().plan()) > CatalogSize.MOST_JOB_BYTES)
+                dissolve(draft, job, "an earlier release made its plan too large");
             if (!job.served().isEmpty() || !draft.sharedJobs.contains(job)) continue;
             if (!job.members().stream().allMatch(id -> isOpen(draft, id))) draft.removeJob(job.id());
             else if (draft.handovers.isEmpty() && isOnTime(state, job)) switchTo(job, draft);
@@ -74,6 +79,7 @@ public final class Sharing {
         if (failed.contains(ids) || !ids.stream().allMatch(id -> isOpen(draft, id))) return;
         if (draft.sharedJobs.stream().anyMatch(job -> job.members().equals(ids))) return;
         if (!proposal.family().readsAsANewJobWould(draft.topology)) return;
+        if (!CatalogSize.hasRoomForJob(draft, proposal.plan())) return;
         for (SharedJob other : List.copyOf(draft.sharedJobs))
             if (other.served().isEmpty() && !Collections.disjoint(other.members(), ids)) draft.removeJob(other.id());
         // It gathers its history as that happens.
@@ -129,10 +135,15 @@ public final class Sharing {
         if (planning || subject.equals(reviewed)) return;
         reviewed = subject;
         planning = true;
-        loop.offload(Loop.Priority.QUERY, () -> propose(catalog, eligible), found -> {
-            planning = false;
-            proposals = found;
-        });
+        faults.offload(
+                Loop.Priority.QUERY,
+                "planning shared stages",
+                () -> propose(catalog, eligible),
+                found -> {
+                    planning = false;
+                    proposals = found;
+                },
+                _ -> planning = false);
     }
 
     /** The last member of a job gets a job of its own, which spares it a pause. */
@@ -142,7 +153,7 @@ public final class Sharing {
                         || catalog.jobServing(family.ids().getFirst()) != null)
                 .filter(family -> catalog.sharedJobs().stream()
                         .noneMatch(job -> job.members().equals(family.ids())))
-                .map(family -> new Proposal(family, family.fuse()))
+                .flatMap(family -> Stream.ofNullable(family.fuse()).map(plan -> new Proposal(family, plan)))
                 .toList();
     }
 

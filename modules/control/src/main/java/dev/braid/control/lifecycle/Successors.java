@@ -94,7 +94,7 @@ final class Successors {
         begin(text, failed, inputFrom, text.firstWindow());
         if (versions.getLast().tables() instanceof TableChoice.Start) return;
         TableChoice.Start standIns =
-                new TableChoice(view, state, draft, failed).withStandIns(text.plan(), cut, inputFrom);
+                new TableChoice(view, state, draft, failed, text).withStandIns(text.plan(), cut, inputFrom);
         versions.add(new Next(
                 text, failed, cut, text.firstWindow(), versions.removeLast().silentSites(), standIns));
     }
@@ -132,10 +132,10 @@ final class Successors {
         return null;
     }
 
-    /** Adds them to the draft. There must be no obstacle. */
+    /** Adds them to the draft, or refuses with an obstacle. */
     void add() {
         for (Next next : versions) {
-            var start = (TableChoice.Start) next.tables();
+            TableChoice.Start start = next.tables().orRefuse();
             Query version =
                     draft.succeeding(next.follows(), versionOf(next, start)).endingAt(next.endWindow(), null);
             if (countedTrios.get(next.model().id()) instanceof List<String> trios)
@@ -197,7 +197,8 @@ final class Successors {
 
     /** A text that starts at the cut, with its query's past. */
     private void begin(Query text, Query follows, long endWindow) {
-        begin(text, follows, ReplayedPast.inputFrom(view, state, follows, text.plan(), cut), endWindow);
+        long computedFrom = new TableChoice(view, state, draft, follows).computedFrom(text.plan(), cut);
+        begin(text, follows, ReplayedPast.inputFrom(view, state, follows, text.plan(), computedFrom), endWindow);
     }
 
     private void begin(Query text, Query follows, long inputFromWindow, long endWindow) {
@@ -242,7 +243,7 @@ final class Successors {
 
     private TableChoice.Outcome tables(
             Query version, Query follows, List<String> silentSites, long firstWindow, long inputFromWindow) {
-        var choice = new TableChoice(view, state, draft, follows);
+        var choice = new TableChoice(view, state, draft, follows, version);
         if (version.hasStandInTable())
             return choice.withStandIns(version.plan(), firstWindow, Math.min(firstWindow, inputFromWindow));
         Function<List<String>, TableChoice.Outcome> over =

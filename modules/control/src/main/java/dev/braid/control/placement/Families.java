@@ -5,6 +5,7 @@ import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
+import dev.braid.control.catalog.CatalogSize;
 import dev.braid.control.catalog.Draft;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.share.Candidate;
@@ -51,9 +52,9 @@ public final class Families {
                     .toList();
         }
 
-        /** It plans the job, so it is not for the loop. */
-        public QueryPlan fuse() {
-            return SharedPlan.of(candidates);
+        /** It plans the job, so it is not for the loop. Null if that would be too large. */
+        public @Nullable QueryPlan fuse() {
+            return SharedPlan.of(candidates, CatalogSize.MOST_JOB_BYTES);
         }
 
         /** Its text names the family, so that a later job of the same family begins with as many slices. */
@@ -89,11 +90,11 @@ public final class Families {
     public static void shareFromTheStart(Draft draft, List<Query> added) {
         if (added.size() < 2) return;
         for (Family family : of(added, Query::firstWindow)) {
-            if (family.queries().size() < 2) continue;
+            if (family.queries().size() < 2
+                    || !(family.fuse() instanceof QueryPlan fused)
+                    || !CatalogSize.hasRoomForJob(draft, fused)) continue;
             SharedJob job = family.newJob(
-                    draft.takeQueryId(),
-                    family.fuse(),
-                    family.queries().getFirst().firstWindow());
+                    draft.takeQueryId(), fused, family.queries().getFirst().firstWindow());
             draft.sharedJobs.add(job.serving(job.members()));
         }
     }

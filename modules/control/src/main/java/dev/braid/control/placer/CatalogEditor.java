@@ -1,9 +1,11 @@
 package dev.braid.control.placer;
 
 import dev.braid.catalog.Query;
+import dev.braid.control.catalog.CatalogSize;
 import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.EncodedCatalog;
+import dev.braid.control.catalog.Fault;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.consensus.CatalogAcceptor;
 import dev.braid.control.consensus.CatalogProposer;
@@ -32,6 +34,7 @@ public final class CatalogEditor {
     private record Job(Consumer<Draft> edit, Runnable done, Consumer<Refusal> refused, int tries, long askedNanos) {}
 
     private final Loop loop;
+    private final PlacerFaults faults;
     private final CatalogStore store;
     private final CatalogAcceptor catalogAcceptor;
     private final CatalogProposer proposer;
@@ -42,12 +45,14 @@ public final class CatalogEditor {
 
     CatalogEditor(
             Loop loop,
+            PlacerFaults faults,
             CatalogStore store,
             CatalogAcceptor catalogAcceptor,
             CatalogProposer proposer,
             BooleanSupplier inCharge,
             Supplier<PlacementInput> factsSource) {
         this.loop = loop;
+        this.faults = faults;
         this.store = store;
         this.catalogAcceptor = catalogAcceptor;
         this.proposer = proposer;
@@ -87,10 +92,11 @@ public final class CatalogEditor {
     private void start(Job job) {
         EncodedCatalog base = Objects.requireNonNull(store.encoded());
         var draft = new Draft(base.state());
-        try {
-            job.edit().accept(draft);
-        } catch (Refusal refusal) {
-            job.refused().accept(refusal);
+        Fault fault = draft.attempt("a change of the catalog", () -> job.edit().accept(draft));
+        draft.faults.forEach(faults::report);
+        if (fault != null) {
+            if (!(fault.cause() instanceof Refusal)) faults.report(fault);
+            job.refused().accept(fault.asRefusal());
             return;
         }
         // A vote left open may yet be chosen, so even an edit that changes nothing has to settle it.
@@ -107,19 +113,28 @@ public final class CatalogEditor {
         boolean complete =
                 unplaced.isEmpty() && draft.sharedJobs.stream().allMatch(shared -> draft.hasReplicas(shared.id()));
         PlacementInput facts = complete ? null : factsSource.get();
-        loop.offload(
+        faults.offload(
                 Loop.Priority.PROTECTED_QUERY,
+                "preparing the catalog's next version",
                 () -> {
                     if (facts != null) {
                         Families.shareFromTheStart(draft, added);
                         WorkingPlacement.placeAll(draft, facts, unplaced);
                     }
-                    return base.next(draft.toState());
+                    CatalogSize.check(base.state(), draft.toState());
+                    EncodedCatalog next = base.next(draft.toState());
+                    CatalogSize.check(next);
+                    return next;
                 },
                 next -> {
                     if (store.version() != base.version() || !proposer.isIdle())
                         finish(job, CatalogProposer.Outcome.OVERTAKEN);
                     else proposer.propose(next, outcome -> loop.defer(() -> finish(job, outcome)));
+                },
+                refusal -> {
+                    busy = false;
+                    job.refused().accept(refusal);
+                    proceed();
                 });
     }
 

@@ -1,13 +1,16 @@
 package dev.braid.control.placer;
 
+import dev.braid.control.catalog.CatalogSize;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Fault;
 import dev.braid.control.lifecycle.VersionLife;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -16,9 +19,7 @@ import java.util.random.RandomGenerator;
  */
 final class Passes {
     /** Compares a state with what should be, and closes some of the gap in a draft that begins as that state. */
-    interface Pass {
-        void run(ClusterState state, Draft draft);
-    }
+    record Pass(String work, BiConsumer<ClusterState, Draft> step) {}
 
     private final RandomGenerator random;
     private final SequencedSet<Pass> due = new LinkedHashSet<>();
@@ -38,15 +39,24 @@ final class Passes {
         return due.isEmpty();
     }
 
-    /** Runs those that are due. Once one has added work that has no replicas yet, the rest wait for the next version. */
+    /** Runs those that are due. Once one has added work that has no replicas yet, the rest wait for the next version. One that fails changes nothing. */
     void run(ClusterState base, Draft draft) {
         ClusterState state = base;
         while (!due.isEmpty()) {
-            due.removeFirst().run(state, draft);
-            ClusterState changed = draft.asChanged(state);
-            if (!changed.catalog().equals(state.catalog())) VersionLife.checkStep(state, changed);
+            Pass pass = due.removeFirst();
+            ClusterState before = state;
+            if (draft.attempt(pass.work(), () -> runChecked(pass, before, draft)) instanceof Fault fault)
+                draft.faults.add(fault);
             if (draft.needsPlacing(base)) return;
-            state = changed;
+            state = draft.asChanged(state);
         }
+    }
+
+    private static void runChecked(Pass pass, ClusterState state, Draft draft) {
+        pass.step().accept(state, draft);
+        ClusterState changed = draft.asChanged(state);
+        if (changed.catalog().equals(state.catalog())) return;
+        VersionLife.checkStep(state, changed);
+        CatalogSize.check(state, changed);
     }
 }

@@ -18,9 +18,11 @@ import dev.braid.control.lifecycle.StoredTexts;
 import dev.braid.control.messaging.ReportGroups;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.placement.PlacementInput;
+import dev.braid.control.placer.Passes.Pass;
 import dev.braid.control.table.Baselines;
 import dev.braid.operators.plan.Planner;
 import dev.braid.platform.Loop;
+import dev.braid.platform.Metrics;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -38,45 +40,48 @@ public final class Placer {
         final Incidents incidents = new Incidents(loop, store, view);
         final CatchUpTracker catchUps = new CatchUpTracker(loop, view);
         final NodeFitness fitness = new NodeFitness(loop, store, view, incidents, catchUps);
-        final Sharing sharing = new Sharing(loop, view);
+        final Sharing sharing = new Sharing(faults, view);
         final Handovers handovers = new Handovers(loop, view, planner);
         final QuerySites querySites = new QuerySites(view, handovers);
         final Sizing sizing = new Sizing(loop, view, store.state());
-        final Reconciler reconciler = new Reconciler(loop, view, fitness, incidents, sizing, Placer.this::workSoon);
+        final Reconciler reconciler =
+                new Reconciler(loop, faults, view, fitness, incidents, sizing, Placer.this::workSoon);
         final Retirement retirement = new Retirement(loop, view);
         final Passes passes = new Passes(loop.random());
 
         /** These finish what has begun, and run as soon as a report or a plan may let them. */
-        final List<Passes.Pass> prompt = List.of(
-                handovers::advance,
-                new Reseating(view)::finish,
-                new Stops(view, sharing)::advance,
-                reconciler::apply,
-                new Migrations(loop, view, fitness, catchUps, incidents, sizing, reconciler)::advance);
+        final List<Pass> prompt = List.of(
+                new Pass("ending versions", handovers::advance),
+                new Pass("finishing moves of seats", new Reseating(view)::finish),
+                new Pass("stopping failed queries", new Stops(view, sharing)::advance),
+                new Pass("beginning moves", reconciler::apply),
+                new Pass(
+                        "finishing moves",
+                        new Migrations(loop, view, fitness, catchUps, incidents, sizing, reconciler)::advance));
 
         /** These look at every site and query, so they run only twice in a period of the reports: each second, up to 100 sites. */
-        final List<Passes.Pass> periodic = List.of(
-                new StoredTexts(loop, planner)::review,
-                querySites::renewVersions,
-                querySites::openGainedStreams,
-                querySites::admitNewSites,
-                new RegionalFeeds(loop, view, incidents, handovers)::reconcile,
-                new Pauses(loop, view)::review,
-                (state, draft) -> {
+        final List<Pass> periodic = List.of(
+                new Pass("checking stored texts", new StoredTexts(loop, planner)::review),
+                new Pass("changing queries' sites", querySites::renewVersions),
+                new Pass("opening gained streams", querySites::openGainedStreams),
+                new Pass("opening new sites", querySites::admitNewSites),
+                new Pass("keeping regional feeds", new RegionalFeeds(loop, view, incidents, handovers)::reconcile),
+                new Pass("noting pauses", new Pauses(loop, view)::review),
+                new Pass("sharing stages", (state, draft) -> {
                     if (!incidents.isStorm()) sharing.advance(state, draft);
-                },
-                sizing::review,
-                new MemberRenewal(view, fitness, election)::advance,
-                (state, draft) -> TrioRepairs.advance(state, draft, view, fitness),
-                new Reseating(view)::advance,
-                (state, draft) -> MachineCensus.advance(state, draft, view),
-                (state, draft) -> Sharding.advance(state, draft, view),
-                new BucketMover(view)::advance,
-                retirement::advance,
-                (state, draft) -> new Baselines(view, state).advance(draft),
-                new Maintenance(view, retirement)::advanceSafeWindow,
-                (state, draft) -> SealMarks.advance(state, draft, view),
-                (state, draft) -> SiteSilences.advance(state, draft, view));
+                }),
+                new Pass("sizing stages", sizing::review),
+                new Pass("renewing the catalog's members", new MemberRenewal(view, fitness, election)::advance),
+                new Pass("repairing trios", (state, draft) -> TrioRepairs.advance(state, draft, view, fitness)),
+                new Pass("moving seats", new Reseating(view)::advance),
+                new Pass("noting machines", (state, draft) -> MachineCensus.advance(state, draft, view)),
+                new Pass("sharding trios", (state, draft) -> Sharding.advance(state, draft, view)),
+                new Pass("moving buckets", new BucketMover(view)::advance),
+                new Pass("retiring versions", retirement::advance),
+                new Pass("moving baselines", (state, draft) -> new Baselines(view, state).advance(draft)),
+                new Pass("releasing old input", new Maintenance(view, retirement)::advanceSafeWindow),
+                new Pass("noting seals", (state, draft) -> SealMarks.advance(state, draft, view)),
+                new Pass("noting silent sites", (state, draft) -> SiteSilences.advance(state, draft, view)));
 
         boolean owesReview;
         long ticksToNextRound;
@@ -89,6 +94,7 @@ public final class Placer {
     private final PlacerElection election;
     private final Planner planner;
     private final CatalogEditor editor;
+    private final PlacerFaults faults;
     private @Nullable Term term;
     private long actedNanos;
     private boolean workingSoon;
@@ -101,14 +107,16 @@ public final class Placer {
             CatalogAcceptor catalogAcceptor,
             CatalogProposer proposer,
             PlacerElection election,
-            Planner planner) {
+            Planner planner,
+            Metrics metrics) {
+        faults = new PlacerFaults(loop, metrics);
         this.planner = planner;
         this.loop = loop;
         this.self = self;
         this.store = store;
         this.view = view;
         this.election = election;
-        editor = new CatalogEditor(loop, store, catalogAcceptor, proposer, this::isInCharge, this::facts);
+        editor = new CatalogEditor(loop, faults, store, catalogAcceptor, proposer, this::isInCharge, this::facts);
         view.onReport(() -> {
             if (store.state().hasUnfinishedWork()) workSoon();
         });
@@ -130,6 +138,10 @@ public final class Placer {
 
     public CatalogEditor editor() {
         return editor;
+    }
+
+    public PlacerFaults faults() {
+        return faults;
     }
 
     public NodeFitness fitness() {

@@ -34,6 +34,7 @@ final class Rebalancer {
     private static final long REST_NANOS = Seconds.nanos(300);
 
     private final Loop loop;
+    private final PlacerFaults faults;
     private final ClusterView view;
     private final NodeFitness fitness;
     private final Incidents incidents;
@@ -45,8 +46,15 @@ final class Rebalancer {
     private long reviewedNanos;
     private boolean planning;
 
-    Rebalancer(Loop loop, ClusterView view, NodeFitness fitness, Incidents incidents, Runnable planned) {
+    Rebalancer(
+            Loop loop,
+            PlacerFaults faults,
+            ClusterView view,
+            NodeFitness fitness,
+            Incidents incidents,
+            Runnable planned) {
         this.loop = loop;
+        this.faults = faults;
         this.view = view;
         this.fitness = fitness;
         this.incidents = incidents;
@@ -69,15 +77,20 @@ final class Rebalancer {
         PlacementInput facts = fitness.facts();
         long now = view.millis();
         planning = true;
-        loop.offload(Loop.Priority.BACKGROUND, () -> new MovePlanner(facts, now).improvements(), all -> {
-            planning = false;
-            found = all.stream().filter(this::isCredible).toList();
-            Set<Partition> partitions =
-                    found.stream().map(one -> one.move().partition()).collect(Collectors.toSet());
-            improvableSince.keySet().retainAll(partitions);
-            for (Partition partition : partitions) improvableSince.putIfAbsent(partition, loop.nanos());
-            planned.run();
-        });
+        faults.offload(
+                Loop.Priority.BACKGROUND,
+                "planning better places",
+                () -> new MovePlanner(facts, now).improvements(),
+                all -> {
+                    planning = false;
+                    found = all.stream().filter(this::isCredible).toList();
+                    Set<Partition> partitions =
+                            found.stream().map(one -> one.move().partition()).collect(Collectors.toSet());
+                    improvableSince.keySet().retainAll(partitions);
+                    for (Partition partition : partitions) improvableSince.putIfAbsent(partition, loop.nanos());
+                    planned.run();
+                },
+                _ -> planning = false);
     }
 
     /** Offers, once, each move of the latest search whose gain has lasted. {@code begin} says whether it was taken. */

@@ -50,6 +50,7 @@ final class Reconciler {
     private record Backoff(int failures, long untilNanos) {}
 
     private final Loop loop;
+    private final PlacerFaults faults;
     private final ClusterView view;
     private final NodeFitness fitness;
     private final Incidents incidents;
@@ -66,14 +67,22 @@ final class Reconciler {
     private boolean planning;
     private @Nullable Plan plan;
 
-    Reconciler(Loop loop, ClusterView view, NodeFitness fitness, Incidents incidents, Sizing sizing, Runnable planned) {
+    Reconciler(
+            Loop loop,
+            PlacerFaults faults,
+            ClusterView view,
+            NodeFitness fitness,
+            Incidents incidents,
+            Sizing sizing,
+            Runnable planned) {
         this.loop = loop;
+        this.faults = faults;
         this.view = view;
         this.fitness = fitness;
         this.incidents = incidents;
         this.sizing = sizing;
         this.planned = planned;
-        rebalancer = new Rebalancer(loop, view, fitness, incidents, planned);
+        rebalancer = new Rebalancer(loop, faults, view, fitness, incidents, planned);
         rehousing = new Rehousing(loop, view, sizing);
 
         reviewedNanos = loop.nanos();
@@ -99,16 +108,24 @@ final class Reconciler {
         PlacementInput facts = fitness.facts();
         long now = view.millis();
         planning = true;
-        loop.offload(Loop.Priority.PROTECTED_QUERY, () -> plan(facts, now, resizes, crowded), done -> {
-            planning = false;
-            crowded.keySet().stream().map(ReplicaId::partition).distinct().forEach(rehousing::tried);
-            for (Sizing.Resize resize : resizes)
-                if (done.resizes().stream()
-                        .noneMatch(found -> Draft.sameZone(found.move().partition(), resize.keys())))
-                    backOff(resize.keys(), 1);
-            plan = done;
-            planned.run();
-        });
+        faults.offload(
+                Loop.Priority.PROTECTED_QUERY,
+                "planning repairs",
+                () -> plan(facts, now, resizes, crowded),
+                done -> {
+                    planning = false;
+                    crowded.keySet().stream()
+                            .map(ReplicaId::partition)
+                            .distinct()
+                            .forEach(rehousing::tried);
+                    for (Sizing.Resize resize : resizes)
+                        if (done.resizes().stream()
+                                .noneMatch(found -> Draft.sameZone(found.move().partition(), resize.keys())))
+                            backOff(resize.keys(), 1);
+                    plan = done;
+                    planned.run();
+                },
+                _ -> planning = false);
     }
 
     /** Begins as much of the latest plans as still makes sense. */

@@ -12,6 +12,7 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.operators.plan.LatePaths;
+import dev.braid.operators.plan.LookBack;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.ReplayStart;
 import dev.braid.wire.Windows;
@@ -22,7 +23,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,15 +66,60 @@ final class BaselineChoice {
                 .distinct()
                 .toList();
         historyFrom = state.catalog().historyWholeFrom(Windows.of(view.millis()), plan);
-        keptFrom = Math.max(
+        keptFrom = keptFrom(view, state, plan, trios);
+    }
+
+    /** The oldest input that the logs still have, or 0 if they have all. A table may begin before the cluster did, for a query that waits. */
+    static long keptFrom(ClusterView view, ClusterState state, QueryPlan plan, List<String> trios) {
+        long oldest = Math.max(
                 Math.min(
                         state.catalog().inputKeptFrom(plan),
                         state.oldestInput(Windows.of(view.millis()), plan.latenessWindows())),
                 Lag.keptFrom(view, state.catalog(), plan, trios));
+        return oldest <= state.catalog().firstInput() ? 0 : oldest;
     }
 
-    /** {@code uses} are at their tables' beginnings. */
+    /**
+     * {@code uses} are at their tables' beginnings. A table's first changes count earlier input as empty, so a version that computes those reads
+     * none. If another table needs that input, the first gets more rows: it is then an older table, to which its other readers will move.
+     */
     TableChoice.Outcome start(List<TableUse> uses, long firstWindow, long wishedInputFrom) {
+        TableChoice.Outcome outcome = startReading(uses, firstWindow, wishedInputFrom);
+        OptionalLong earliest = uses.stream()
+                .filter(overreadIn(outcome))
+                .mapToLong(use -> use.table().inputFromWindow())
+                .max();
+        if (earliest.isEmpty()) return outcome;
+        outcome = startReading(uses, firstWindow, Math.max(wishedInputFrom, earliest.getAsLong()));
+        if (!(outcome instanceof TableChoice.Start start)) return outcome;
+        Predicate<TableUse> isOverread = overreadIn(start);
+        List<TableUse> older = uses.stream()
+                .map(use -> isOverread.test(use) ? withInputFrom(use, start.inputFromWindow()) : use)
+                .toList();
+        return older.equals(uses) ? start : startReading(older, firstWindow, start.inputFromWindow());
+    }
+
+    /** The tables whose changes a version would compute from input that they don't count. */
+    private Predicate<TableUse> overreadIn(TableChoice.Outcome outcome) {
+        return use -> outcome instanceof TableChoice.Start start
+                && !use.table().isOfPanes()
+                && at(start.tables(), use.stage(), use.operator()).baseline() instanceof Baseline baseline
+                && start.inputFromWindow() < use.table().inputFromWindow()
+                && Math.max(baseline.fromWindow() - 1, use.table().firstWindow()) - lookBack(use)
+                        < use.table().inputFromWindow();
+    }
+
+    private TableUse withInputFrom(TableUse use, long window) {
+        Table table = use.table();
+        long inputFrom = Math.max(window, table.firstWindow() - lookBack(use));
+        return TableUse.of(use.in(plan), new Table(table.id(), table.firstWindow(), inputFrom, null));
+    }
+
+    private long lookBack(TableUse use) {
+        return LookBack.ofChanges(plan, use.stage(), use.operator());
+    }
+
+    private TableChoice.Outcome startReading(List<TableUse> uses, long firstWindow, long wishedInputFrom) {
         var chosen = new LinkedHashMap<TableUse, Offer>();
         var lacking = new ArrayList<TableUse>();
         long needed = new ReplayStart(plan).ofInput(firstWindow, (stage, operator, window) -> {

@@ -1,15 +1,13 @@
 package dev.braid.control.table;
 
+import dev.braid.catalog.KeyedTable;
 import dev.braid.catalog.Query;
-import dev.braid.catalog.StopReasons;
 import dev.braid.catalog.Table;
 import dev.braid.catalog.TableUse;
-import dev.braid.cluster.Site;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
-import dev.braid.control.catalog.Handover;
+import dev.braid.control.catalog.Refusal;
 import dev.braid.control.health.ClusterView;
-import dev.braid.control.health.Lag;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
@@ -23,7 +21,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +33,14 @@ public final class TableChoice {
     private static final long SHORT_WAIT_WINDOWS = 120;
 
     /** How a version can begin, or why it can't. */
-    public sealed interface Outcome {}
+    public sealed interface Outcome {
+        default Start orRefuse() {
+            return switch (this) {
+                case Start start -> start;
+                case Obstacle(String reason) -> throw new Refusal(409, reason);
+            };
+        }
+    }
 
     /**
      * @param plan in which each stage that reads a table with no shares has unbounded history
@@ -57,13 +61,26 @@ public final class TableChoice {
     /** Beginning there would lose rows. */
     public record Obstacle(String reason) implements Outcome {}
 
+    /** @param mayMove whether it takes an older table than its query has, if there is one */
+    private record Wish(QueryPlan plan, List<String> trios, long firstWindow, boolean mayMove) {}
+
     private final ClusterView view;
     private final ClusterState state;
     private final Draft draft;
     private final @Nullable Query follows;
+    private final List<TableUse> resolved;
+    private final KeptTables kept;
 
     /** {@code follows} is the version that the new one replaces, mends, renews or is a feed of. */
     public TableChoice(ClusterView view, ClusterState state, Draft draft, @Nullable Query follows) {
+        this(view, state, draft, follows, null);
+    }
+
+    /** {@code model} has the text. If that is a version, its names still mean the tables that they did, though those may have been dropped. */
+    public TableChoice(
+            ClusterView view, ClusterState state, Draft draft, @Nullable Query follows, @Nullable Query model) {
+        resolved = model == null ? List.of() : model.tables();
+        kept = new KeptTables(view, state, draft, follows);
         this.view = view;
         this.state = state;
         this.draft = draft;
@@ -75,9 +92,10 @@ public final class TableChoice {
         return version.withTables(StageTable.all(version.plan()).stream()
                 .map(latest -> TableUse.of(
                         latest,
-                        Objects.requireNonNullElseGet(
-                                keyedTable(draft, latest, version.plan()),
-                                () -> emptyTable(
+                        keyedName(latest, version.plan())
+                                .map(draft::findTable)
+                                .map(KeyedTable::table)
+                                .orElseGet(() -> emptyTable(
                                         latest,
                                         version.plan(),
                                         hasShares(latest, version.plan()) ? sharesFromWindow : version.firstWindow(),
@@ -87,7 +105,8 @@ public final class TableChoice {
 
     /** For a version with this plan and these trios, whose results begin at {@code firstWindow}. Its input may have to begin sooner than wished. */
     public Outcome to(QueryPlan planned, List<String> trios, long firstWindow, long inputFromWindow) {
-        Outcome outcome = choose(planned, trios, firstWindow, inputFromWindow);
+        Outcome outcome = choose(new Wish(planned, trios, firstWindow, false), inputFromWindow);
+        if (moved(planned, trios, firstWindow, inputFromWindow) instanceof Start moved) outcome = moved;
         long now = Windows.of(view.millis());
         if (!(outcome instanceof Start start)
                 || start.replayFromWindow() < state.catalog().historyWholeFrom(now, planned)) return outcome;
@@ -97,12 +116,31 @@ public final class TableChoice {
                 start.plan(), start.inputFromWindow(), Math.max(start.replayFromWindow(), inLogs), start.tables());
     }
 
-    private Outcome choose(QueryPlan planned, List<String> trios, long firstWindow, long inputFromWindow) {
-        List<TableUse> uses = tablesFor(planned, firstWindow, inputFromWindow);
+    /** How it would begin with older tables than its query has. Null if there are none, or they are not exact for its sites. */
+    private @Nullable Start moved(QueryPlan planned, List<String> trios, long firstWindow, long inputFromWindow) {
+        if (follows == null || follows.isRegionalFeed() || !follows.trios().equals(trios)) return null;
+        if (StageTable.all(planned).stream()
+                .allMatch(latest -> kept.readBy(latest, trios, firstWindow, true)
+                        .equals(kept.readBy(latest, trios, firstWindow, false)))) return null;
+        if (!(choose(new Wish(planned, trios, firstWindow, true), inputFromWindow) instanceof Start start)) return null;
+        Query moved = follows.with(start.plan()).withTables(start.tables());
+        return follows.sitesLackingInTables().containsAll(moved.sitesLackingInTables())
+                        && follows.sitesKeptInTables(draft.topology)
+                                .containsAll(moved.sitesKeptInTables(draft.topology))
+                ? start
+                : null;
+    }
+
+    private Outcome choose(Wish wish, long inputFromWindow) {
+        QueryPlan planned = wish.plan();
+        long firstWindow = wish.firstWindow();
+        for (StageTable latest : StageTable.all(planned))
+            if (obstacleTo(latest, wish) instanceof String reason) return new Obstacle(reason);
+        List<TableUse> uses = tablesFor(wish, inputFromWindow);
         if (wouldEmptyATable(planned, uses))
             return new Obstacle(
                     "a LATEST table of " + Objects.requireNonNull(follows).name()
-                            + " would start empty, since the new text gives it more columns, or changes which rows reach it, as a filter inside it does;"
+                            + " would start empty, since the new text gives it more or fewer columns, or changes which rows reach it, as a filter inside it does;"
                             + " keep the table as it was, or drop the query first and send its rows again");
 
         if (wouldLosePanes(planned, uses, firstWindow))
@@ -111,20 +149,49 @@ public final class TableChoice {
                             + " would lose what it has summed before window " + inputFromWindow
                             + ", since the new text changes its rows, keys, aggregates, lengths or lateness, and that input is not kept; keep the window as it was, or give the new text a name of its own");
         QueryPlan plan = withBaselines(planned, uses);
+        long filledFrom = uses.stream()
+                .map(TableUse::table)
+                .filter(table -> !table.isKeyed() && !table.isOfPanes() && isNew(table))
+                .mapToLong(Table::firstWindow)
+                .reduce(firstWindow, Math::min);
         if (!plan.hasUnboundedHistory())
             return new Start(
-                    plan, inputFromWindow, Math.max(inputFromWindow, firstWindow - Horizons.lookBack(plan)), uses);
+                    plan,
+                    inputFromWindow,
+                    Math.min(filledFrom, Math.max(inputFromWindow, firstWindow - Horizons.lookBack(plan))),
+                    uses);
         if (plan.options().regionalFeeds() != QueryOptions.RegionalFeeds.OFF && !planned.hasUnboundedHistory())
             return new Obstacle(
                     "the query can't have regional feeds, since only checkpoints have the older rows of its LATEST table;"
                             + " leave the option out, or drop the queries that read that table and send its rows again");
-        return new BaselineChoice(view, state, follows, plan, trios).start(uses, firstWindow, inputFromWindow);
+        Outcome outcome =
+                new BaselineChoice(view, state, follows, plan, wish.trios()).start(uses, firstWindow, inputFromWindow);
+        return outcome instanceof Start start
+                ? new Start(
+                        plan, start.inputFromWindow(), Math.min(filledFrom, start.replayFromWindow()), start.tables())
+                : outcome;
+    }
+
+    private @Nullable String obstacleTo(StageTable latest, Wish wish) {
+        Optional<String> name = keyedName(latest, wish.plan());
+        if (name.isPresent())
+            return keyedTable(latest, wish.plan()).isPresent() ? null : "no table is named " + name.get();
+        if (kept.readBy(latest, wish.trios(), wish.firstWindow(), false).isPresent()) return null;
+        long keptFrom = BaselineChoice.keptFrom(view, state, wish.plan(), wish.trios());
+        return kept.keptInPart(latest, wish.firstWindow())
+                .filter(part -> part.table().inputFromWindow() < keptFrom)
+                .map(
+                        part -> "an earlier release kept only those rows of a LATEST table that pass the filter of "
+                                + part.reader().name()
+                                + ", and the others' input has expired; use the same filter, or drop that query first and send the rows again")
+                .orElse(null);
     }
 
     /** For a version that fills a gap which no baseline reaches. Its windows are all partial. */
     public Start withStandIns(QueryPlan planned, long firstWindow, long inputFromWindow) {
         List<StageTable> latests = StageTable.all(planned);
-        var uses = new ArrayList<>(tablesFor(planned, firstWindow, inputFromWindow));
+        var uses = new ArrayList<>(
+                tablesFor(new Wish(planned, draft.triosFor(planned), firstWindow, false), inputFromWindow));
         for (int i = 0; i < uses.size(); i++) {
             Table table = uses.get(i).table();
             if (!table.hasShares()) uses.set(i, TableUse.of(latests.get(i), table.standIn(inputFromWindow)));
@@ -134,7 +201,7 @@ public final class TableChoice {
 
     /** The first window from {@code wish} on at which a version can begin. It is later if it looks back on a table further than any baseline lies. */
     public long earliestStart(QueryPlan planned, List<String> trios, long wish) {
-        List<TableUse> uses = tablesFor(planned, wish, wish);
+        List<TableUse> uses = tablesFor(new Wish(planned, trios, wish, false), wish);
         QueryPlan plan = withBaselines(planned, uses);
         if (!plan.hasUnboundedHistory()) return wish;
 
@@ -142,13 +209,22 @@ public final class TableChoice {
         return wait <= SHORT_WAIT_WINDOWS || to(planned, trios, wish, wish) instanceof Obstacle ? wish + wait : wish;
     }
 
-    /** Whether the version that it follows reads a table for which {@link #oldestLike} has an older one. */
-    public boolean findsOlderTable() {
-        long now = Windows.of(view.millis());
+    /** Whether the version that it follows would move to an older table, if it were issued again from a window. */
+    public boolean findsOlderTable(long window) {
         return follows != null
-                && !follows.isRegionalFeed()
-                && followed().stream()
-                        .anyMatch(use -> !oldestLike(use.table(), now).equals(use.table()));
+                && moved(follows.plan(), follows.trios(), window, Math.min(window, follows.inputFromWindow())) != null;
+    }
+
+    /** The first window that a text must compute, if only for a table that it begins. */
+    public long computedFrom(QueryPlan plan, long firstWindow) {
+        boolean beginsOne = StageTable.all(plan).stream()
+                .anyMatch(latest -> !latest.isOfPanes() && !hasShares(latest, plan) && isNew(latest, plan));
+        return beginsOne ? newTablesFrom(firstWindow) : firstWindow;
+    }
+
+    /** Rows that are sent once a replacement is answered must reach its new tables, though it switches later. */
+    private long newTablesFrom(long firstWindow) {
+        return follows == null ? firstWindow : Math.min(firstWindow, Windows.of(view.millis()));
     }
 
     /** Of a text's plans, the first that keeps the most of the tables that it follows, and then begins the fewest. */
@@ -159,35 +235,43 @@ public final class TableChoice {
     }
 
     private long newTables(QueryPlan plan) {
-        long now = Windows.of(view.millis());
         return StageTable.all(plan).stream()
-                .filter(latest -> keptByOthers(now).noneMatch(kept -> latest.canRead(kept.id())))
+                .filter(latest -> isNew(latest, plan))
                 .count();
     }
 
-    private List<TableUse> tablesFor(QueryPlan plan, long firstWindow, long inputFromWindow) {
-        var uses = new ArrayList<TableUse>();
-        for (StageTable latest : StageTable.all(plan)) {
-            Table table = Optional.ofNullable(keyedTable(draft, latest, plan))
-                    .or(() -> Stream.concat(
-                                    followed().stream().map(use -> oldestLike(use.table(), firstWindow)),
-                                    keptByOthers(firstWindow))
-                            .filter(kept -> latest.canRead(kept.id()) && kept.firstWindow() <= firstWindow)
-                            .findFirst())
-                    .orElseGet(() -> emptyTable(latest, plan, firstWindow, inputFromWindow));
-            uses.add(TableUse.of(latest, table));
-        }
-        return List.copyOf(uses);
+    private List<TableUse> tablesFor(Wish wish, long inputFromWindow) {
+        return StageTable.all(wish.plan()).stream()
+                .map(latest -> TableUse.of(latest, tableFor(latest, wish, inputFromWindow)))
+                .toList();
     }
 
-    private static @Nullable Table keyedTable(Draft draft, StageTable latest, QueryPlan plan) {
-        List<TableBranch> branches = TableBranch.at(plan, latest.stage(), latest.operator());
-        String name = branches.isEmpty()
-                ? null
-                : plan.stages().get(branches.getFirst().siteStage()).keyedTable();
-        return name == null
-                ? null
-                : Objects.requireNonNull(draft.findTable(name)).table();
+    private Table tableFor(StageTable latest, Wish wish, long inputFromWindow) {
+        QueryPlan plan = wish.plan();
+        return keyedTable(latest, plan)
+                .or(() -> kept.readBy(latest, wish.trios(), wish.firstWindow(), wish.mayMove()))
+                .or(() -> kept.keptInPart(latest, wish.firstWindow())
+                        .map(part -> emptyTable(
+                                latest,
+                                plan,
+                                part.table().firstWindow(),
+                                part.table().inputFromWindow())))
+                .orElseGet(() -> emptyTable(latest, plan, newTablesFrom(wish.firstWindow()), inputFromWindow));
+    }
+
+    private Optional<Table> keyedTable(StageTable latest, QueryPlan plan) {
+        return keyedName(latest, plan)
+                .flatMap(name -> resolved.stream()
+                        .filter(use -> use.isAt(latest.stage(), latest.operator()))
+                        .map(TableUse::table)
+                        .findFirst()
+                        .or(() -> Optional.ofNullable(draft.findTable(name)).map(KeyedTable::table)));
+    }
+
+    private static Optional<String> keyedName(StageTable latest, QueryPlan plan) {
+        return TableBranch.at(plan, latest.stage(), latest.operator()).stream()
+                .findFirst()
+                .map(branch -> plan.stages().get(branch.siteStage()).keyedTable());
     }
 
     private static boolean hasShares(StageTable latest, QueryPlan plan) {
@@ -198,71 +282,17 @@ public final class TableChoice {
         long first = latest.isOfPanes() ? inputFromWindow : firstWindow;
         return hasShares(latest, plan)
                 ? Table.ofShares(latest.id(), first)
-                : new Table(latest.id(), first, inputFromWindow, null);
+                : new Table(latest.id(), first, Math.min(first, inputFromWindow), null);
     }
 
-    /** A version that has lost a table can't tell which, so its mend starts them all afresh, but for those that others show to be whole. */
-    private List<TableUse> followed() {
-        return follows == null || hasLostATable() ? List.of() : follows.tables();
-    }
-
-    private boolean hasLostATable() {
-        return follows != null && StopReasons.isStateLost(follows.stoppedBecause());
-    }
-
-    /**
-     * One definition has several tables only if a query was started from before the first began, or an earlier release made them. The oldest
-     * has all the others' rows, so their readers move to it, once a query that is on time shows that the trios have it.
-     */
-    private Table oldestLike(Table table, long window) {
-        if (!table.hasShares() || table.isOfPanes() || (follows != null && follows.isRegionalFeed())) return table;
-        return draft.queries.stream()
-                .filter(version -> version.isOpen() && version.leftOutSites().isEmpty())
-                .flatMap(version -> version.tables().stream()
-                        .map(TableUse::table)
-                        .filter(other -> other.id().equals(table.id())
-                                && other.hasShares()
-                                && other.firstWindow() < table.firstWindow())
-                        .filter(_ -> keepsTablesAt(version, window) && isOnTime(version)))
-                .min(Comparator.comparingLong(Table::firstWindow))
-                .orElse(table);
-    }
-
-    private boolean isOnTime(Query version) {
-        return state.topology().sites().stream()
-                        .filter(Site::consoles)
-                        .flatMapToLong(site -> Lag.resultsBehind(view, site, version).stream())
-                        .anyMatch(behind -> behind <= Lag.ON_TIME_WINDOWS)
-                && version.plan().windowAt(view.millis()) > version.firstWindow() + Lag.ON_TIME_WINDOWS;
-    }
-
-    /** Oldest first. */
-    private Stream<Table> keptByOthers(long window) {
-        return draft.queries.stream()
-                .filter(version -> !version.tables().isEmpty() && keepsTablesAt(version, window))
-                .filter(version -> !hasLostATable()
-                        || (version.isOpen() && version.leftOutSites().isEmpty()))
-                .flatMap(version -> version.tables().stream())
-                .map(TableUse::table)
-                .filter(table -> !table.isOfPanes())
-                .sorted(Comparator.comparingLong(Table::firstWindow));
-    }
-
-    /** A drop ends its tables at once, though their files stay for its last windows. */
-    private boolean keepsTablesAt(Query version, long window) {
-        if (version.isRegionalFeed() || isBeingDropped(version.name())) return false;
-        if (!state.catalog().keepsTables(version)) return false;
-        if (version.stoppedBecause() == null) return version.endWindow() > window;
-        return !StopReasons.isStateLost(version.stoppedBecause());
-    }
-
-    private boolean isBeingDropped(String name) {
-        return state.findHandover(name) instanceof Handover handover && handover.purpose() instanceof Handover.Drop;
-    }
-
-    /** Whether a table ends, and one that users would take for the same begins.  */
+    /** Whether a table ends, and one that users would take for the same begins, or has begun since. */
     private boolean wouldEmptyATable(QueryPlan plan, List<TableUse> uses) {
         if (follows == null) return false;
+        for (TableUse old : ending(plan))
+            for (TableUse use : uses)
+                if (!old.table().isStandIn()
+                        && use.in(plan).id().equals(old.in(follows.plan()).id())
+                        && use.table().firstWindow() > old.table().firstWindow()) return true;
         List<StageTable.Outline> ended = ending(plan).stream()
                 .filter(use -> !use.table().isOfPanes())
                 .map(use -> StageTable.outline(follows.plan(), use.stage(), use.operator()))
@@ -289,6 +319,11 @@ public final class TableChoice {
                         > Math.max(hadFrom, use.rollup(plan).keptFrom(firstWindow)));
     }
 
+    private boolean isNew(StageTable latest, QueryPlan plan) {
+        return kept.readBy(latest, draft.triosFor(plan), Windows.of(view.millis()), false)
+                .isEmpty();
+    }
+
     private boolean isNew(Table table) {
         return draft.queries.stream()
                 .flatMap(version -> version.tables().stream())
@@ -296,11 +331,9 @@ public final class TableChoice {
     }
 
     private List<TableUse> ending(QueryPlan plan) {
-        List<StageTable> latests = followed().isEmpty() ? List.of() : StageTable.all(plan);
-        return followed().stream()
-                .filter(use -> !use.table().isKeyed())
-                .filter(use -> latests.stream()
-                        .noneMatch(latest -> latest.canRead(use.table().id())))
+        return kept.own()
+                .filter(own -> StageTable.all(plan).stream().noneMatch(own::serves))
+                .map(KeptTables.Kept::use)
                 .toList();
     }
 

@@ -43,12 +43,23 @@ public final class LookBack {
         if (plan.stages().stream().noneMatch(LookBack::keepsAPast)) return 0;
         var ofStages = new ArrayList<Reach>();
         try {
-            for (Stage stage : plan.stages()) ofStages.add(of(stage, ofStages, headStarts));
+            for (Stage stage : plan.stages())
+                ofStages.add(ofEach(stage, ofStages, headStarts).getLast());
         } catch (MalformedException _) {
             // Such a plan gives no window: its replicas stop it, and say why.
             return 0;
         }
         return ofStages.getLast().uncovered();
+    }
+
+    /** The changes of window W to a LATEST depend on input from W minus this on. */
+    public static long ofChanges(QueryPlan plan, int stage, int operator) {
+        var ofStages = new ArrayList<Reach>();
+        for (Stage earlier : plan.stages().subList(0, stage))
+            ofStages.add(ofEach(earlier, ofStages, (_, _) -> 0).getLast());
+        return ofEach(plan.stages().get(stage), ofStages, (_, _) -> 0)
+                .get(operator)
+                .all();
     }
 
     private static boolean keepsAPast(Stage stage) {
@@ -57,8 +68,8 @@ public final class LookBack {
                 || TableBranch.mentionsTable(stage);
     }
 
-    private static Reach of(Stage stage, List<Reach> ofEarlierStages, HeadStarts headStarts) {
-        if (stage.scope() == Stage.Scope.SITE) return Reach.NONE;
+    private static List<Reach> ofEach(Stage stage, List<Reach> ofEarlierStages, HeadStarts headStarts) {
+        if (stage.scope() == Stage.Scope.SITE) return List.of(Reach.NONE);
         var reaches = new ArrayList<Reach>();
         for (Operator operator : Program.decode(stage.program()).operators()) {
             Reach below = operator.reads().stream().map(reaches::get).reduce(Reach.NONE, Reach::max);
@@ -81,6 +92,6 @@ public final class LookBack {
                         default -> below.plus(operator.historyWindows());
                     });
         }
-        return reaches.getLast();
+        return List.copyOf(reaches);
     }
 }

@@ -2,9 +2,12 @@ package dev.braid.operators.plan;
 
 import dev.braid.frame.Field;
 import dev.braid.frame.Type;
+import dev.braid.wire.Digest;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -12,22 +15,49 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What an operator's rows are, in terms of the names of its streams' columns and with the stages left out. So a table keeps its
- * id when a stream gains a column, or the plan is cut elsewhere. Ids name files, so their text must stay the same in later releases.
+ * id when a stream gains a column, or the plan is cut elsewhere.
  *
  * @param lag by how many windows an edge has delayed the rows, which counts as part of the next slide
- *
+ * @param ranked set if nothing has happened to the rows since a ranking
  */
-record Provenance(Detail detail, List<String> steps, List<String> columns, int lag) {
+record Provenance(
+        Detail detail,
+        List<String> steps,
+        List<String> columns,
+        int lag,
+        @Nullable Ranked ranked) {
+    /** A formula repeats those of the columns below it, so written out it can triple with each grouping. */
+    private static final int LONGEST_TEXT = 256;
+
     /** Stands between a column's formulas in an outline. */
     static final String OR = "\0";
 
     enum Detail {
-        /** Equal texts mean equal rows. It is the former text for rows that are only filtered and computed on. */
+        /** Equal texts mean equal rows. A long part is replaced by its digest. */
         EXACT,
+        /** The same with no digests, as 0.4 named its files. */
+        WRITTEN_OUT,
         /** As 0.3 named its files. It doesn't say from which side or step a column comes, so different rows can share it. */
         FORMER,
         /** Columns by their streams and formulas alone, which no filter and no choice of the planner changes. */
         OUTLINE
+    }
+
+    record Ranked(Operator.TopN top, Provenance input) {
+        /** Whether it left out only rows that the next ranking would. The planner adds such steps wherever rows travel. */
+        boolean pickedCandidatesFor(Operator.TopN next) {
+            boolean tiesAlike = top.ranking() == next.ranking()
+                    || (top.ranking() == Operator.Ranking.NONE && next.ranking() == Operator.Ranking.ROW_NUMBER);
+            return tiesAlike
+                    && top.groups().equals(next.groups())
+                    && top.order().equals(next.order())
+                    && top.offset() == 0
+                    && top.limit() == next.offset() + next.limit();
+        }
+    }
+
+    private Provenance(Detail detail, List<String> steps, List<String> columns, int lag) {
+        this(detail, steps, columns, lag, null);
     }
 
     static Provenance ofOutput(QueryPlan plan, int stage, Detail detail) {
@@ -35,9 +65,14 @@ record Provenance(Detail detail, List<String> steps, List<String> columns, int l
     }
 
     static List<Provenance> ofEach(QueryPlan plan, int stage, Detail detail) {
+        return ofEach(plan, stage, detail, new HashMap<>());
+    }
+
+    private static List<Provenance> ofEach(QueryPlan plan, int stage, Detail detail, Map<Integer, Provenance> outputs) {
         var all = new ArrayList<Provenance>();
-        for (Operator operator :
-                Program.decode(plan.stages().get(stage).program()).operators())
+        List<Operator> operators =
+                Program.decode(plan.stages().get(stage).program()).operators();
+        for (Operator operator : operators)
             all.add(
                     switch (operator) {
                         case Operator.Scan scan -> {
@@ -50,21 +85,19 @@ record Provenance(Detail detail, List<String> steps, List<String> columns, int l
                             yield new Provenance(detail, List.of(), names, 0);
                         }
                         case Operator.Input(int edge) ->
-                            ofEdge(plan, plan.stages().get(stage).inputs().get(edge), detail);
+                            ofEdge(plan, plan.stages().get(stage).inputs().get(edge), detail, outputs);
                         case Operator.Values values ->
                             new Provenance(
                                     detail,
-                                    List.of(values.rows().toString()),
+                                    List.of(abridged(detail, values.rows().toString())),
                                     numbered("value", values.types().size()),
                                     0);
                         case Operator.Filter filter -> {
                             Provenance input = all.get(filter.input()).settled();
                             yield input.then(input.text(filter.condition()));
                         }
-                        case Operator.Project project -> {
-                            Provenance input = all.get(project.input()).settled();
-                            yield input.with(input.texts(project.columns()));
-                        }
+                        case Operator.Project project ->
+                            all.get(project.input()).settled().projected(project.columns());
                         case Operator.Aggregate aggregate -> {
                             Provenance input = all.get(aggregate.input()).settled();
                             List<String> keys = input.texts(aggregate.keys());
@@ -76,6 +109,10 @@ record Provenance(Detail detail, List<String> steps, List<String> columns, int l
                         case Operator.Slide slide -> all.get(slide.input()).slid(slide.oldest(), slide.newest());
                         case Operator.Panes panes ->
                             all.get(panes.input()).settled().rolledUp(panes.rollup());
+                        // Only a ranking's plan joins unfinished sums: to send just its winners' on.
+                        case Operator.Join join
+                        when join.kind() == Operator.JoinKind.SEMI
+                                && operators.get(join.left()) instanceof Operator.Merge -> all.get(join.left());
                         case Operator.Join join -> {
                             Provenance left = all.get(join.left());
                             Provenance pairs = left.beside(all.get(join.right()));
@@ -98,7 +135,7 @@ record Provenance(Detail detail, List<String> steps, List<String> columns, int l
                                     + input.text(latest.deleted()) + (detail == Detail.EXACT ? input.columns : "");
                             yield input.then(step);
                         }
-                        case Operator.TopN top -> all.get(top.input()).settled().ranked(top);
+                        case Operator.TopN top -> all.get(top.input()).settled().rankedBy(top);
                         case Operator.Sequence sequence ->
                             all.get(sequence.input()).settled().sequenced(sequence);
                         case Operator.Union(List<Integer> inputs) -> {
@@ -124,10 +161,29 @@ record Provenance(Detail detail, List<String> steps, List<String> columns, int l
         return all;
     }
 
-    private static Provenance ofEdge(QueryPlan plan, Stage.Edge edge, Detail detail) {
-        Provenance rows = ofOutput(plan, edge.from(), detail);
-        if (plan.stages().get(edge.from()).stream() instanceof String stream) rows = rows.then("of " + stream);
-        return new Provenance(detail, rows.steps, rows.columns, rows.lag + edge.lagWindows());
+    private static Provenance ofEdge(QueryPlan plan, Stage.Edge edge, Detail detail, Map<Integer, Provenance> outputs) {
+        Provenance rows = outputs.get(edge.from());
+        if (rows == null) {
+            rows = ofEach(plan, edge.from(), detail, outputs).getLast();
+            outputs.put(edge.from(), rows);
+        }
+        return rows.sent(plan.stages().get(edge.from()).stream(), edge.lagWindows());
+    }
+
+    private Provenance sent(@Nullable String stream, int delay) {
+        Provenance rows = stream == null ? this : then("of " + stream);
+        Ranked stillRanked = ranked == null || delay > 0
+                ? null
+                : new Ranked(ranked.top(), ranked.input().sent(stream, 0));
+        return new Provenance(detail, rows.steps, rows.columns, rows.lag + delay, stillRanked);
+    }
+
+    private Provenance projected(List<Expr> exprs) {
+        boolean dropsTheRank = ranked != null
+                && exprs.size() == ranked.input().columns.size()
+                && IntStream.range(0, exprs.size())
+                        .allMatch(i -> exprs.get(i) instanceof Expr.Ref ref && ref.column() == i);
+        return new Provenance(detail, steps, texts(exprs), 0, dropsTheRank ? ranked : null);
     }
 
     private Provenance slid(int oldest, int newest) {
@@ -147,11 +203,20 @@ record Provenance(Detail detail, List<String> steps, List<String> columns, int l
     }
 
     /** The step names its order by position, and ties go by all columns, so it depends on what those are. */
-    private Provenance ranked(Operator.TopN top) {
+    private Provenance rankedBy(Operator.TopN top) {
+        if (ranked != null
+                && ranked.pickedCandidatesFor(top)
+                && columns.size() == ranked.input().columns.size())
+            return ranked.input().rankedBy(top);
         String step = top.withInputs(_ -> 0).toString();
         if (detail == Detail.FORMER) return then(step);
         List<String> rank = top.ranking() == Operator.Ranking.NONE ? List.of() : List.of("rank");
-        return then(step + columns).with(concat(columns, marked("step" + steps.size(), rank)));
+        return new Provenance(
+                detail,
+                then(step + columns).steps,
+                concat(columns, marked("step" + steps.size(), rank)),
+                0,
+                new Ranked(top, this));
     }
 
     private Provenance sequenced(Operator.Sequence sequence) {
@@ -168,8 +233,10 @@ record Provenance(Detail detail, List<String> steps, List<String> columns, int l
 
     /** Tells them from columns with the same formula that come from elsewhere. */
     private List<String> marked(String source, List<String> names) {
-        return detail == Detail.EXACT
-                ? names.stream().map(name -> source + "(" + name + ")").toList()
+        return detail == Detail.EXACT || detail == Detail.WRITTEN_OUT
+                ? names.stream()
+                        .map(name -> abridged(detail, source + "(" + name + ")"))
+                        .toList()
                 : names;
     }
 
@@ -180,13 +247,15 @@ record Provenance(Detail detail, List<String> steps, List<String> columns, int l
     private Provenance beside(Provenance other) {
         return new Provenance(
                 detail,
-                List.of(settled().steps.toString(), other.settled().steps.toString()),
+                List.of(
+                        abridged(detail, settled().steps.toString()),
+                        abridged(detail, other.settled().steps.toString())),
                 concat(marked("left", settled().columns), marked("right", other.settled().columns)),
                 0);
     }
 
     private Provenance then(String step) {
-        return new Provenance(detail, concat(settled().steps, List.of(step)), settled().columns, 0);
+        return new Provenance(detail, concat(settled().steps, List.of(abridged(detail, step))), settled().columns, 0);
     }
 
     private Provenance with(List<String> changed) {
@@ -196,14 +265,19 @@ record Provenance(Detail detail, List<String> steps, List<String> columns, int l
     String text(@Nullable Expr expr) {
         if (expr == null) return "";
         if (detail == Detail.OUTLINE && expr instanceof Expr.Ref ref) return column(ref.column());
-        return switch (expr) {
-                    case Expr.Ref ref -> column(ref.column());
-                    case Expr.Literal literal ->
-                        literal.text() == null ? "NULL" : literal.text().length() + "'" + literal.text();
-                    case Expr.Call call -> call.op().toString() + texts(call.args());
-                    case Expr.UserCall call -> call.className() + "." + call.method() + texts(call.args());
-                }
-                + ":" + expr.type().kind() + expr.type().scale();
+        String formula = switch (expr) {
+            case Expr.Ref ref -> column(ref.column());
+            case Expr.Literal literal ->
+                literal.text() == null ? "NULL" : literal.text().length() + "'" + literal.text();
+            case Expr.Call call -> call.op().toString() + texts(call.args());
+            case Expr.UserCall call -> call.className() + "." + call.method() + texts(call.args());
+        };
+        return abridged(detail, formula + ":" + expr.type().kind() + expr.type().scale());
+    }
+
+    private static String abridged(Detail detail, String text) {
+        boolean namedFiles = detail == Detail.WRITTEN_OUT || detail == Detail.FORMER;
+        return namedFiles || text.length() <= LONGEST_TEXT ? text : "#" + Digest.of(text);
     }
 
     private String text(AggregateCall call) {
@@ -237,6 +311,8 @@ record Provenance(Detail detail, List<String> steps, List<String> columns, int l
         return IntStream.range(0, width)
                 .mapToObj(column -> IntStream.iterate(column, i -> i < ofAllBranches.size(), i -> i + width)
                         .mapToObj(ofAllBranches::get)
+                        .flatMap(formulas -> Stream.of(formulas.split(OR, -1)))
+                        .distinct()
                         .collect(Collectors.joining(OR)))
                 .toList();
     }

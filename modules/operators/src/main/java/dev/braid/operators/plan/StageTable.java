@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.stream.Stream;
 
 /**
@@ -21,7 +23,19 @@ public record StageTable(String id, String ownId, String deleted, int stage, int
 
     private static final String PANES = "panes-";
 
+    /** The placer compares every running version's tables on its loop, and finding them decodes a whole plan. */
+    private static final Map<QueryPlan, List<StageTable>> FOUND = Collections.synchronizedMap(new WeakHashMap<>());
+
     public static List<StageTable> all(QueryPlan plan) {
+        List<StageTable> tables = FOUND.get(plan);
+        if (tables == null) {
+            tables = List.copyOf(find(plan));
+            FOUND.put(plan, tables);
+        }
+        return tables;
+    }
+
+    private static List<StageTable> find(QueryPlan plan) {
         var tables = new ArrayList<StageTable>();
         for (int index = 0; index < plan.stages().size(); index++) {
             Stage stage = plan.stages().get(index);
@@ -71,6 +85,10 @@ public record StageTable(String id, String ownId, String deleted, int stage, int
         return deleted.isEmpty() ? ownId : ownId + "/" + Digest.of(deleted);
     }
 
+    public static boolean isFiltered(String id) {
+        return id.contains("/");
+    }
+
     /** Whether a table with this id has every row that it needs. */
     public boolean canRead(String tableId) {
         return tableId.equals(id) || tableId.equals(ownId) || tableId.equals(filteredId());
@@ -78,9 +96,11 @@ public record StageTable(String id, String ownId, String deleted, int stage, int
 
     /** A table's columns and key, each as the formulas that fill it in the branches of any union. */
     public record Outline(List<Set<String>> columns, List<Set<String>> key) {
-        /** Whether users would take it for the earlier table, with other rows reaching it, or more columns, or another order. */
+        /** Whether users would take it for the earlier table, with other rows reaching it, or more or fewer columns, or another order. */
         public boolean resembles(Outline earlier) {
-            return key.size() == earlier.key.size() && areAmong(earlier.key, key) && areAmong(earlier.columns, columns);
+            return key.size() == earlier.key.size()
+                    && areAmong(earlier.key, key)
+                    && (areAmong(earlier.columns, columns) || areAmong(columns, earlier.columns));
         }
 
         private static boolean areAmong(List<Set<String>> some, List<Set<String>> others) {

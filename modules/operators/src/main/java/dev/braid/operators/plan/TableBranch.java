@@ -61,7 +61,7 @@ public record TableBranch(int stage, int operator, int branch, int edge, int sit
 
     /** What 0.4 called its shares. */
     public String nameIn04(QueryPlan plan) {
-        return name(plan, Provenance.Detail.EXACT);
+        return name(plan, Provenance.Detail.WRITTEN_OUT);
     }
 
     /** What 0.3 called them, as it may have called another table's. */

@@ -11,6 +11,7 @@ import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import dev.braid.wire.Windows;
+import java.nio.BufferOverflowException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,8 +74,8 @@ public final class SharedPlan {
                 members.stream().mapToLong(Candidate::inputFromWindow).min().orElseThrow();
     }
 
-    /** The plan must read input from the earliest window that any of the queries does. */
-    public static QueryPlan of(List<Candidate> members) {
+    /** The plan must read input from the earliest window that any of the queries does. Null if its programs would have more bytes. */
+    public static @Nullable QueryPlan of(List<Candidate> members, long mostBytes) {
         String family = members.getFirst().family();
         if (family == null || !members.stream().allMatch(member -> family.equals(member.family())))
             throw new IllegalArgumentException("these queries are not of one family");
@@ -82,28 +85,35 @@ public final class SharedPlan {
         // The first pass finds who uses each frame and sliding window, and the second lets them share it.
         fused.write();
         fused.write();
-        return fused.toPlan();
+        try {
+            return fused.toPlan(mostBytes);
+        } catch (BufferOverflowException _) {
+            return null;
+        }
     }
 
     /** The work that one of a family's queries adds to that of the others. */
     public record Addition(int keyTables, int stateColumns, int slidingWindows) {}
 
-    public static Addition addedBy(int member, List<Candidate> members) {
+    /** Null if they are too large to share. */
+    public static @Nullable Addition addedBy(int member, List<Candidate> members, long mostBytes) {
         var others = new ArrayList<>(members);
         others.remove(member);
-        Addition with = size(members);
-        Addition without = others.isEmpty() ? new Addition(0, 0, 0) : size(others);
+        Addition with = size(members, mostBytes);
+        Addition without = others.isEmpty() ? new Addition(0, 0, 0) : size(others, mostBytes);
+        if (with == null || without == null) return null;
         return new Addition(
                 with.keyTables() - without.keyTables(),
                 with.stateColumns() - without.stateColumns(),
                 with.slidingWindows() - without.slidingWindows());
     }
 
-    private static Addition size(List<Candidate> members) {
+    private static @Nullable Addition size(List<Candidate> members, long mostBytes) {
+        if (!(of(members, mostBytes) instanceof QueryPlan fused)) return null;
         int tables = 0;
         int columns = 0;
         int windows = 0;
-        for (Stage stage : of(members).stages())
+        for (Stage stage : fused.stages())
             for (Operator operator : Program.decode(stage.program()).operators()) {
                 if (operator instanceof Operator.Slide) windows++;
                 if (!(operator instanceof Operator.Aggregate aggregate)) continue;
@@ -172,7 +182,11 @@ public final class SharedPlan {
                 .anyMatch(edge -> edge.from() == stage);
     }
 
-    private QueryPlan toPlan() {
+    private QueryPlan toPlan(long mostBytes) {
+        var room = new AtomicLong(mostBytes);
+        IntConsumer spend = bytes -> {
+            if (room.addAndGet(-bytes) < 0) throw new BufferOverflowException();
+        };
         var fused = new ArrayList<Stage>();
         for (Stage stage : stages) {
             int index = fused.size();
@@ -192,7 +206,7 @@ public final class SharedPlan {
                     stage.inputs(),
                     history,
                     stage.splittable(),
-                    new Program(operators, List.of(), List.of()).encode()));
+                    new Program(operators, List.of(), List.of()).encode(spend)));
         }
         QueryPlan any = members.getFirst().plan();
         var options = new QueryOptions(QueryOptions.RegionalFeeds.OFF, 0, any.latenessWindows());

@@ -3,12 +3,12 @@ package dev.braid.replica.flow;
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Table;
+import dev.braid.catalog.TableUse;
 import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.plan.LatePaths;
 import dev.braid.operators.plan.PlaceFilters;
 import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
-import dev.braid.operators.plan.StageTable;
 import dev.braid.operators.plan.TableBranch;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -92,9 +92,9 @@ public final class QueryCode {
         return wholeTables.computeIfAbsent(latest, _ -> {
             QueryPlan plan = query.plan();
             QueryPlan lifted = PlaceFilters.liftedFrom(plan, TableBranch.at(plan, latest.stage(), latest.operator()));
+            TableUse use = query.tableAt(latest.stage(), latest.operator());
             boolean isWhole = !lifted.equals(plan)
-                    && StageTable.all(lifted).stream()
-                            .anyMatch(table -> table.id().equals(tableOf(latest).id()));
+                    && use.definition(plan).equals(use.in(plan).id());
             return isWhole ? of(Query.standingFor(query.name(), lifted).with(query.priority())) : this;
         });
     }

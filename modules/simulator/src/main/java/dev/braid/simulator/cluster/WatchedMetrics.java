@@ -35,6 +35,10 @@ public final class WatchedMetrics implements Metrics {
 
     @Override
     public Counter counter(String name, String help, String... labels) {
+        if (name.equals("braid_placer_faults_total"))
+            return _ -> {
+                throw new Violation("placer-fault", "the placer met an exception, which its log has");
+            };
         if (!COUNTED.contains(name)) return NONE.counter(name, help);
         // Only these labels have a few values that say what happened. The others name queries and trios.
         String what = labels.length == 2 && List.of("reason", "from", "way").contains(labels[0])

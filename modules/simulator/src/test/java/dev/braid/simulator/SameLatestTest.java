@@ -1,0 +1,93 @@
+package dev.braid.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.simulator.check.ResultCheck;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** However two queries came by the same LATEST, they come to see the same rows. */
+class SameLatestTest extends ScriptScenario {
+    private static final String SLIDING = """
+            CREATE VIEW sliding AS SELECT THIS_SECOND() AS ts, target, COUNT(*) AS n
+            FROM HOP(TABLE measurements, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '30' SECOND) GROUP BY target;
+            """;
+
+    @ParameterizedTest
+    @CsvSource({"seen, true", "counted, false", "counted, true"})
+    void readersMoveToTheTableOfAQueryThatStartsEarlier(String view, boolean aSiteIsRetired) {
+        start("measurements");
+        if (aSiteIsRetired) ok("POST sites/s2/suspend", "");
+        long past = now();
+        fill(4);
+        run(counting("young", latest(view)));
+        fill(1);
+        long few = countOf("young");
+
+        ok("POST queries?from=" + past, counting("old", latest(view)));
+
+        long window = now() + 15;
+        assertThat(countOf("young", window)).isGreaterThan(few).isEqualTo(countOf("old", window));
+        assertThatNoVersionFollows();
+        new ResultCheck(cluster, sources, deliveries).run();
+    }
+
+    @Test
+    void aReplacementBringsNoEarlierInputToATableThatHasBegun() {
+        startScript(SLIDING + counting("q", "measurements"), PLANNER);
+        fill(4);
+        run(counting("first", latest("sliding")));
+        fill(1);
+
+        run(counting("q", latest("sliding")));
+
+        for (long window : List.of(newest().firstWindow(), now() + 70))
+            assertThat(countOf("q", window)).isPositive().isEqualTo(countOf("first", window));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesAQueryKeepOtherRowsBecauseItsOtherTableNeedsEarlierInput(boolean beginsTheTable) {
+        startScript(SLIDING + counting("q", DERIVED_TABLE), PLANNER);
+        fill(4);
+        String both =
+                counting("two", latest("sliding") + " a LEFT JOIN " + DERIVED_TABLE + " b ON a.target = b.target");
+        String one = counting("single", latest("sliding"));
+
+        run(beginsTheTable ? both : one);
+        fill(1);
+        run(beginsTheTable ? one : both);
+
+        long window = now() + 70;
+        assertThat(countOf("two", window)).isPositive().isEqualTo(countOf("single", window));
+        assertThatNoVersionFollows();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {TABLE, DERIVED_TABLE})
+    void aReplacementsNewTableHasTheRowsThatAreSentOnceItIsAnswered(String table) {
+        start("measurements");
+
+        run(counting("q", table));
+        fill(1);
+
+        assertThat(countOf("q")).isPositive().isEqualTo(keysFromAllInput());
+    }
+
+    @Test
+    void aReplacementThatTakesAColumnOutOfItsTableIsRefused() {
+        start("LATEST((SELECT ts, target, rtt_us FROM measurements), DESCRIPTOR(ts), DESCRIPTOR(target))");
+
+        assertThat(send("POST sql", counting("q", TABLE))).isEqualTo(409);
+    }
+
+    private void assertThatNoVersionFollows() {
+        long last = cluster.catalog().queries().getLast().id();
+        world.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.catalog().queries().getLast().id()).isEqualTo(last);
+    }
+}
