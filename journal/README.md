@@ -93,6 +93,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | File | Subject |
 | --- | --- |
 | [catalog](catalog.md) | Agreeing on the catalog |
+| [inventory](inventory.md) | Knowing who has the last copy, and holding results for history |
 | [restores](restores.md) | Restores that can be run again, and undo nothing |
 | [catalog-format](catalog-format.md) | A library for the stored catalog, and none for reports |
 | [placer-faults](placer-faults.md) | Why no content of the catalog can end a node: drafts that are taken back, and limits on growth |

@@ -8,6 +8,7 @@ import dev.braid.cluster.Topology;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -58,7 +59,7 @@ public final class NodesCommand extends CommandGroup {
 
     @Command(
             description =
-                    "Moves a node's replicas and catalog duties elsewhere, and waits until they have gone. It stays in its trios.")
+                    "Moves a node's replicas, catalog duties and tables elsewhere, and waits until they have gone. It stays in its sites' trios.")
     int drain(@Mixin Connection cluster, @Parameters(paramLabel = "NODE") String name)
             throws IOException, InterruptedException {
         cluster.change("POST", address(name) + "/drain", "");
@@ -93,11 +94,14 @@ public final class NodesCommand extends CommandGroup {
             @Parameters(paramLabel = "NODE") String name,
             @Option(
                             names = "--force",
-                            description = "Goes ahead even if it is silent, and its consoles may be ahead of the rest.")
+                            description =
+                                    "Goes ahead even if it has the last copy of something, or its consoles may be ahead of the rest.")
                     boolean force)
             throws IOException, InterruptedException {
         JsonNode node = find(cluster.get("nodes"), name);
-        if (node.path("trios").isEmpty() && !isEmpty(node) && drain(cluster, name) != 0) return 1;
+        if (node.path("trios").valueStream().allMatch(trio -> trio.asText().equals(Topology.TABLES))
+                && (!isDrained(node) || !node.path("trios").isEmpty())
+                && drain(cluster, name) != 0) return 1;
         return cluster.change("DELETE", address(name) + "?force=" + force, "");
     }
 
@@ -131,17 +135,21 @@ public final class NodesCommand extends CommandGroup {
     }
 
     private static int awaitEmpty(Connection cluster, String name) throws IOException, InterruptedException {
-        JsonNode node = find(cluster.poll("nodes", DRAIN_SECONDS, page -> isEmpty(find(page, name))), name);
+        JsonNode node = find(cluster.poll("nodes", DRAIN_SECONDS, page -> isDrained(find(page, name))), name);
+        String needs =
+                node.path("needed_because").valueStream().map(JsonNode::asText).collect(Collectors.joining(", and "));
+        String state = !isDrained(node)
+                ? " is not empty yet; the drain goes on. See `braid status`."
+                : needs.isEmpty() ? " is empty." : " is drained.";
         if (!cluster.json)
-            Screen.print(
-                    isEmpty(node)
-                            ? name + " is empty."
-                            : name + " is not empty yet; the drain goes on. See `braid status`.");
-        return isEmpty(node) ? 0 : 1;
+            Screen.print(name + state + (needs.isEmpty() ? "" : " Its disk is still needed: " + needs + "."));
+        return isDrained(node) ? 0 : 1;
     }
 
-    private static boolean isEmpty(JsonNode node) {
-        return node.path("replicas").asInt() == 0 && !node.path("member").asBoolean();
+    private static boolean isDrained(JsonNode node) {
+        return node.path("replicas").asInt() == 0
+                && !node.path("member").asBoolean()
+                && !node.path("handing_over").asBoolean();
     }
 
     private static JsonNode find(JsonNode page, String name) {

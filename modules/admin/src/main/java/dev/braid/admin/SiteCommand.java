@@ -28,7 +28,7 @@ public final class SiteCommand extends CommandGroup {
             @Option(
                             names = "--force",
                             description =
-                                    "Switches its consoles off even if they are silent, and may be ahead of the rest.")
+                                    "Switches its consoles off even if they have the last copy of results, or may be ahead of the rest.")
                     boolean force)
             throws IOException {
         Site site = cluster.file().topology().findSite(name);
@@ -51,17 +51,23 @@ public final class SiteCommand extends CommandGroup {
 
     @Command(description = "Lists the trios, and how many of their sites' buckets of sources they have.")
     int trios(@Mixin Connection cluster) throws IOException {
-        cluster.show(
-                cluster.get("trios"),
-                page -> Screen.table(
-                        page.path("trios"),
-                        "TRIO,BUCKETS,NEXT,MEMBERS,STATE",
-                        trio -> List.of(
-                                trio.path("name").asText(),
-                                trio.path("buckets").asText(),
-                                next(trio.path("next"), page.path("time_ms").asLong()),
-                                Screen.join(trio.path("members")),
-                                trio.path("retired").asBoolean() ? "retired" : "")));
+        cluster.show(cluster.get("trios"), page -> {
+            Screen.table(
+                    page.path("trios"),
+                    "TRIO,BUCKETS,NEXT,MEMBERS,STATE",
+                    trio -> List.of(
+                            trio.path("name").asText(),
+                            trio.path("buckets").asText(),
+                            next(trio.path("next"), page.path("time_ms").asLong()),
+                            Screen.join(trio.path("members")),
+                            trio.path("retired").asBoolean() ? "retired" : ""));
+            for (JsonNode trio : page.path("trios"))
+                if (!trio.path("handing_over").isEmpty())
+                    Screen.print("Raw rows of " + trio.path("name").asText() + " are still on "
+                            + Screen.join(trio.path("handing_over")) + ".");
+            if (!page.path("table_trio").isEmpty())
+                Screen.print("The tables are on " + Screen.join(page.path("table_trio")) + ".");
+        });
         return 0;
     }
 

@@ -2,6 +2,7 @@ package dev.braid.control;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.platform.Warning;
+import dev.braid.results.HistoryGaps;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +68,8 @@ public interface Control {
     }
 
     /** Adds history's state to this node's reports. A trio is not settled while its raw rows are being copied here. */
-    default void reportHistory(Supplier<List<Warning>> warnings, Predicate<String> isCopyingRows) {}
+    default void reportHistory(
+            Supplier<List<Warning>> warnings, Predicate<String> isCopyingRows, Supplier<@Nullable HistoryGaps> gaps) {}
 
     /** Serves a request whose token has been checked. The reply comes once, within a bounded time. */
     void handle(Request request, Consumer<Response> reply);

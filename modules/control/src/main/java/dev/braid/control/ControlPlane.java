@@ -34,6 +34,7 @@ import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas;
+import dev.braid.results.HistoryGaps;
 import dev.braid.results.Results;
 import java.util.ArrayList;
 import java.util.List;
@@ -198,8 +199,9 @@ public final class ControlPlane implements Control {
 
     /** Call only once there is a catalog. */
     @Override
-    public void reportHistory(Supplier<List<Warning>> warnings, Predicate<String> isCopyingRows) {
-        reportBuilder.addHistory(warnings, isCopyingRows);
+    public void reportHistory(
+            Supplier<List<Warning>> warnings, Predicate<String> isCopyingRows, Supplier<@Nullable HistoryGaps> gaps) {
+        reportBuilder.addHistory(warnings, isCopyingRows, gaps);
     }
 
     @Override

@@ -23,15 +23,18 @@ import dev.braid.history.store.Archives;
 import dev.braid.ingest.ExpiredWindows;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Warning;
+import dev.braid.results.HistoryGaps;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A node's history. It has no thread, file or process until something has a retention, or someone asks a question. */
 public final class History implements AutoCloseable {
     /** How often the files are looked after. */
     public static final Duration PAUSE = Duration.ofSeconds(5);
 
+    private static final int SURVEYS_IN_A_PAUSE = 5;
     private static final Duration ENGINE_IDLE_TIME = Duration.ofMinutes(10);
 
     /** Long enough to pack every query's spool with one start. */
@@ -46,6 +49,8 @@ public final class History implements AutoCloseable {
     private final Chores chores;
     private final Archivist archivist;
     private final RowKeeper rowKeeper;
+    private final Survey survey;
+    private final Duration pause;
     private final Replays replays;
     private final OrderServer orders;
     private final Questions questions;
@@ -66,10 +71,12 @@ public final class History implements AutoCloseable {
         packers = new Engines(2, new Caps(caps.memoryBytes(), 1, caps.time(), caps.patience()), PACKER_IDLE_TIME);
         calls = new PeerRequests(live.loop(), messenger);
         chores = new Chores(self);
-        var peers = new PieceExchange(calls, archives);
+        var peers = new PieceExchange(self, calls, archives);
         var packing = new Packing(archives, packers);
         archivist = new Archivist(live, peers, packing, chores, pause);
         rowKeeper = new RowKeeper(logs, peers, packing, chores, pause);
+        survey = new Survey(live, logs, archives);
+        this.pause = pause;
         replays = new Replays(logs, rowKeeper, archives);
         questions = new Questions(
                 new Relations(live, archives, tables, archivist::start),
@@ -90,6 +97,8 @@ public final class History implements AutoCloseable {
                         .anyMatch(query -> query.plan().options().retentionWindows() > 0);
         if (keepsResults || foundResults) archivist.start();
         rowKeeper.catalog(catalog);
+        if (keepsResults || catalog.streams().stream().anyMatch(stream -> stream.retentionWindows() > 0))
+            survey.start(chores, pause.dividedBy(SURVEYS_IN_A_PAUSE));
     }
 
     public ExpiredWindows expiredWindows() {
@@ -104,7 +113,12 @@ public final class History implements AutoCloseable {
         return chores.warnings();
     }
 
-    /** Whether this node has yet to get raw rows that it should keep for a trio. */
+    /** Null while the node doesn't know. */
+    public @Nullable HistoryGaps gaps() {
+        return survey.gaps();
+    }
+
+    /** See {@link RowKeeper#isCopying}. */
     public boolean isCopyingRows(String trio) {
         return rowKeeper.isCopying(trio);
     }

@@ -13,12 +13,15 @@ import dev.braid.history.ask.Asker;
 import dev.braid.history.ask.Question;
 import dev.braid.history.ask.Questions;
 import dev.braid.history.job.Caps;
+import dev.braid.history.store.Archive;
+import dev.braid.history.store.Archives;
 import dev.braid.history.store.Piece;
 import dev.braid.history.store.Scratch;
 import dev.braid.history.store.Span;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.DriverManager;
 import java.time.Duration;
 import java.util.Arrays;
@@ -241,6 +244,70 @@ class KeepingTest {
             assertThat(directory).isEmptyDirectory();
             assertHasEachWindowOnce(cluster, "a", START + 17);
         }
+    }
+
+    @Test
+    void resultsAreHeldFromTheFirstWindowThatIsInNoFile() throws Exception {
+        try (var cluster = new TestCluster(directory, FIRST)) {
+            cluster.next = START + 67;
+            cluster.start("a");
+            await(() -> cluster.savedBefore.applyAsLong(FIRST.id()) == START + 60);
+            assertThat(cluster.savedBefore.applyAsLong(FIRST.id() + 1)).isZero();
+        }
+    }
+
+    @Test
+    void aGapIsReportedUntilItsFileHasCome() throws Exception {
+        try (var cluster = new TestCluster(directory, FIRST)) {
+            cluster.next = START + 60;
+            cluster.start("a");
+            awaitFiles("a", span(0, 60));
+            cluster.stop("a");
+            cluster.readableFrom = cluster.next;
+            History empty = cluster.start("b");
+            await(() -> empty.gaps() != null && !empty.warnings().isEmpty());
+            assertThat(empty.gaps().ofQuery("pings").edges()).containsExactly(0L, START + 60);
+            cluster.start("a");
+            await(() -> empty.gaps().ofQuery("pings").edges().isEmpty()
+                    && empty.warnings().isEmpty());
+        }
+    }
+
+    @Test
+    void aClockThatJumpsAheadTakesNothingFromAQueryThatHasEnded() throws Exception {
+        try (var cluster = new TestCluster(directory, FIRST)) {
+            cluster.next = START + 60;
+            cluster.start("a");
+            awaitFiles("a", span(0, 60));
+            cluster.stop("a");
+            // The pass that takes this file of an earlier query has judged the other too.
+            Path kept = files("a").getFirst();
+            Files.copy(kept, kept.resolveSibling(new Piece(span(-60, 0), 0, 0, 0, Piece.Format.JSONL).name()));
+            cluster.endedBecause = "it failed";
+            cluster.clockAhead = 2 * MONTH;
+            cluster.start("a");
+            await(() -> files("a").size() < 2);
+            cluster.stop("a");
+            assertThat(files("a")).containsExactly(kept);
+        }
+    }
+
+    @Test
+    void aFileThatCannotBeReadCountsAsLackingUntilItCan() throws Exception {
+        var archives = new Archives(directory.resolve("a"));
+        archives.belongTo(1);
+        Archive archive = archives.of("pings");
+        Path file = Files.writeString(directory.resolve("file"), "rows");
+        var piece = new Piece(span(0, 60), 1, 0, Archive.checksumOf(file), Piece.Format.JSONL);
+        archive.install(file, piece, List.of());
+        Files.move(archive.pathOf(piece), file);
+        Files.createDirectory(archive.pathOf(piece));
+        assertThat(archive.verify(piece)).isFalse();
+        archive.scrub();
+        assertThat(archive.pieces()).isEmpty();
+        Files.move(file, archive.pathOf(piece), StandardCopyOption.REPLACE_EXISTING);
+        archive.scrub();
+        assertThat(archive.pieces()).containsExactly(piece);
     }
 
     private static void assertHasEachWindowOnce(TestCluster cluster, String node, long from) {

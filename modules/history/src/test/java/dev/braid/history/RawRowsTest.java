@@ -169,6 +169,26 @@ class RawRowsTest {
         }
     }
 
+    @Test
+    void aFormerMemberAtAnotherSiteHandsOverTheLastCopyWhateverItsClockSays() throws Exception {
+        try (var cluster = new TestCluster(directory)) {
+            cluster.stream(withRetention(200));
+            cluster.next = START + 70;
+            History former = cluster.start("b");
+            awaitSafe(cluster, "b", "a", START + 60);
+            cluster.readableFrom = START + 60;
+            cluster.clockAhead = MONTH;
+            cluster.moveSeat("a", "a", "d", "c");
+            History heir = cluster.start("d");
+            cluster.start("a");
+            await(() -> spansAt("d", "a").contains(new Span(START, START + 60)));
+            await(() ->
+                    heir.gaps() != null && heir.gaps().ofRows("a", "s").edges().isEmpty());
+            cluster.next = START + 130;
+            await(() -> former.gaps() != null && !former.gaps().rows().containsKey("a"));
+        }
+    }
+
     private static StreamDefinition withRetention(long windows) {
         return StreamDefinition.withDefaultGraces("s", TestLog.SCHEMA).withRetention(windows, 0);
     }

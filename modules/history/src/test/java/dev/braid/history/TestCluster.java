@@ -39,6 +39,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -59,6 +60,8 @@ final class TestCluster implements AutoCloseable {
     volatile long next = START;
     volatile long readableFrom = START;
     volatile long clockAhead;
+    volatile String endedBecause;
+    volatile LongUnaryOperator savedBefore = _ -> Long.MAX_VALUE;
     volatile LongFunction<String> rows = window ->
             "[{\"prefix\":\"10.0.%d.0/24\",\"n\":%d},{\"prefix\":null,\"n\":0}]".formatted(window % 7, window);
     Caps caps = new Caps(256 << 20, 2, Duration.ofSeconds(60), Duration.ofSeconds(60));
@@ -225,7 +228,12 @@ final class TestCluster implements AutoCloseable {
 
         @Override
         public String endedBecause() {
-            return null;
+            return endedBecause;
+        }
+
+        @Override
+        public void retain(LongUnaryOperator given) {
+            savedBefore = given;
         }
 
         @Override

@@ -229,7 +229,7 @@ public final class RunningNode implements AutoCloseable {
         var started = new History(
                 data.resolve("history"), live, logs, tables, member.messenger(), Caps.forThisMachine(), History.PAUSE);
         control.watch(catalog -> started.catalog(control.clusterId(), catalog));
-        control.reportHistory(started::warnings, started::isCopyingRows);
+        control.reportHistory(started::warnings, started::isCopyingRows, started::gaps);
         member.replicas().readHistoryFrom(started.expiredWindows());
         history = started;
         return started;

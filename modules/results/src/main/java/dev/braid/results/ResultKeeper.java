@@ -14,12 +14,14 @@ import dev.braid.replica.protocol.ReplicaMessage;
 import dev.braid.replica.store.WindowStore;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,7 @@ public final class ResultKeeper implements Results {
     private final Map<String, VersionChain> feeds = new TreeMap<>();
     private Set<String> directories = Set.of("");
     private Set<Long> firstVersions = Set.of();
+    private LongUnaryOperator savedBefore = _ -> Long.MAX_VALUE;
     private boolean known;
     private boolean serving;
     private boolean watching;
@@ -74,6 +77,7 @@ public final class ResultKeeper implements Results {
         }
         // Listeners run only once every version is in its chain, or one that has just ended would look dropped.
         for (Query query : queries.values()) versionOf(query).learn(query);
+        holdForHistory();
         for (Kept each : kept.values()) each.version().follow();
         feeds.values().removeIf(VersionChain::isEmpty);
         Set<String> wanted =
@@ -134,6 +138,17 @@ public final class ResultKeeper implements Results {
     }
 
     @Override
+    public void retain(LongUnaryOperator savedBefore) {
+        this.savedBefore = savedBefore;
+        holdForHistory();
+    }
+
+    @Override
+    public boolean awaitsHistory(long version) {
+        return kept.get(version) instanceof Kept each && each.version().awaitsHistory();
+    }
+
+    @Override
     public List<Warning> warnings() {
         var warnings = new ArrayList<Warning>();
         for (Kept each : kept.values()) each.version().addWarnings(warnings);
@@ -165,7 +180,21 @@ public final class ResultKeeper implements Results {
         context.loop.schedule(overdue ? CHASE_NANOS : untilLook * 1_000_000, this::chase);
     }
 
+    private void holdForHistory() {
+        var saved = new HashMap<String, Long>();
+        for (Kept each : List.copyOf(kept.values()).reversed()) {
+            Query query = each.version().query();
+            each.version()
+                    .holdFrom(saved.computeIfAbsent(
+                            query.name(),
+                            _ -> query.plan().options().retentionWindows() > 0
+                                    ? savedBefore.applyAsLong(query.id())
+                                    : Long.MAX_VALUE));
+        }
+    }
+
     private void maintain() {
+        holdForHistory();
         for (Kept each : kept.values()) each.version().maintain();
         context.meter.takeSample();
         context.loop.schedule(MAINTENANCE_NANOS, this::maintain);

@@ -2,6 +2,7 @@ package dev.braid.results;
 
 import dev.braid.platform.Warning;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The finished windows that this node can give to consoles. */
@@ -39,6 +40,17 @@ public interface Results {
     /** One for each version in the catalog, and none at a site with no consoles. */
     default List<Standing> standings() {
         return List.of();
+    }
+
+    /**
+     * Keeps the windows of queries with a retention from expiring until history has them. Given the id of a query's newest version,
+     * {@code savedBefore} tells the first window that history still needs.
+     */
+    default void retain(LongUnaryOperator savedBefore) {}
+
+    /** Whether this node has windows of a version that its history has yet to save. */
+    default boolean awaitsHistory(long version) {
+        return false;
     }
 
     List<Warning> warnings();

@@ -48,6 +48,7 @@ final class VersionResults implements FrameReceiver.Listener {
     private List<String> waitingFor = List.of();
     private long next;
     private long brokeOffAt = Query.OPEN;
+    private long heldFrom = Long.MAX_VALUE;
     private long safeBefore;
     private long syncedAt;
     private long arrivalNanos;
@@ -101,8 +102,26 @@ final class VersionResults implements FrameReceiver.Listener {
         return Math.max(Math.max(query.firstWindow(), expiredBefore()), backfill.lostBefore());
     }
 
-    /** After a long stall, windows come in a rush. Consoles and other nodes get a minute to read them, whatever the retention. */
+    /**
+     * Keeps the windows from one on, however old. That stops at a hole whose input has gone: other nodes had those windows first, and keep them
+     * for their own histories.
+     */
+    void holdFrom(long unsaved) {
+        long first = Math.max(unsaved, query.firstWindow());
+        heldFrom = Math.max(first, Math.min(end(), context.dataflow().catalog().safeBeforeWindow(query.trios())));
+        while (heldFrom > first && results.store.has(heldFrom - 1)) heldFrom--;
+    }
+
+    boolean awaitsHistory() {
+        return Math.max(heldFrom, backfill.lostBefore()) < next;
+    }
+
     private long expiredBefore() {
+        return Math.min(pastRetentionBefore(), heldFrom);
+    }
+
+    /** After a long stall, windows come in a rush. Consoles and other nodes get a minute to read them, whatever the retention. */
+    private long pastRetentionBefore() {
         long byNumber = next - context.dataflow().catalog().keepWindows();
         if (byNumber < query.lineage().createdWindow()) return query.firstWindow();
         return recentNexts.isEmpty() ? byNumber : Math.min(byNumber, recentNexts.getFirst());
@@ -128,7 +147,7 @@ final class VersionResults implements FrameReceiver.Listener {
         boolean disputed = takeBackDisputed(query.stoppedBecause());
         overran |= !disputed && next > query.reach();
         if (next > end() || (context.finalStage(query) == null && !query.isOpen())) next = end();
-        expired.follow(expiredBefore());
+        expired.follow(pastRetentionBefore());
     }
 
     /** A stopped version may end some windows after the last that it gave, if a later text could begin no sooner. Those are not lost, and take no earlier ones along. */
@@ -198,9 +217,8 @@ final class VersionResults implements FrameReceiver.Listener {
     void maintain() {
         if (located()) recentNexts.add(next);
         if (recentNexts.size() > RECENT_MAINTENANCES) recentNexts.remove();
-        long expiredBefore = expiredBefore();
-        results.store.dropBefore(expiredBefore);
-        expired.follow(expiredBefore);
+        results.store.dropBefore(expiredBefore());
+        expired.follow(pastRetentionBefore());
         results.store.checkRoom();
         if (safeBefore >= end()) {
             results.rest();

@@ -1,7 +1,6 @@
 package dev.braid.control.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.braid.catalog.Query;
 import dev.braid.cluster.Names;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -14,11 +13,11 @@ import dev.braid.control.consensus.Members;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.HandoverJudge;
-import dev.braid.control.table.CheckpointHolders;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Adds, drains, replaces and removes nodes. */
@@ -97,27 +96,9 @@ final class NodeChanges {
                                             : ""));
                 if (node.equals(heir) && state.triosOf(old).stream().anyMatch(trio -> report.holdsASeatIn(trio.name())))
                     throw new Refusal(409, heir + " is still giving up its earlier seat in that trio; try again");
-                if (!node.equals(heir)
-                        && !call.isForced()
-                        && report.notStoring().contains(node)
-                        && report.ready())
-                    throw new Refusal(
-                            409,
-                            node + " can't store batches, so " + old
-                                    + " may hold their only other copy; mend its disk, or force it if " + old
-                                    + " is gone for good");
-                if (!node.equals(heir)
-                        && !call.isForced()
-                        && (guarded.stream()
-                                        .anyMatch(
-                                                trio -> trio.members().contains(node) && !report.isSettled(trio.name()))
-                                || report.version() < state.catalog().version()))
-                    throw new Refusal(
-                            409,
-                            node + " is still merging or copying its trio's batches and tables, so " + old
-                                    + " may hold their only other copy; wait, or force it if " + old
-                                    + " is gone for good");
             }
+            if (!call.isForced())
+                checkOthersHaveAll(old, guarded, state.catalog().version(), answered);
             context.change(
                     call,
                     draft -> {
@@ -141,6 +122,24 @@ final class NodeChanges {
         });
     }
 
+    /** A dead member's files stay on its disk, and waiting for them would only leave its trio short. */
+    private void checkOthersHaveAll(NodeId old, List<Trio> trios, long version, Predicate<NodeId> answered) {
+        var inventory = new Inventory(context, node -> answered.test(node) && !node.equals(old));
+        for (Trio trio : trios)
+            for (NodeId member : trio.members()) {
+                if (!(inventory.staying(member) instanceof NodeReport report)) continue;
+                String doubt = report.version() < version
+                        ? member + " has yet to hear of the last change"
+                        : inventory.doubtAbout(member, trio);
+                if (doubt != null)
+                    throw new Refusal(
+                            409,
+                            doubt + ", so " + old + " may hold the only other copy; wait, or force it if " + old
+                                    + " is gone for good");
+            }
+        if (context.view().isUp(old)) Inventory.refuseAny(inventory.lastRowsOn(List.of(old), trios::contains));
+    }
+
     private void refuseASharedMachine(Trio trio, NodeId old, NodeId heir) {
         ClusterView view = context.view();
         if (view.machinesOf(trio.members()) < 2) return;
@@ -154,31 +153,30 @@ final class NodeChanges {
 
     void remove(Call call) {
         NodeId node = Call.node(context.state().topology(), call.name());
+        context.refresh(call, Inventory.otherHolders(context, List.of(node)), answered -> remove(call, node, answered));
+    }
+
+    private void remove(Call call, NodeId node, Predicate<NodeId> answered) {
         context.change(
                 call,
                 draft -> {
                     ClusterState state = context.state();
                     Call.node(draft.topology, node.name());
-                    if (!state.triosOf(node).isEmpty())
+                    List<Trio> seats = Inventory.seatsOf(state, node);
+                    if (!seats.isEmpty())
                         throw new Refusal(
                                 409,
-                                node + " is in the trio "
-                                        + state.triosOf(node).getLast().name() + "; use `braid nodes replace`");
+                                node + " is in the trio " + seats.getLast().name() + "; use `braid nodes replace`");
                     if (!state.replicasOn(node).isEmpty() || draft.members.contains(node))
                         throw new Refusal(
                                 409,
                                 node + " still has replicas or a seat among the catalog's members; drain it first");
-                    if (!call.isForced()
-                            && new CheckpointHolders(context.view(), state).dependentOn(node) instanceof Query query)
-                        throw new Refusal(
-                                409,
-                                node + " has the only copy of a LATEST table of " + query.name()
-                                        + " that can be reached; wait until another node has fetched it, or force it to lose the table");
                     Site site = draft.topology.siteOf(node);
-                    if (site.consoles() && !call.isForced()) {
-                        List<Node> leaving = List.of(draft.topology.node(node));
-                        new HandoverJudge(context.view()).checkMayForget(state, leaving);
-                        KeptResults.checkMayGo(context, node.name(), leaving);
+                    if (!call.isForced()) {
+                        if (site.consoles())
+                            new HandoverJudge(context.view()).checkMayForget(state, List.of(draft.topology.node(node)));
+                        Inventory.refuseAny(new Inventory(context, answered.and(other -> !other.equals(node)))
+                                .lastCopiesOn(List.of(node)));
                     }
                     List<Node> rest = site.nodes().stream()
                             .filter(other -> !other.id().equals(node))

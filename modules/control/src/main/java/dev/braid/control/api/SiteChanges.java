@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,16 @@ final class SiteChanges {
                     .map(member -> new NodeId(member.asText()))
                     .toList());
         Site before = context.state().topology().findSite(site.name());
+        List<NodeId> leaving = before != null && before.consoles() && !site.consoles() ? idsOf(before) : List.of();
+        context.refresh(call, Inventory.otherHolders(context, leaving), answered -> add(call, site, groups, answered));
+    }
+
+    private static List<NodeId> idsOf(Site site) {
+        return site.nodes().stream().map(Node::id).toList();
+    }
+
+    private void add(Call call, Site site, List<List<NodeId>> groups, Predicate<NodeId> answered) {
+        Site before = context.state().topology().findSite(site.name());
         context.change(
                 call,
                 draft -> {
@@ -66,7 +77,9 @@ final class SiteChanges {
                     if (changed.equals(old)) return;
                     if (old != null && old.consoles() && !changed.consoles() && !call.isForced()) {
                         new HandoverJudge(context.view()).checkMayForget(context.state(), old.nodes());
-                        KeptResults.checkMayGo(context, old.name(), old.nodes());
+                        List<NodeId> leaving = idsOf(old);
+                        Inventory.refuseAny(new Inventory(context, answered.and(node -> !leaving.contains(node)))
+                                .lastResultsOn(leaving));
                     }
                     NodeChanges.setSite(draft, changed);
                     if (old != null) noteGains(draft, old, changed);

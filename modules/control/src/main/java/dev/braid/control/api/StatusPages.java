@@ -135,6 +135,7 @@ final class StatusPages {
                     .put("draining", state.draining().contains(id));
             line.put("member", state.catalog().members().contains(id)).put("replicas", replicas.getOrDefault(id, 0L));
             ApiJson.putTexts(line, "trios", trios.getOrDefault(id, List.of()));
+            if (state.draining().contains(id)) DrainProgress.describe(context, id, line);
             NodeReport report = context.placer().isInCharge() ? context.view().report(id) : null;
             if (report != null)
                 line.put("ready", report.ready())

@@ -9,18 +9,13 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Refusal;
-import dev.braid.control.health.Health;
 import dev.braid.control.health.NodeReport;
 import dev.braid.replica.Replicas;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Says whether some nodes can stop together with no window late or out of reach and no batch refused, going by fresh reports. */
 final class StopCheck {
@@ -48,10 +43,9 @@ final class StopCheck {
         });
     }
 
-    private static SortedSet<NodeId> nodesToAsk(ClusterState state, List<NodeId> stopping) {
-        var nodes = new TreeSet<NodeId>();
+    private Set<NodeId> nodesToAsk(ClusterState state, List<NodeId> stopping) {
+        Set<NodeId> nodes = Inventory.otherHolders(context, stopping);
         for (NodeId node : stopping) {
-            for (Trio trio : state.triosOf(node)) nodes.addAll(trio.members());
             for (Replica replica : state.replicasOn(node))
                 for (Query query : state.servedBy(replica))
                     for (Replica other : state.catalog().replicasFor(query))
@@ -60,7 +54,6 @@ final class StopCheck {
                                 || query.feedsFinalStage(other.partition().of(query.id()))) nodes.add(other.node());
             if (state.catalog().members().contains(node))
                 nodes.addAll(state.catalog().members());
-            if (state.topology().siteOf(node).consoles()) nodes.addAll(KeptResults.consoleNodes(state));
         }
         stopping.forEach(nodes::remove);
         return nodes;
@@ -69,18 +62,18 @@ final class StopCheck {
     private final class Case {
         private final ClusterState state;
         private final List<NodeId> stopping;
-        private final Predicate<NodeId> answered;
+        private final Inventory inventory;
         private final Set<String> objections = new LinkedHashSet<>();
 
         Case(ClusterState state, List<NodeId> stopping, Predicate<NodeId> answered) {
             this.state = state;
             this.stopping = stopping;
-            this.answered = answered;
+            inventory = new Inventory(context, node -> answered.test(node) && !stopping.contains(node));
         }
 
         List<String> objections() {
             for (NodeId node : stopping) {
-                state.triosOf(node).forEach(trio -> checkTrio(trio, node));
+                Inventory.seatsOf(state, node).forEach(trio -> checkTrio(trio, node));
                 for (Replica replica : state.replicasOn(node))
                     if (replica.serving() && !state.servedBy(replica).isEmpty()) {
                         checkTwins(replica.partition());
@@ -90,13 +83,11 @@ final class StopCheck {
                 Site site = state.topology().siteOf(node);
                 if (site.consoles()
                         && site.nodes().stream()
-                                .map(mate -> remaining(mate.id()))
+                                .map(mate -> inventory.staying(mate.id()))
                                 .noneMatch(report -> report != null && report.ready()))
                     objections.add("no other node is ready to serve the consoles at " + site.name());
             }
-            if (KeptResults.areOnlyOn(context, stopping))
-                objections.add(KeptResults.notCopied(
-                        stopping.stream().map(NodeId::name).collect(Collectors.joining(" or "))));
+            objections.addAll(inventory.lastCopiesOn(stopping));
             return List.copyOf(objections);
         }
 
@@ -105,35 +96,22 @@ final class StopCheck {
             if (retired.size() > 1) return;
             for (NodeId member : trio.members()) {
                 if (member.equals(node) || retired.contains(member)) continue;
-                NodeReport report = remaining(member);
+                NodeReport report = inventory.staying(member);
                 if (report == null)
                     objections.add("the trio " + trio.name() + " would be left with one node, since " + member
                             + (stopping.contains(member) ? " would stop too" : " does not answer"));
-                else if (!report.isSettled(trio.name()))
-                    objections.add(member + " is still merging or copying the batches or tables of " + trio.name());
+                else if (inventory.doubtAbout(member, trio) instanceof String doubt) objections.add(doubt);
                 else if (!report.fenced().containsAll(retired))
                     objections.add(member + " has yet to fence off " + retired.getFirst());
-                else
-                    for (NodeId unsound : report.notStoring())
-                        if (trio.members().contains(unsound) && remaining(unsound) != null)
-                            objections.add(unsound + " can't store batches of " + trio.name()
-                                    + ", since its disk is full or stuck, or it is out of touch");
             }
         }
 
         /** The members at suspended sites that are switched off, if the trio's own site is one. No wait brings those back. */
         private List<NodeId> retiredMembers(Trio trio) {
-            if (!isSwitchedOff(state.topology().site(trio.site()))) return List.of();
+            if (!inventory.isSwitchedOff(state.topology().site(trio.site()))) return List.of();
             return trio.members().stream()
-                    .filter(member -> isSwitchedOff(state.topology().siteOf(member)))
+                    .filter(member -> inventory.isSwitchedOff(state.topology().siteOf(member)))
                     .toList();
-        }
-
-        private boolean isSwitchedOff(Site site) {
-            return state.suspendedSites().contains(site.name())
-                    && site.nodes().stream()
-                            .map(mate -> context.view().health(mate.id()))
-                            .allMatch(health -> health == Health.DOWN || health == Health.UNREACHABLE);
         }
 
         private void checkTwins(Partition partition) {
@@ -151,7 +129,7 @@ final class StopCheck {
         }
 
         private boolean goesOn(Replica replica) {
-            NodeReport node = remaining(replica.node());
+            NodeReport node = inventory.staying(replica.node());
             Replicas.Report report = node == null ? null : node.replica(replica.partition());
             return replica.serving() && report != null && report.caughtUp();
         }
@@ -159,14 +137,10 @@ final class StopCheck {
         /** A member that comes back needs to hear from more than half of the others. */
         private void checkMembers(NodeId node) {
             List<NodeId> members = state.catalog().members();
-            if (members.stream().filter(member -> remaining(member) != null).count() <= members.size() / 2)
-                objections.add("the catalog would lose its majority without " + node);
-        }
-
-        private @Nullable NodeReport remaining(NodeId node) {
-            return stopping.contains(node) || !answered.test(node)
-                    ? null
-                    : context.view().report(node);
+            if (members.stream()
+                            .filter(member -> inventory.staying(member) != null)
+                            .count()
+                    <= members.size() / 2) objections.add("the catalog would lose its majority without " + node);
         }
     }
 }

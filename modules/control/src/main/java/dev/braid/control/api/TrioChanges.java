@@ -54,7 +54,7 @@ final class TrioChanges {
             else if (trio.retired())
                 lines.append(
                         " is retired, and its sources and batches go to the other trios. Keep " + after.leavers(trio)
-                                + " running until `braid site trios` no longer names them, and drain them before you stop them");
+                                + " running until `braid site trios` no longer names them, and run `braid nodes remove` for each before you stop it");
             else lines.append(" has the seats " + trio.listed() + " once those nodes run and have copied its batches");
         }
         return lines.toString();

@@ -4,13 +4,15 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.cluster.BucketMove;
 import dev.braid.cluster.Buckets;
+import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Shard;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
+import java.util.List;
 import java.util.stream.IntStream;
 
-/** Lists the sites' trios with their buckets. */
+/** Lists the sites' trios with their buckets, and every other node that holds something for a trio. */
 final class TrioPage {
     private TrioPage() {}
 
@@ -19,7 +21,23 @@ final class TrioPage {
         ArrayNode lines = page.putArray("trios");
         long now = context.view().millis();
         for (Site site : context.state().topology().sites())
-            for (Trio trio : site.trios()) describe(lines.addObject(), trio, site.buckets(), now);
+            for (Trio trio : site.trios()) {
+                ObjectNode line = lines.addObject();
+                describe(line, trio, site.buckets(), now);
+                ApiJson.putTexts(
+                        line,
+                        "handing_over",
+                        context.state().topology().nodes().stream()
+                                .map(Node::id)
+                                .filter(node -> trio.isStandingBy(node)
+                                        || (!trio.members().contains(node)
+                                                && Inventory.hasRowsOf(context.view(), node, trio)))
+                                .toList());
+            }
+        ApiJson.putTexts(
+                page,
+                "table_trio",
+                context.state().topology().tableTrio() instanceof Trio tables ? tables.inUse() : List.of());
         return page;
     }
 

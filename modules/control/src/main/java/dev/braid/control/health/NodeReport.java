@@ -10,6 +10,7 @@ import dev.braid.overlay.Routes;
 import dev.braid.platform.Hardware;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas;
+import dev.braid.results.HistoryGaps;
 import dev.braid.results.Results;
 import java.util.List;
 import java.util.SortedMap;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param logFitsFromWindow its logs are about to outgrow their size unless earlier windows go, or 0
  * @param sealedBefore for each of its trios
  * @param keptCheckpoints see {@link Replicas#keptCheckpoints}
+ * @param historyGaps null while it doesn't know
+ * @param standings of the versions that run, and of those whose windows its history has yet to save
  * @param details sent less often than the rest
  * @param stallMillis how late its timers have run lately, on average
  * @param upMillis how long its process has run, which is as far back as it remembers for certain
@@ -48,6 +51,7 @@ public record NodeReport(
         SortedMap<String, Long> sealedBefore,
         List<Replicas.Report> replicas,
         List<Replicas.Kept> keptCheckpoints,
+        @Nullable HistoryGaps historyGaps,
         List<Results.Standing> standings,
         @Nullable Details details,
         long stallMillis,

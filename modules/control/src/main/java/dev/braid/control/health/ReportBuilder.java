@@ -20,6 +20,7 @@ import dev.braid.platform.Platform;
 import dev.braid.platform.Release;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas;
+import dev.braid.results.HistoryGaps;
 import dev.braid.results.Results;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Takes this node's report from its components. */
 public final class ReportBuilder {
@@ -55,6 +57,7 @@ public final class ReportBuilder {
     private final Set<Long> running = new HashSet<>();
 
     private List<String> lentSeats = List.of();
+    private Supplier<@Nullable HistoryGaps> historyGaps = () -> HistoryGaps.NO_HISTORY;
     private Supplier<List<Warning>> historyWarnings = List::of;
     private Predicate<String> isCopyingRows = _ -> false;
     private long version;
@@ -86,7 +89,9 @@ public final class ReportBuilder {
         stalls = new StallMeter(platform.loop());
     }
 
-    public void addHistory(Supplier<List<Warning>> warnings, Predicate<String> copying) {
+    public void addHistory(
+            Supplier<List<Warning>> warnings, Predicate<String> copying, Supplier<@Nullable HistoryGaps> gaps) {
+        historyGaps = gaps;
         historyWarnings = warnings;
         isCopyingRows = copying;
     }
@@ -167,9 +172,11 @@ public final class ReportBuilder {
             reports.add(compared.contains(report.partition()) ? report : withoutDigests(report));
         var standings = new ArrayList<Results.Standing>();
         long endedSafeBefore = Long.MAX_VALUE;
-        for (Results.Standing standing : results.standings())
-            if (running.contains(standing.query())) standings.add(standing);
-            else endedSafeBefore = Math.min(endedSafeBefore, standing.safeBeforeWindow());
+        for (Results.Standing standing : results.standings()) {
+            boolean runs = running.contains(standing.query());
+            if (runs || results.awaitsHistory(standing.query())) standings.add(standing);
+            if (!runs) endedSafeBefore = Math.min(endedSafeBefore, standing.safeBeforeWindow());
+        }
         if (endedSafeBefore < Long.MAX_VALUE)
             standings.add(new Results.Standing(NodeReport.ENDED_VERSIONS, 0, endedSafeBefore, false, null));
         reportedSeating = ingest.seating();
@@ -186,6 +193,7 @@ public final class ReportBuilder {
                 sealedBefore,
                 reports,
                 replicas.keptCheckpoints(),
+                historyGaps.get(),
                 standings,
                 detailed ? details() : null,
                 Seconds.toMillis(stalls.meanNanos()),

@@ -11,6 +11,7 @@ import dev.braid.platform.Hardware;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Failure;
 import dev.braid.replica.Replicas;
+import dev.braid.results.HistoryGaps;
 import dev.braid.results.Results;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
@@ -44,6 +45,7 @@ final class ReportCodec {
             Fields.writePartition(out, kept.partition());
             out.varint(kept.window());
         });
+        Fields.writeOptional(out, report.historyGaps(), ReportCodec::writeHistory);
         out.list(report.standings(), (_, standing) -> {
             out.varint(standing.query())
                     .varint(standing.nextWindow())
@@ -90,6 +92,11 @@ final class ReportCodec {
         SortedMap<String, Long> sealedBefore = readMap(in, WireReader::text, WireReader::varint);
         List<Replicas.Report> replicas = in.list(ReportCodec::readReplica);
         List<Replicas.Kept> keptCheckpoints = in.list(_ -> new Replicas.Kept(Fields.readPartition(in), in.varint()));
+        HistoryGaps historyGaps = Fields.readOptional(
+                in,
+                _ -> new HistoryGaps(
+                        Fields.readOptional(in, ReportCodec::readGaps),
+                        readMap(in, WireReader::text, ReportCodec::readGaps)));
         List<Results.Standing> standings = in.list(_ -> new Results.Standing(
                 in.varint(), in.varint(), in.varint(), in.bool(), Fields.readOptional(in, WireReader::text)));
         NodeReport.Details details = Fields.readOptional(in, ReportCodec::readDetails);
@@ -116,6 +123,7 @@ final class ReportCodec {
                 sealedBefore,
                 replicas,
                 keptCheckpoints,
+                historyGaps,
                 standings,
                 details,
                 stallMillis,
@@ -167,6 +175,21 @@ final class ReportCodec {
                 in.list(Fields::readInt),
                 Fields.readInt(in),
                 in.bool());
+    }
+
+    private static void writeHistory(WireWriter out, HistoryGaps history) {
+        Fields.writeOptional(out, history.results(), ReportCodec::writeGaps);
+        out.list(history.rows().entrySet(), (_, trio) -> writeGaps(out.text(trio.getKey()), trio.getValue()));
+    }
+
+    private static void writeGaps(WireWriter out, SortedMap<String, HistoryGaps.Gaps> gaps) {
+        out.list(
+                gaps.entrySet(),
+                (_, each) -> out.text(each.getKey()).list(each.getValue().edges(), WireWriter::varint));
+    }
+
+    private static SortedMap<String, HistoryGaps.Gaps> readGaps(WireReader in) {
+        return readMap(in, WireReader::text, _ -> new HistoryGaps.Gaps(in.list(WireReader::varint)));
     }
 
     private static void writeReplica(WireWriter out, Replicas.Report report) {

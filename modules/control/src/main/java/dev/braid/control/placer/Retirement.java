@@ -49,6 +49,7 @@ final class Retirement {
             if (!running.contains(query)) {
                 if (agesFrom(query) < view.present(query.plan()) - draft.keepWindows
                         && !awaitsMend(state, query)
+                        && !awaitsHistory(state, query)
                         && state.catalog().keptCheckpoints().stream()
                                 .noneMatch(kept -> kept.partition().query() == query.id())) draft.queries.remove(query);
             } else if (query.holdWindow() != Query.OPEN) {
@@ -60,6 +61,16 @@ final class Retirement {
                 else removeReplicas(state, draft, query);
             }
         }
+    }
+
+    /** Its windows go with it. After a long stop it can be past the cluster's retention before any history has had them. */
+    private boolean awaitsHistory(ClusterState state, Query ended) {
+        if (!(state.newest(ended.name()) instanceof Query newest)
+                || newest.plan().options().retentionWindows() == 0
+                || isDropped(state, ended)) return false;
+        List<Node> gateways = gateways(state);
+        return standings(state, ended).findAny().isPresent()
+                || (!gateways.isEmpty() && gateways.stream().allMatch(node -> view.report(node.id()) == null));
     }
 
     private static long agesFrom(Query ended) {

@@ -14,6 +14,7 @@ import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.NodeReport;
 import dev.braid.replica.Replicas;
 import dev.braid.wire.Windows;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -52,14 +53,14 @@ public final class CheckpointHolders {
                                 .allMatch(this::canBeFetched));
     }
 
-    /** A query that could not be restarted, mended or resumed whole without this node's checkpoints, if there is one. */
-    public @Nullable Query dependentOn(NodeId node) {
+    /** A query that could not be restarted, mended or resumed whole without these nodes' checkpoints, if there is one. */
+    public @Nullable Query dependentOn(List<NodeId> nodes) {
         for (Query query : state.catalog().queries())
             if (state.catalog().keepsTables(query)
                     && query.tables().stream()
                             .flatMap(use -> use.checkpoints().stream())
-                            .anyMatch(checkpoint -> checkpoint.holders().contains(node)
-                                    && confirmed(checkpoint).stream().allMatch(node::equals))) return query;
+                            .anyMatch(checkpoint -> !Collections.disjoint(checkpoint.holders(), nodes)
+                                    && nodes.containsAll(confirmed(checkpoint)))) return query;
         return null;
     }
 

@@ -1,12 +1,17 @@
 package dev.braid.history.keep;
 
+import dev.braid.catalog.Catalog;
+import dev.braid.catalog.Query;
 import dev.braid.history.store.Archives;
 import dev.braid.history.store.Shelf;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps each query's files equal to its {@link Past}. Each duty has a thread, so that a long refill delays no saving. */
@@ -22,8 +27,13 @@ public final class Archivist {
     private final Packing packing;
     private final SpanFetcher refill;
     private final Duration pause;
+
+    /** By the id of each query's newest version. */
+    private final Map<Long, Long> savedBefore = new ConcurrentHashMap<>();
+
     private boolean started;
 
+    /** Call on the loop. */
     public Archivist(LiveResults live, PieceExchange peers, Packing packing, Chores chores, Duration pause) {
         this.live = live;
         this.packing = packing;
@@ -31,6 +41,7 @@ public final class Archivist {
         this.pause = pause;
         archives = packing.archives();
         refill = new SpanFetcher(archives, peers, packing);
+        live.results().retain(version -> savedBefore.getOrDefault(version, 0L));
     }
 
     /** Call once there is history to keep. Later calls do nothing. */
@@ -43,21 +54,25 @@ public final class Archivist {
     }
 
     private @Nullable String save(Past past, LiveResults.View view) throws IOException, InterruptedException {
-        if (!past.hasRetention() || new Spooler(live, archives).save(past, view.keepWindows())) return null;
-        return "the disk has no room for more";
+        if (!past.hasRetention()) return null;
+        boolean hadRoom = new Spooler(live, archives).save(past, view.keepWindows());
+        long unsaved = archives.of(past.name()).firstLacking(past.kept().since(past.readableFrom()));
+        savedBefore.put(past.newest().id(), archives.mayHoldBack() ? unsaved : Long.MAX_VALUE);
+        return hadRoom ? null : "the disk has no room for more";
     }
 
     private @Nullable String tidy(Past past, LiveResults.View view) throws IOException, InterruptedException {
         if (!view.current()) return null;
-        archives.of(past.name()).deleteIf(past::hasLost);
+        long reached = Objects.requireNonNull(view.catalog()).safeBeforeWindow();
+        archives.of(past.name()).deleteIf(piece -> past.hasLost(piece, reached));
         archives.of(past.name()).scrub();
         packing.packDue(past);
         return null;
     }
 
     private @Nullable String refill(Past past, LiveResults.View view) throws IOException, InterruptedException {
-        if (!view.current() || !past.hasRetention() || past.isDropped()) return null;
-        return refill.fetchFrom(past, view.peers());
+        if (view.current() && past.isKept()) refill.fetchFrom(past, view.peers());
+        return null;
     }
 
     private Map<Shelf, Chores.Task> tasks(Duty duty) throws IOException, InterruptedException {
@@ -65,6 +80,8 @@ public final class Archivist {
         LiveResults.View view =
                 live.view(query -> query.plan().options().retentionWindows() > 0 || stored.contains(query.name()));
         if (view.current()) for (String name : stored) if (!view.names().contains(name)) archives.delete(name);
+        if (view.catalog() instanceof Catalog now)
+            savedBefore.keySet().retainAll(now.queries().stream().map(Query::id).collect(Collectors.toSet()));
         var tasks = new LinkedHashMap<Shelf, Chores.Task>();
         for (Past past : view.pasts().values()) tasks.put(past.shelf(), () -> duty.attend(past, view));
         return tasks;

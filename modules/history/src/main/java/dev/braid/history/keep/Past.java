@@ -79,6 +79,11 @@ public record Past(List<Query> versions, long firstVersion, Span kept, long read
         return !newest().isOpen() && newest().stoppedBecause() == null;
     }
 
+    /** Whether every console node should have all of it in files. */
+    public boolean isKept() {
+        return hasRetention() && !isDropped();
+    }
+
     @Override
     public Shelf shelf() {
         return new Shelf(name(), null);
@@ -105,8 +110,10 @@ public record Past(List<Query> versions, long firstVersion, Span kept, long read
                 .toList();
     }
 
-    boolean hasLost(Piece piece) {
-        return piece.version() < firstVersion || piece.span().to() <= kept.from() - EXPIRY_SLACK_WINDOWS;
+    /** A query that has ended has no windows to check this node's clock by, so the cluster's time must agree. */
+    boolean hasLost(Piece piece, long reachedByCluster) {
+        long expiredBefore = Math.min(kept.from(), Math.max(kept.to(), reachedByCluster) - retentionWindows());
+        return piece.version() < firstVersion || piece.span().to() <= expiredBefore - EXPIRY_SLACK_WINDOWS;
     }
 
     /** The part of a piece that counts. It is less than all if this node ran past the end that the cluster then gave its version, or past a disputed window. */

@@ -15,6 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks other nodes about their pieces, and answers them. */
@@ -27,13 +30,20 @@ public final class PieceExchange {
         static final Offer NONE = new Offer(null, 0);
     }
 
+    private static final Duration OFFER_LIFE = Duration.ofMinutes(10);
     private static final Duration SHORT_WAIT = Duration.ofSeconds(4);
     private static final Duration MOST_DOWNLOAD_TIME = Duration.ofDays(1);
 
     private final PeerRequests calls;
     private final Archives archives;
+    private final NodeId self;
+    private final Map<Shelf, Long> wantedFrom = new ConcurrentHashMap<>();
 
-    public PieceExchange(PeerRequests calls, Archives archives) {
+    /** When each node that has lost its seat last said that it has files of a shelf. */
+    private final Map<Shelf, Map<NodeId, Long>> offeredAtNanos = new ConcurrentHashMap<>();
+
+    public PieceExchange(NodeId self, PeerRequests calls, Archives archives) {
+        this.self = self;
         this.calls = calls;
         this.archives = archives;
         calls.serve(
@@ -45,15 +55,49 @@ public final class PieceExchange {
         });
         calls.serve(
                 PeerRequests.Kind.LACKING,
-                (in, reply) -> reply.accept(new WireWriter()
-                        .list(lackingHere(Shelf.read(in), Span.read(in)), (out, span) -> span.writeTo(out))));
+                (in, reply) -> reply.accept(listOf(lackingHere(Shelf.read(in), Span.read(in)))));
+        calls.serve(PeerRequests.Kind.OFFER, (in, reply) -> {
+            Shelf shelf = Shelf.read(in);
+            Span wanted = Span.read(in).since(wantedFrom.getOrDefault(shelf, 0L));
+            offersOf(shelf).put(new NodeId(in.text()), System.nanoTime());
+            reply.accept(listOf(lackingHere(shelf, wanted)));
+        });
     }
 
     /** The parts of a span that a peer is not known to have. */
     public List<Span> lackingAt(NodeId peer, Shelf shelf, Span span) throws InterruptedException {
-        WireReader reply =
-                calls.ask(peer, PeerRequests.Kind.LACKING, span.writeTo(shelf.writeTo(new WireWriter())), SHORT_WAIT);
+        return askForGaps(peer, PeerRequests.Kind.LACKING, shelf, span);
+    }
+
+    /** The same without what has expired there. It also tells the peer that it can fetch from this node. */
+    public List<Span> offer(NodeId peer, Shelf shelf, Span span) throws InterruptedException {
+        return askForGaps(peer, PeerRequests.Kind.OFFER, shelf, span);
+    }
+
+    /** Offers of earlier windows are declined. */
+    public void wantFrom(Shelf shelf, long window) {
+        wantedFrom.put(shelf, window);
+    }
+
+    public Stream<NodeId> offering(Shelf shelf) {
+        Map<NodeId, Long> offers = offersOf(shelf);
+        offers.values().removeIf(atNanos -> System.nanoTime() - atNanos > OFFER_LIFE.toNanos());
+        return offers.keySet().stream();
+    }
+
+    private List<Span> askForGaps(NodeId peer, PeerRequests.Kind kind, Shelf shelf, Span span)
+            throws InterruptedException {
+        WireReader reply = calls.ask(
+                peer, kind, span.writeTo(shelf.writeTo(new WireWriter())).text(self.name()), SHORT_WAIT);
         return reply == null ? List.of(span) : reply.list(Span::read);
+    }
+
+    private static WireWriter listOf(List<Span> spans) {
+        return new WireWriter().list(spans, (out, span) -> span.writeTo(out));
+    }
+
+    private Map<NodeId, Long> offersOf(Shelf shelf) {
+        return offeredAtNanos.computeIfAbsent(shelf, _ -> new ConcurrentHashMap<>());
     }
 
     /** Null if the peer doesn't answer in time. */

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Fetches the spans that a node lacks, and can no longer make by itself, from other nodes' files. The newest come first. */
 public final class SpanFetcher {
@@ -40,14 +39,9 @@ public final class SpanFetcher {
         this.packing = packing;
     }
 
-    /** Returns what is still wrong afterwards, if anything is. */
-    public @Nullable String fetchFrom(Holding holding, List<NodeId> nodes) throws IOException, InterruptedException {
-        if (lacking(holding).isEmpty()) return null;
-        round(holding, nodes);
-        return lacking(holding).stream()
-                .reduce(Span::around)
-                .map(span -> "it has gaps " + span.inWords())
-                .orElse(null);
+    /** One round, which may leave gaps. */
+    public void fetchFrom(Holding holding, List<NodeId> nodes) throws IOException, InterruptedException {
+        if (!lacking(holding).isEmpty()) round(holding, nodes);
     }
 
     private List<Span> lacking(Holding holding) throws IOException {

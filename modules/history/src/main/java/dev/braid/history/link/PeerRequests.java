@@ -34,6 +34,7 @@ public final class PeerRequests implements AutoCloseable {
         PIECE,
         PIECE_BYTES,
         LACKING,
+        OFFER,
         PART,
         QUESTION,
         ORDER_BYTES,

@@ -1,11 +1,11 @@
 package dev.braid.history.rows;
 
 import dev.braid.catalog.Catalog;
-import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.history.keep.Chores;
+import dev.braid.history.keep.Holding;
 import dev.braid.history.keep.Packing;
 import dev.braid.history.keep.PieceExchange;
 import dev.braid.history.keep.SpanFetcher;
@@ -15,7 +15,6 @@ import dev.braid.history.store.Archives;
 import dev.braid.history.store.Shelf;
 import dev.braid.history.store.Span;
 import dev.braid.ingest.SealedLog;
-import dev.braid.wire.Windows;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,14 +64,14 @@ public final class RowKeeper {
     /** For each shelf with a retention here. Earlier windows are in a file here, or at both keepers. */
     private final Map<Shelf, Long> safeBefore = new ConcurrentHashMap<>();
 
-    /** Those that this node keeps, and whether it has caught up since it began to, and since it last lost a file. */
-    private final Map<Shelf, BooleanSupplier> caughtUp = new ConcurrentHashMap<>();
+    /** Those that this node keeps, and whether it has made a round of copying since it began to, and since it last lost a file. */
+    private final Map<Shelf, BooleanSupplier> hasMadeARound = new ConcurrentHashMap<>();
 
     /** By trio, the window before which its log last wanted to drop everything. */
     private final Map<String, Long> wishes = new ConcurrentHashMap<>();
 
     /** Without it the logs must go on expiring, or the full disk would stop live windows. Another member may have room. */
-    private volatile boolean hasRoom = true;
+    private volatile boolean mayHoldBack = true;
 
     private volatile List<Trio> trios = List.of();
     private boolean isSaving;
@@ -106,16 +105,17 @@ public final class RowKeeper {
         }
         safeBefore.keySet().retainAll(retained);
         retained.forEach(shelf -> safeBefore.putIfAbsent(shelf, 0L));
-        caughtUp.keySet().retainAll(kept);
-        kept.forEach(shelf -> caughtUp.putIfAbsent(shelf, () -> false));
+        hasMadeARound.keySet().retainAll(kept);
+        kept.forEach(shelf -> hasMadeARound.putIfAbsent(shelf, () -> false));
         if (foundFiles || !retained.isEmpty()) startTidying();
         if (isSaving || retained.isEmpty()) return;
         isSaving = true;
         chores.begin("rows-save", Chores.Trouble.UNSAVED, pause.dividedBy(PASSES_IN_A_PAUSE), () -> tasks(this::save));
     }
 
+    /** It only paces changes of seats. A round can end with gaps, so whether a copy may be given up follows from the files. */
     public boolean isCopying(String trio) {
-        return caughtUp.entrySet().stream()
+        return hasMadeARound.entrySet().stream()
                 .anyMatch(each ->
                         trio.equals(each.getKey().trio()) && !each.getValue().getAsBoolean());
     }
@@ -154,7 +154,7 @@ public final class RowKeeper {
 
     private long neededFrom(String trio, long wish) {
         wishes.put(trio, wish);
-        if (!hasRoom) return wish;
+        if (!mayHoldBack) return wish;
         long from = wish;
         for (var each : safeBefore.entrySet())
             if (trio.equals(each.getKey().trio())) from = Math.min(from, each.getValue());
@@ -163,14 +163,14 @@ public final class RowKeeper {
 
     private @Nullable String save(RowPast past) throws IOException, InterruptedException {
         if (!(safeBefore.get(past.shelf()) instanceof Long safe)) return null;
-        hasRoom = archives.hasRoom();
-        if (!hasRoom) {
+        mayHoldBack = archives.mayHoldBack();
+        if (!archives.hasRoom()) {
             writerOf(past.shelf()).finishIfIdleFor(Duration.ZERO);
             return NO_ROOM;
         }
         if (isKeeper(past.trio())) {
             copyForATurn(past, past.inLog());
-            noteSafeBefore(past, firstLacking(past, past.inLog()));
+            noteSafeBefore(past, archives.of(past.shelf()).firstLacking(past.inLog()));
         } else noteSafeBefore(past, standIn(past, past.inLog().since(safe)));
         return null;
     }
@@ -202,11 +202,6 @@ public final class RowKeeper {
         return outcome == ShelfWriter.Outcome.DONE;
     }
 
-    private long firstLacking(RowPast past, Span span) throws IOException {
-        List<Span> lacking = archives.of(past.shelf()).lacking(span);
-        return lacking.isEmpty() ? span.to() : lacking.getFirst().from();
-    }
-
     private void noteSafeBefore(RowPast past, long window) {
         safeBefore.replace(past.shelf(), window);
     }
@@ -214,24 +209,23 @@ public final class RowKeeper {
     private @Nullable String tidy(RowPast past) throws IOException, InterruptedException {
         Archive archive = archives.of(past.shelf());
         archive.deleteIf(past::hasLost);
+        peers.wantFrom(past.shelf(), past.kept().from() - Holding.EXPIRY_SLACK_WINDOWS);
         archive.scrub();
         long lastBlock = past.blockStart(past.kept().to() - STANDBY_WINDOWS);
-        if (!caughtUp.containsKey(past.shelf())) {
+        if (!hasMadeARound.containsKey(past.shelf())) {
             writerOf(past.shelf()).finishIfIdleFor(IDLE_TIME);
             return null;
         }
         // A node that has lost its seat keeps its files until they have been copied.
-        List<NodeId> holders = Stream.concat(
-                        past.trio().members().stream(),
-                        past.site().nodes().stream().map(Node::id))
+        List<NodeId> holders = Stream.concat(past.trio().members().stream(), peers.offering(past.shelf()))
                 .distinct()
                 .filter(node -> !node.equals(logs.self()))
                 .toList();
         long losses = archive.losses();
-        String problem = refill.fetchFrom(past, holders);
-        if (firstLacking(past, past.inLog()) >= lastBlock || !archives.hasRoom())
-            caughtUp.replace(past.shelf(), () -> archive.losses() == losses);
-        return problem;
+        refill.fetchFrom(past, holders);
+        if (archive.firstLacking(past.inLog()) >= lastBlock || !archives.hasRoom())
+            hasMadeARound.replace(past.shelf(), () -> archive.losses() == losses);
+        return null;
     }
 
     private @Nullable String handOver(Shelf shelf, Trio trio) throws IOException, InterruptedException {
@@ -240,18 +234,18 @@ public final class RowKeeper {
         if (archives.of(shelf).pieces().isEmpty()) return null;
         var wanted = new ArrayList<Span>();
         for (NodeId keeper : RowPast.keepersOf(trio))
-            wanted.addAll(peers.lackingAt(keeper, shelf, Span.ALWAYS.since(expiredBefore(shelf))));
+            wanted.addAll(peers.offer(keeper, shelf, Span.ALWAYS.since(expiredBefore(shelf))));
         archives.of(shelf).deleteIf(piece -> wanted.stream().noneMatch(piece.span()::overlaps));
         return null;
     }
 
+    /** The keepers say what has expired. This is for when they are gone, and does without this node's clock, which nothing checks. */
     private long expiredBefore(Shelf shelf) throws IOException, InterruptedException {
-        return OnLoop.<Long>await(
-                logs.loop(),
-                reply -> reply.complete(
-                        logs.catalog().get() instanceof Catalog now
-                                        && now.findStream(shelf.name()) instanceof StreamDefinition stream
-                                ? Windows.of(logs.wallMillis().getAsLong()) - stream.retentionWindows()
-                                : 0L));
+        return OnLoop.<Long>await(logs.loop(), reply -> {
+            if (!(logs.catalog().get() instanceof Catalog now
+                    && now.findStream(shelf.name()) instanceof StreamDefinition stream)) reply.complete(0L);
+            else if (stream.retentionWindows() == 0) reply.complete(Span.ALWAYS.to());
+            else reply.complete(now.safeBeforeWindow() - stream.retentionWindows());
+        });
     }
 }

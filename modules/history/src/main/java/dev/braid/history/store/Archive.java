@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,6 +44,10 @@ public final class Archive {
     private final TreeMap<Long, Piece> pieces = new TreeMap<>();
     private final Map<Piece, Long> verifiedAtNanos = new ConcurrentHashMap<>();
     private final AtomicLong losses = new AtomicLong();
+
+    /** Those whose files gave an error. They count as lacking, but stay where they are, since the error may pass. */
+    private final Set<Piece> unreadable = ConcurrentHashMap.newKeySet();
+
     private boolean loaded;
 
     Archive(Path packed, Path spool) {
@@ -77,6 +82,12 @@ public final class Archive {
 
     public List<Span> lacking(Span wanted) throws IOException {
         return wanted.without(pieces().stream().map(Piece::span).toList());
+    }
+
+    /** The span's end, if none is. */
+    public long firstLacking(Span wanted) throws IOException {
+        List<Span> lacking = lacking(wanted);
+        return lacking.isEmpty() ? wanted.to() : lacking.getFirst().from();
     }
 
     public Path pathOf(Piece piece) {
@@ -138,6 +149,7 @@ public final class Archive {
 
     /** Verifies a few of the pieces that have not been lately. */
     public void scrub() throws IOException {
+        for (Piece piece : List.copyOf(unreadable)) readAgain(piece);
         List<Piece> all = pieces();
         verifiedAtNanos.keySet().retainAll(new HashSet<>(all));
         long bytes = 0;
@@ -146,6 +158,18 @@ public final class Archive {
                 continue;
             if (verify(piece)) bytes += pathOf(piece).toFile().length();
             if (bytes >= SCRUB_STEP_BYTES) return;
+        }
+    }
+
+    private void readAgain(Piece piece) throws IOException {
+        boolean isSound = verify(piece);
+        synchronized (this) {
+            boolean isReplaced = lacking(piece.span()).isEmpty();
+            if (isSound && piecesIn(piece.span()).isEmpty())
+                pieces.put(piece.span().from(), piece);
+            else if (!isReplaced) return;
+            unreadable.remove(piece);
+            if (!pieces.containsValue(piece)) deleteFile(piece);
         }
     }
 
@@ -167,9 +191,21 @@ public final class Archive {
     }
 
     private boolean verify(Piece piece, Path link) throws IOException {
-        if (isSound(piece, link)) {
-            verifiedAtNanos.put(piece, System.nanoTime());
-            return true;
+        try {
+            if (isSound(piece, link)) {
+                verifiedAtNanos.put(piece, System.nanoTime());
+                return true;
+            }
+        } catch (IOException e) {
+            if (Thread.currentThread().isInterrupted()) throw e;
+            synchronized (this) {
+                if (lose(piece) && unreadable.add(piece))
+                    LOG.warn(
+                            "{} can't be read, so its windows will be fetched from another node: {}",
+                            pathOf(piece),
+                            e.toString());
+            }
+            return false;
         }
         Path file = pathOf(piece);
         synchronized (this) {

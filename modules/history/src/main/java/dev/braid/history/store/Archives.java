@@ -124,9 +124,19 @@ public final class Archives {
 
     /** What is left beyond the room for live windows, which includes twice what the log needs free to go on saving. */
     public long spareBytes() throws IOException {
+        return freeBeyond(1);
+    }
+
+    /** Whether logs and results may stay past their time until history has room for them. They may use up half of what it leaves. */
+    public boolean mayHoldBack() throws IOException {
+        return freeBeyond(0.5) > 0;
+    }
+
+    private long freeBeyond(double shareOfReserve) throws IOException {
         FileStore disk = Files.getFileStore(root.getParent());
         if (disk.getTotalSpace() == 0) return MOST_RESERVED_BYTES; // a volume that reports no size
-        return disk.getUsableSpace() - Math.min(disk.getTotalSpace() / 10, MOST_RESERVED_BYTES) - othersBytes() / 8;
+        long reserve = Math.min(disk.getTotalSpace() / 10, MOST_RESERVED_BYTES) + othersBytes() / 8;
+        return disk.getUsableSpace() - (long) (shareOfReserve * reserve);
     }
 
     /** What the rest of the data directory holds, as of the last minute. */
