@@ -200,6 +200,7 @@ paths:
                 properties:
                   columns: {type: array, items: {type: string}}
                   types: {type: array, items: {type: string}}
+                  left_out_sites: {type: array, items: {type: string}}
                   rows: {type: array, items: {type: object}}
         default: {$ref: "#/components/responses/Error"}
   /v1/sql:

@@ -3,7 +3,8 @@
 --     braid sql < examples/monthly-report.sql
 --
 -- A probe that is cut off sends its backlog later, and live windows never count it. Those are the very minutes with loss,
--- so the report adds the late rows to the live sums. A minute is available if under 5% of its pings were lost.
+-- so the report adds the late rows to the live sums, and the rows of sites that were suspended.
+-- A minute is available if under 5% of its pings were lost.
 WITH sums AS (
   SELECT region, date_trunc('minute', window_time) AS minute, false AS late,
          sum(sent) AS sent, sum(answered) AS answered, sum(rtt_sum_us) AS rtt_sum_us
@@ -14,6 +15,12 @@ WITH sums AS (
   SELECT region, date_trunc('minute', ts) AS minute, true, count(*), count(rtt_us), sum(rtt_us)
   FROM measurements
   WHERE late AND ts >= date_trunc('month', now()) - INTERVAL '1 month'
+    AND (rtt_us IS NULL OR rtt_us BETWEEN 1 AND 10000000)
+  GROUP BY region, minute
+  UNION ALL
+  SELECT region, date_trunc('minute', ts) AS minute, true, count(*), count(rtt_us), sum(rtt_us)
+  FROM measurements
+  WHERE NOT late AND left_out('service_levels', site, ts) AND ts >= date_trunc('month', now()) - INTERVAL '1 month'
     AND (rtt_us IS NULL OR rtt_us BETWEEN 1 AND 10000000)
   GROUP BY region, minute
 ), minutes AS (

@@ -137,6 +137,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [rules-as-rows](rules-as-rows.md) | 30,000 rules as one query, and how a changed rule takes effect soon |
 | [history](history.md) | Where past results live, and what answers one-off SQL |
 | [raw-history](raw-history.md) | Raw rows as Parquet at their site, and questions that are divided among sites |
+| [answers](answers.md) | How an answer proves what it covers |
 | [read-checks](read-checks.md) | Verifying just the bytes of Parquet that a question reads |
 | [changed-tests](changed-tests.md) | Whether tests that were changed are as strict as before |
 | [scripts-0.5](scripts-0.5.md) | Every bug's script on 0.5, and why some did not pass |

@@ -53,6 +53,8 @@ public final class SqlCommand implements Tool {
             lines.add(cells);
         }
         Screen.grid(lines);
+        for (JsonNode site : answer.path("left_out_sites"))
+            System.err.println("Some of the windows left out the site " + site.asText() + ".");
     }
 
     private static String textOf(JsonNode value, String type) {

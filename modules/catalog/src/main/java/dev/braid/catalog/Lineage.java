@@ -1,5 +1,8 @@
 package dev.braid.catalog;
 
+import java.util.List;
+import java.util.Objects;
+
 /**
  * The versions of a query since it was created, which outlive their entries in the catalog as history. With it a node
  * can tell what it lacks, and what belongs to a dropped query of the same name.
@@ -10,6 +13,7 @@ package dev.braid.catalog;
  * @param tenantsFromWindow earlier windows had no tenant column or another one, so tenants can't ask about them
  * @param createdWindow when the query was created, if it starts in the past, and otherwise 0. Earlier windows expire as if they were of that one.
  * @param limitsChanged whether this version has gained or lost protection, so that a limit on size may have bound only some of its replicas
+ * @param leftOut inherited from the versions just before this one, which have left the catalog
  */
 public record Lineage(
         long firstVersion,
@@ -17,30 +21,47 @@ public record Lineage(
         long doubtedBefore,
         long tenantsFromWindow,
         long createdWindow,
-        boolean limitsChanged) {
+        boolean limitsChanged,
+        List<LeftOutSpan> leftOut) {
+    public Lineage {
+        // Release 0.5 stored none.
+        leftOut = Objects.requireNonNullElse(leftOut, List.of());
+    }
+
     public Lineage(long firstVersion, long fromWindow) {
-        this(firstVersion, fromWindow, 0, 0, 0, false);
+        this(firstVersion, fromWindow, 0, 0, 0, false, List.of());
     }
 
     /** For the next version. */
     Lineage keptFrom(long window) {
         return new Lineage(
-                firstVersion, Math.max(fromWindow, window), doubtedBefore, tenantsFromWindow, createdWindow, false);
+                firstVersion,
+                Math.max(fromWindow, window),
+                doubtedBefore,
+                tenantsFromWindow,
+                createdWindow,
+                false,
+                List.of());
     }
 
     Lineage withTenantsFrom(long window) {
-        return new Lineage(firstVersion, fromWindow, doubtedBefore, window, createdWindow, limitsChanged);
+        return new Lineage(firstVersion, fromWindow, doubtedBefore, window, createdWindow, limitsChanged, leftOut);
     }
 
     Lineage withDoubtedBefore(long window) {
-        return new Lineage(firstVersion, fromWindow, window, tenantsFromWindow, createdWindow, limitsChanged);
+        return new Lineage(firstVersion, fromWindow, window, tenantsFromWindow, createdWindow, limitsChanged, leftOut);
     }
 
     Lineage withChangedLimits() {
-        return new Lineage(firstVersion, fromWindow, doubtedBefore, tenantsFromWindow, createdWindow, true);
+        return new Lineage(firstVersion, fromWindow, doubtedBefore, tenantsFromWindow, createdWindow, true, leftOut);
     }
 
     public Lineage createdIn(long window) {
-        return new Lineage(firstVersion, fromWindow, doubtedBefore, tenantsFromWindow, window, limitsChanged);
+        return new Lineage(firstVersion, fromWindow, doubtedBefore, tenantsFromWindow, window, limitsChanged, leftOut);
+    }
+
+    Lineage withLeftOut(List<LeftOutSpan> spans) {
+        return new Lineage(
+                firstVersion, fromWindow, doubtedBefore, tenantsFromWindow, createdWindow, limitsChanged, spans);
     }
 }

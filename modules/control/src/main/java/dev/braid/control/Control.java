@@ -56,6 +56,16 @@ public interface Control {
         return true;
     }
 
+    /** Asks most of the catalog's members whether this node has every change so far. The reply comes within seconds. */
+    default void confirmCatalog(Consumer<Boolean> reply) {
+        reply.accept(isCurrent());
+    }
+
+    /** Earlier batches may have gone under a shorter retention than today's. Call it only once there is a catalog. */
+    default long expiredBeforeWindow() {
+        return 0;
+    }
+
     /** Whether this node's trios have merged, apart from those of suspended sites to which it only lends a seat. */
     boolean isIngestReady();
 

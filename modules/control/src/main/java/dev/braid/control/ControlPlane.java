@@ -14,6 +14,7 @@ import dev.braid.control.consensus.CatalogDistributor;
 import dev.braid.control.consensus.CatalogProposer;
 import dev.braid.control.consensus.Members;
 import dev.braid.control.consensus.PlacerElection;
+import dev.braid.control.consensus.QuorumRead;
 import dev.braid.control.consensus.StartupCheck;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Health;
@@ -59,6 +60,7 @@ public final class ControlPlane implements Control {
     private final ClusterFile file;
     private final CatalogStore store;
     private final StartupCheck startupCheck;
+    private final QuorumRead quorumRead;
     private final CatalogAcceptor catalogAcceptor;
     private final PlacerElection election;
     private final Bootstrap bootstrap;
@@ -136,6 +138,7 @@ public final class ControlPlane implements Control {
                                 ? 0
                                 : store.state().moves().size());
         startupCheck = new StartupCheck(loop, channel, store, dismissal::holds);
+        quorumRead = new QuorumRead(loop, channel, store, catalogAcceptor, this::isCurrent);
         loop.defer(this::tick);
     }
 
@@ -147,6 +150,16 @@ public final class ControlPlane implements Control {
     @Override
     public boolean isCurrent() {
         return !dismissal.holds() && startupCheck.hasPassed();
+    }
+
+    @Override
+    public void confirmCatalog(Consumer<Boolean> reply) {
+        quorumRead.confirm(reply);
+    }
+
+    @Override
+    public long expiredBeforeWindow() {
+        return store.state().expiredBeforeWindow();
     }
 
     @Override

@@ -47,6 +47,11 @@ public final class OtherFields {
         }
     }
 
+    /** A row's object, if it has one, with a further number. */
+    public static String with(@Nullable String object, String name, long value) {
+        return "{" + member(Map.entry(name, Long.toString(value))) + (object == null ? "}" : "," + object.substring(1));
+    }
+
     private static String member(Map.Entry<String, String> field) {
         return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(field.getKey())) + "\":"
                 + field.getValue();

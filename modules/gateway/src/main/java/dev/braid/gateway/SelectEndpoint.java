@@ -109,6 +109,7 @@ record SelectEndpoint(Questions questions, Doorkeeper doorkeeper, Quotas quotas,
                     answer.columns().stream()
                             .map(column -> column.type().sqlName)
                             .toList());
+            if (!answer.leftOutSites().isEmpty()) Json.texts(out, "left_out_sites", answer.leftOutSites());
             out.writeArrayFieldStart("rows");
             for (int row = 0; row < answer.rowCount(); row++) {
                 out.writeStartObject();

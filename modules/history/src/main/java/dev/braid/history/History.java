@@ -16,6 +16,7 @@ import dev.braid.history.link.PeerRequests;
 import dev.braid.history.rows.LiveLogs;
 import dev.braid.history.rows.Replays;
 import dev.braid.history.rows.RowKeeper;
+import dev.braid.history.sites.LiveCluster;
 import dev.braid.history.sites.OrderServer;
 import dev.braid.history.sites.PartMaker;
 import dev.braid.history.sites.Sites;
@@ -60,6 +61,7 @@ public final class History implements AutoCloseable {
             Path directory,
             LiveResults live,
             LiveLogs logs,
+            LiveCluster cluster,
             Tables tables,
             Messenger messenger,
             Caps caps,
@@ -80,11 +82,11 @@ public final class History implements AutoCloseable {
         replays = new Replays(logs, rowKeeper, archives);
         questions = new Questions(
                 new Relations(live, archives, tables, archivist::start),
-                new Sites(calls, archives, caps),
+                new Sites(cluster, calls, archives, caps),
                 engines,
                 caps);
         orders = new OrderServer(calls, archives, logs.yieldToLiveWork());
-        orders.serve(PeerRequests.Kind.PART, new PartMaker(logs, rowKeeper, archives, engines, caps));
+        orders.serve(PeerRequests.Kind.PART, new PartMaker(cluster, logs, rowKeeper, archives, engines, caps));
         orders.serve(PeerRequests.Kind.QUESTION, questions::answerReferred);
     }
 

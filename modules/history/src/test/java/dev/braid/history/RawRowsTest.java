@@ -51,6 +51,9 @@ class RawRowsTest {
             SELECT d AS n, count(*) FROM s GROUP BY d, n % 5 HAVING n % 5 > 1 ORDER BY 1, 2
         SELECT price AS n, target FROM s ORDER BY n DESC NULLS LAST LIMIT 5 OFFSET 2
         SELECT price FROM s ORDER BY 1 DESC LIMIT 2
+        SELECT price FROM s ORDER BY price.abs(), price LIMIT 3
+        SELECT note.length() AS l, price FROM s ORDER BY l, price LIMIT 3
+        SELECT count(*), price.abs().max() FROM s WHERE note.upper() LIKE '%7' GROUP BY source.upper() ORDER BY 2
         SELECT count(*) FROM (SELECT * FROM s LIMIT 7)
         SELECT price, count(*) OVER () FROM s ORDER BY price LIMIT 2
         SELECT count(*), count(*) FILTER (late) FROM s WHERE ts < '2027-01-01 22:00:20.5' AND ts >= '2027-01-01 21:59:00.5'

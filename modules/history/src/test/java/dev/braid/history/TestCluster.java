@@ -7,6 +7,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
+import dev.braid.frame.Batch;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.history.ask.Asker;
@@ -17,6 +18,7 @@ import dev.braid.history.job.Caps;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.keep.LiveResults;
 import dev.braid.history.rows.LiveLogs;
+import dev.braid.history.sites.LiveCluster;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.overlay.Messenger;
@@ -62,6 +64,17 @@ final class TestCluster implements AutoCloseable {
     volatile long clockAhead;
     volatile String endedBecause;
     volatile LongUnaryOperator savedBefore = _ -> Long.MAX_VALUE;
+    volatile long ownClocksAhead;
+    volatile long expiredBefore;
+    volatile boolean awaitsArrivals;
+    volatile String tablePage = "{}";
+
+    /** If set, a window has just this batch. */
+    volatile LongFunction<Batch> batches;
+
+    /** Of the nodes that can't reach the catalog's members. */
+    final Map<String, Catalog> oldCatalogs = new ConcurrentHashMap<>();
+
     volatile LongFunction<String> rows = window ->
             "[{\"prefix\":\"10.0.%d.0/24\",\"n\":%d},{\"prefix\":null,\"n\":0}]".formatted(window % 7, window);
     Caps caps = new Caps(256 << 20, 2, Duration.ofSeconds(60), Duration.ofSeconds(60));
@@ -73,7 +86,7 @@ final class TestCluster implements AutoCloseable {
     private final ExecutorService loop = Executors.newSingleThreadExecutor();
     private final Map<String, History> nodes = new ConcurrentHashMap<>();
     private final Map<NodeId, Messenger.Handler> handlers = new ConcurrentHashMap<>();
-    private volatile Catalog catalog;
+    volatile Catalog catalog;
     private List<StreamDefinition> streams = List.of();
 
     TestCluster(Path directory, Query... versions) {
@@ -128,7 +141,13 @@ final class TestCluster implements AutoCloseable {
 
     History start(String name) {
         var self = new NodeId(name);
-        var live = new LiveResults(loop, self, new Feed(), () -> catalog, () -> true, () -> (next + clockAhead) * 1000);
+        var live = new LiveResults(
+                loop,
+                self,
+                new Feed(),
+                () -> oldCatalogs.getOrDefault(name, catalog),
+                () -> true,
+                () -> (next + clockAhead + ownClocksAhead) * 1000);
         var history = new History(
                 directory.resolve(name),
                 live,
@@ -138,10 +157,15 @@ final class TestCluster implements AutoCloseable {
                         () -> catalog,
                         trio -> logOf(name, trio),
                         _ -> true,
-                        (_, _, reply) -> reply.accept(false),
+                        (_, _, reply) -> reply.accept(awaitsArrivals),
                         live.wallMillis(),
                         () -> {}),
-                new Tables(_ -> new CompletableFuture<>()),
+                new LiveCluster(
+                        loop,
+                        reply -> reply.accept(!oldCatalogs.containsKey(name)),
+                        (_, reply) -> reply.accept((next + clockAhead) * 1000),
+                        () -> expiredBefore),
+                new Tables(_ -> CompletableFuture.completedFuture(tablePage.getBytes(StandardCharsets.UTF_8))),
                 new Link(self),
                 caps,
                 Duration.ofMillis(20));
@@ -161,10 +185,9 @@ final class TestCluster implements AutoCloseable {
         return ask(node, sql, Asker.STAFF);
     }
 
-    List<String> ask(String node, String sql, Asker asker) {
-        Answer answer;
+    Answer answer(String node, String sql, Asker asker) {
         try {
-            answer = nodes.get(node)
+            return nodes.get(node)
                     .questions()
                     .ask(sql, Questions.Wanted.ROWS, asker)
                     .answer
@@ -172,6 +195,10 @@ final class TestCluster implements AutoCloseable {
         } catch (CompletionException e) {
             throw (Unanswered) e.getCause();
         }
+    }
+
+    List<String> ask(String node, String sql, Asker asker) {
+        Answer answer = answer(node, sql, asker);
         var in = new WireReader(answer.values());
         var lines = new ArrayList<String>();
         while (lines.size() < answer.rowCount())

@@ -69,6 +69,10 @@ final class TestLog implements SealedLog {
             gone.run();
             return;
         }
+        if (cluster.batches != null) {
+            reply.accept(new SealedWindow(window, List.of(cluster.batches.apply(window)), List.of(), 0));
+            return;
+        }
         var late = new LateRows(batchOf("slow", trio + "slow", window - LATENESS), List.of(window - LATENESS));
         reply.accept(new SealedWindow(
                 window,

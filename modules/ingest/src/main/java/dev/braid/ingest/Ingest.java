@@ -93,6 +93,11 @@ public interface Ingest extends IngestCondition {
         reply.accept(true);
     }
 
+    /** The time that most of a trio's clocks have reached. {@link Long#MAX_VALUE} if this node can't tell. */
+    default void readSiteClock(String trio, Consumer<Long> reply) {
+        reply.accept(Long.MAX_VALUE);
+    }
+
     /** Whether every trio here has merged with its peers since this start. */
     boolean ready();
 

@@ -26,6 +26,7 @@ import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -301,6 +302,16 @@ public final class TrioIngest implements Ingest {
                     (member, answer) -> member.exports.mayAwaitArrivals(stream, answer),
                     answers -> reply.accept(answers.contains(true)));
         else reply.accept(true);
+    }
+
+    @Override
+    public void readSiteClock(String trio, Consumer<Long> reply) {
+        if (seats.get(trio) instanceof Seat seat && seat.isReady())
+            LocalShard.<Long>gather(
+                    seat.usedShards(),
+                    (member, answer) -> answer.accept(member.peers.siteMillis()),
+                    answers -> reply.accept(Collections.max(answers)));
+        else reply.accept(Long.MAX_VALUE);
     }
 
     @Override

@@ -19,6 +19,7 @@ import dev.braid.history.job.Caps;
 import dev.braid.history.keep.LiveResults;
 import dev.braid.history.postgres.PostgresServer;
 import dev.braid.history.rows.LiveLogs;
+import dev.braid.history.sites.LiveCluster;
 import dev.braid.node.shell.DataDirectory;
 import dev.braid.node.shell.HeapToucher;
 import dev.braid.node.shell.HostPort;
@@ -227,7 +228,18 @@ public final class RunningNode implements AutoCloseable {
                 loop::wallMillis,
                 Niceness::lowerThisThread);
         var started = new History(
-                data.resolve("history"), live, logs, tables, member.messenger(), Caps.forThisMachine(), History.PAUSE);
+                data.resolve("history"),
+                live,
+                logs,
+                new LiveCluster(
+                        loop::execute,
+                        control::confirmCatalog,
+                        member.ingest()::readSiteClock,
+                        control::expiredBeforeWindow),
+                tables,
+                member.messenger(),
+                Caps.forThisMachine(),
+                History.PAUSE);
         control.watch(catalog -> started.catalog(control.clusterId(), catalog));
         control.reportHistory(started::warnings, started::isCopyingRows, started::gaps);
         member.replicas().readHistoryFrom(started.expiredWindows());

@@ -72,7 +72,7 @@ final class FormerCatalog {
         Head head = sections.read("head", FormerCatalog::readHead);
         var queries = new ArrayList<Query>();
         var replicas = new ArrayList<Placement.Group>();
-        for (long id : head.queries()) queries.add(readQuery(id, sections, replicas));
+        for (long id : head.queries()) queries.add(withLineage(readQuery(id, sections, replicas), queries));
         var jobs = new ArrayList<SharedJob>();
         for (Members job : sections.<List<Members>>readOr(
                 "shared", in -> Fields.readList(in, FormerCatalog::readMembers), List.of()))
@@ -123,6 +123,14 @@ final class FormerCatalog {
     }
 
     /** Also adds its replicas to the list. */
+    /** These releases stored no lineage. A version that replaced another began just where that one ended. */
+    private static Query withLineage(Query version, List<Query> earlier) {
+        for (Query before : earlier.reversed())
+            if (before.name().equals(version.name()))
+                return before.endWindow() == version.firstWindow() ? version.with(before.lineage()) : version;
+        return version;
+    }
+
     private static Query readQuery(long id, WireSections sections, List<Placement.Group> replicas) {
         QueryPlan plan = sections.read("plan/" + id, FormerQueries::readPlan);
         replicas.add(sections.read(

@@ -133,7 +133,7 @@ public final class CatalogAcceptor {
         return survey;
     }
 
-    private boolean isCaughtUp() {
+    boolean isCaughtUp() {
         return remembersAll || (merged && mergingFor == membersSince());
     }
 

@@ -27,5 +27,7 @@ public enum MessageKind {
     VALUE_REQUEST,
     VALUE,
     TENANT_PART_REQUEST,
-    TENANT_PART
+    TENANT_PART,
+    READ_REQUEST,
+    READ_REPLY
 }

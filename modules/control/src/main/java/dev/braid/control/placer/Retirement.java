@@ -1,5 +1,6 @@
 package dev.braid.control.placer;
 
+import dev.braid.catalog.LeftOutSpan;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
 import dev.braid.catalog.TableUse;
@@ -51,13 +52,13 @@ final class Retirement {
                         && !awaitsMend(state, query)
                         && !awaitsHistory(state, query)
                         && state.catalog().keptCheckpoints().stream()
-                                .noneMatch(kept -> kept.partition().query() == query.id())) draft.queries.remove(query);
+                                .noneMatch(kept -> kept.partition().query() == query.id())) forget(draft, query.id());
             } else if (query.holdWindow() != Query.OPEN) {
                 endWhereItBrokeOff(state, draft, query);
             } else if (isDelivered(state, query) && hasLeftItsTables(state, query)) {
                 long given = nextWindow(state, query);
                 if (given < query.endWindow() && isDropped(state, query) && isFarFromItsEnd(state, query))
-                    draft.queries.set(draft.queries.indexOf(query), query.holdingAt(given));
+                    draft.changeVersion(query.id(), version -> version.holdingAt(given));
                 else removeReplicas(state, draft, query);
             }
         }
@@ -71,6 +72,22 @@ final class Retirement {
         List<Node> gateways = gateways(state);
         return standings(state, ended).findAny().isPresent()
                 || (!gateways.isEmpty() && gateways.stream().allMatch(node -> view.report(node.id()) == null));
+    }
+
+    private void forget(Draft draft, long id) {
+        Query ended = draft.queries.stream()
+                .filter(query -> query.id() == id)
+                .findFirst()
+                .orElse(null);
+        if (ended == null) return;
+        draft.queries.remove(ended);
+        List<Query> later = draft.queries.stream()
+                .filter(query -> query.id() > id
+                        && query.lineage().firstVersion() == ended.lineage().firstVersion())
+                .toList();
+        if (later.isEmpty()) return;
+        long keptFrom = ended.endWindow() - later.getLast().plan().options().retentionWindows();
+        draft.changeVersion(later.getFirst().id(), heir -> LeftOutSpan.bequeath(ended, heir, keptFrom));
     }
 
     private static long agesFrom(Query ended) {
@@ -145,9 +162,10 @@ final class Retirement {
      */
     private void endWhereItBrokeOff(ClusterState state, Draft draft, Query held) {
         if (!standings(state, held).allMatch(Results.Standing::held)) return;
-        draft.queries.set(
-                draft.queries.indexOf(held),
-                held.doubtedBefore(held.reach()).endingAt(nextWindow(state, held), held.stoppedBecause()));
+        draft.changeVersion(
+                held.id(),
+                version ->
+                        version.doubtedBefore(held.reach()).endingAt(nextWindow(state, held), held.stoppedBecause()));
         draft.removeReplicas(held.id());
     }
 

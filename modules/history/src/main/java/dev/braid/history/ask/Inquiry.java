@@ -1,6 +1,7 @@
 package dev.braid.history.ask;
 
 import dev.braid.catalog.Catalog;
+import dev.braid.catalog.LeftOutSpan;
 import dev.braid.cluster.Site;
 import dev.braid.history.job.Answer;
 import dev.braid.history.job.Caps;
@@ -12,9 +13,11 @@ import dev.braid.history.job.Split;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.sites.Sites;
 import dev.braid.history.store.Scratch;
+import dev.braid.history.store.Span;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The steps by which one question is answered. */
@@ -35,29 +38,67 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
         return effort.await(() -> sites.refer(text, relations.live().self(), catalog));
     }
 
-    Answer answer(Job.Text text, Questions.Wanted wanted) throws IOException, InterruptedException {
+    Answer answer(Job.Text asked, Questions.Wanted wanted) throws IOException, InterruptedException {
+        relations.requireReady();
+        QuestionInputs outline = seat.report(new Job.Check(asked), QuestionInputs.class);
+        var wish = new Relations.Wish(outline, asked.nowMillis(), wanted, asker);
+        if (wanted == Questions.Wanted.ROWS) awaitNewest(outline, asked.nowMillis());
+        List<Job.LeftOut> leftOut = relations.leftOut(wish);
+        Answer answer = answer(new Job.Text(asked.sql(), asked.nowMillis(), leftOut), wish);
+        List<Job.LeftOut> afterwards = relations.leftOut(wish);
+        if (!afterwards.equals(leftOut) && readsRawRows(wish))
+            throw new Unanswered(Unanswered.Cause.UNAVAILABLE, "a site was suspended or resumed meanwhile; ask again");
+        return answer.leavingOut(sitesIn(afterwards, outline));
+    }
+
+    private static List<String> sitesIn(List<Job.LeftOut> leftOut, QuestionInputs outline) {
+        var names = new TreeSet<String>();
+        for (Job.LeftOut query : leftOut)
+            for (LeftOutSpan span : query.spans())
+                if (outline.find(query.query()) instanceof QuestionInputs.Read read
+                        && read.byWindowTime().overlaps(new Span(span.firstWindow(), span.endWindow())))
+                    names.add(span.site());
+        return List.copyOf(names);
+    }
+
+    private boolean readsRawRows(Relations.Wish wish) throws IOException, InterruptedException {
+        return wish.wanted() == Questions.Wanted.ROWS
+                && !asker.isTenant()
+                && relations.requireReady().streams().stream()
+                        .anyMatch(stream -> wish.outline().find(stream.name()) != null);
+    }
+
+    private Answer answer(Job.Text text, Relations.Wish wish) throws IOException, InterruptedException {
+        QuestionInputs outline = wish.outline();
+        boolean readsRawRows = readsRawRows(wish);
+        if (readsRawRows) seat.leave();
+        boolean knowsAllSites = readsRawRows && sites.areAllKnown();
         Catalog catalog = relations.requireReady();
-        QuestionInputs outline = seat.report(new Job.Check(text), QuestionInputs.class);
-        if (wanted == Questions.Wanted.ROWS) awaitNewest(outline, text.nowMillis());
         // Files are gathered only with an engine in hand, which bounds how many questions hold copies.
         seat.take();
         try (Scratch scratch = relations.archives().newScratch()) {
             String directory = scratch.directory() + "/";
             Split split = null;
             List<List<String>> partFiles = List.of();
-            if (wanted == Questions.Wanted.ROWS
-                    && catalog.streams().stream().anyMatch(stream -> outline.find(stream.name()) != null)) {
+            if (readsRawRows) {
                 List<Job.Relation> empty = relations.gather(
                         new Relations.Wish(outline, text.nowMillis(), Questions.Wanted.COLUMNS, asker),
                         scratch.inner(0),
                         effort);
                 split = seat.report(new Job.Divide(text, directory, empty, placesIn(catalog)), Split.class);
                 seat.leave();
+                if (!knowsAllSites && !split.parts().stream().allMatch(Split.Part::namesItsSites))
+                    throw new Unanswered(
+                            Unanswered.Cause.LACKS_A_SPAN,
+                            "this node can't reach most of the catalog's members " + catalog.members()
+                                    + ", so it may not know every site. Name the sites to ask about, as in: site IN ('"
+                                    + catalog.topology()
+                                            .siteOf(relations.live().self())
+                                            .name() + "')");
                 partFiles = fromSites(split, text, catalog, scratch);
                 seat.take();
             }
-            return select(
-                    new Relations.Wish(outline, text.nowMillis(), wanted, asker), text, split, partFiles, scratch);
+            return select(wish, text, split, partFiles, scratch);
         }
     }
 
@@ -78,8 +119,8 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
 
     private List<List<String>> fromSites(Split split, Job.Text text, Catalog catalog, Scratch scratch)
             throws IOException, InterruptedException {
-        return effort.await(() -> sites.gather(
-                split, text.nowMillis(), catalog, scratch, share -> effort.reached(SHARE_OF_SITES * share)));
+        return effort.await(
+                () -> sites.gather(split, text, catalog, scratch, share -> effort.reached(SHARE_OF_SITES * share)));
     }
 
     private static List<Job.Place> placesIn(Catalog catalog) {

@@ -65,6 +65,17 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
         return false;
     }
 
+    /** Of each query that the question reads. */
+    List<Job.LeftOut> leftOut(Wish wish) throws IOException, InterruptedException {
+        return live
+                .view(query -> wish.outline.find(query.name()) != null && wish.asker.sees(query.tenantColumn()))
+                .pasts()
+                .values()
+                .stream()
+                .map(past -> new Job.LeftOut(past.name(), past.leftOut()))
+                .toList();
+    }
+
     List<Job.Relation> gather(Wish wish, Scratch scratch, Effort effort) throws IOException, InterruptedException {
         QuestionInputs outline = wish.outline;
         Asker asker = wish.asker;
@@ -124,6 +135,10 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
         var spooler = new Spooler(live, archives);
         if (!past.hasRetention()) {
             saving.run();
+            // Release 0.5 could file a dropped query's rows under the versions of a new one with its name.
+            if (Objects.requireNonNull(view.catalog()).queries().stream()
+                    .anyMatch(other -> other.name().equals(past.name()) && other.id() < past.firstVersion()))
+                archives.of(past.name()).emptyOnceFor(past.firstVersion());
             spooler.save(past, view.keepWindows());
         }
         Span kept = wish.asker.isTenant() ? past.keptForTenants() : past.kept();

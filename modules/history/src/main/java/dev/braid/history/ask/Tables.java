@@ -2,6 +2,7 @@ package dev.braid.history.ask;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import dev.braid.catalog.KeyedTable;
 import dev.braid.frame.Schema;
 import dev.braid.history.job.Job;
@@ -12,6 +13,7 @@ import dev.braid.history.store.Span;
 import dev.braid.history.store.SpoolWriter;
 import dev.braid.history.store.StoredColumn;
 import dev.braid.results.ResultWindow;
+import dev.braid.wire.WireWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -30,6 +32,7 @@ import java.util.function.Function;
 public record Tables(Function<String, CompletableFuture<byte[]>> page) {
     private static final JsonFactory JSON = new JsonFactory();
     private static final Span ONE_WINDOW = new Span(0, 1);
+    private static final int LINE_BYTES = 1 << 20;
     private static final long WAIT_SECONDS = 45;
 
     static Job.Relation withoutRows(KeyedTable table, Asker asker) {
@@ -40,12 +43,31 @@ public record Tables(Function<String, CompletableFuture<byte[]>> page) {
         Schema columns = table.definition().columns();
         Path file = scratch.file(new Piece(ONE_WINDOW, 0, SpoolWriter.shapeOf(columns), 0, Piece.Format.JSONL).name());
         try (var out = new SpoolWriter(file, columns)) {
-            out.write(new ResultWindow(ONE_WINDOW.from(), 0, List.of(), rowsOf(table)));
+            writeInLines(rowsOf(table), out);
         } catch (Unanswered refusal) {
             // The reason may name nodes.
             throw asker.isTenant() ? unavailable(table, "ask again later") : refusal;
         }
         return relation(table, asker, List.of(file.toString()));
+    }
+
+    /** An engine reads a line whole, and takes none that is longer than a window's. */
+    private static void writeInLines(byte[] rows, SpoolWriter out) throws IOException {
+        try (JsonParser in = JSON.createParser(rows)) {
+            in.nextToken();
+            for (in.nextToken(); in.hasToken(JsonToken.START_OBJECT); ) {
+                int start = (int) in.currentTokenLocation().getByteOffset();
+                int end;
+                do end = (int) in.skipChildren().currentLocation().getByteOffset();
+                while (in.nextToken() == JsonToken.START_OBJECT && end - start < LINE_BYTES);
+                byte[] line = new WireWriter()
+                        .u8('[')
+                        .raw(rows, start, end - start)
+                        .u8(']')
+                        .toBytes();
+                out.write(new ResultWindow(ONE_WINDOW.from(), 0, List.of(), line));
+            }
+        }
     }
 
     private byte[] rowsOf(KeyedTable table) throws IOException, InterruptedException {

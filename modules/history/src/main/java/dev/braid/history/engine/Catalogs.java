@@ -75,7 +75,11 @@ final class Catalogs {
             int place = 1;
             if (relation.kind() == Job.Kind.RESULTS) rows.add(row(table, Scans.TIME, place++, ValueType.TIMESTAMPTZ));
             for (StoredColumn column : relation.columns())
-                rows.add(row(table, Scans.storedName(column.name()), place++, ValueType.ofDuckDb(column.type())));
+                rows.add(row(
+                        table,
+                        Scans.nameIn(relation.kind(), column.name()),
+                        place++,
+                        ValueType.ofDuckDb(column.type())));
         }
         database.execute(
                 "CREATE TEMP TABLE braid_columns (table_oid BIGINT, table_name TEXT, column_name TEXT, place INT, type_oid BIGINT)");

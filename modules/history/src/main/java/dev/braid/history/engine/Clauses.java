@@ -7,7 +7,6 @@ import dev.braid.history.store.StoredColumn;
 import java.sql.SQLException;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -34,7 +33,7 @@ final class Clauses {
         this.stream = stream;
         select = Objects.requireNonNullElseGet(reading.select(), Syntax.JSON::createObjectNode);
         aggregates = aggregatesOf(database);
-        for (StoredColumn column : stream.columns()) columns.add(column.name().toLowerCase(Locale.ROOT));
+        for (StoredColumn column : stream.columns()) columns.add(Syntax.folded(column.name()));
     }
 
     /** Listing them takes 20 ms. */

@@ -11,8 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.duckdb.DuckDBConnection;
+import org.duckdb.DuckDBFunctions;
 import org.duckdb.DuckDBPreparedStatement;
 import org.duckdb.QueryProgress;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +74,17 @@ final class Database implements AutoCloseable {
             execute("CREATE OR REPLACE TEMP MACRO " + function + "() AS " + now);
         for (String function : List.of("today", "current_date"))
             execute("CREATE OR REPLACE TEMP MACRO " + name(function) + "() AS " + now + "::DATE");
+    }
+
+    /** A function from text to text, which is not called for nulls. */
+    void addFunction(String name, Function<String, @Nullable String> function) throws SQLException {
+        try (var builder = DuckDBFunctions.scalarFunction()) {
+            builder.withName(name)
+                    .withParameter(String.class)
+                    .withReturnType(String.class)
+                    .withFunction((String text) -> text == null ? null : function.apply(text))
+                    .register(connection);
+        }
     }
 
     /** Runs the statement whose {@link #progress} is the job's. */

@@ -1,5 +1,6 @@
 package dev.braid.history.engine;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.history.job.Job;
 import dev.braid.history.job.Split;
@@ -45,7 +46,12 @@ record Divider(Database database, Syntax syntax, Job.Divide job) {
                 Span bounds = QuestionSpans.of(database, reading, RawColumns.TIME);
                 String sql = replace(new Clauses(database, reading, stream), parts.size(), types);
                 parts.add(new Split.Part(
-                        stream.name(), stream.columns(), sql, bounds.hasWindows() ? sites : List.of(), bounds));
+                        stream.name(),
+                        stream.columns(),
+                        sql,
+                        bounds.hasWindows() ? sites : List.of(),
+                        !bounds.hasWindows() || namesItsSites(reading, stream.name()),
+                        bounds));
             }
         return new Split(rewritten(), parts);
     }
@@ -84,6 +90,33 @@ record Divider(Database database, Syntax syntax, Job.Divide job) {
                         database,
                         "(FROM (VALUES " + places + ") t(site, region))",
                         reading.conditionsOn(PLACE_COLUMNS)));
+    }
+
+    private boolean namesItsSites(Reading reading, String stream) {
+        List<String> known = job.places().stream()
+                .filter(place -> place.stream().equals(stream))
+                .map(Job.Place::site)
+                .toList();
+        return reading.conditions().stream().anyMatch(condition -> confines(reading, condition, known));
+    }
+
+    private static boolean confines(Reading reading, JsonNode condition, List<String> sites) {
+        List<JsonNode> children = condition.path("children").valueStream().toList();
+        return switch (condition.path("type").asText()) {
+            case "CONJUNCTION_OR" -> children.stream().allMatch(each -> confines(reading, each, sites));
+            case "COMPARE_EQUAL" ->
+                isSiteAmong(reading, List.of(condition.path("left"), condition.path("right")), sites);
+            case "COMPARE_IN" -> isSiteAmong(reading, children, sites);
+            default -> false;
+        };
+    }
+
+    private static boolean isSiteAmong(Reading reading, List<JsonNode> operands, List<String> sites) {
+        return "site".equals(reading.columnOf(operands.getFirst()))
+                && operands.stream()
+                        .skip(1)
+                        .allMatch(value ->
+                                sites.contains(value.at("/literal/text").asText()));
     }
 
     private String rewritten() throws SQLException {

@@ -40,6 +40,7 @@ final class GroupsAtSites {
     @Nullable
     String part() throws SQLException {
         ObjectNode select = clauses.select();
+        if (Clauses.has(select, Syntax::isDotCall)) return null;
         if (!clauses.isDecidedAtSites() || Clauses.hasClass(select.path("select_list"), "STAR")) return null;
         for (String field : AFTER_GROUPING)
             if (Clauses.hasClass(select.path(field), "SUBQUERY", "LAMBDA", "POSITIONAL_REFERENCE")) return null;

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +52,7 @@ record Reading(ObjectNode table, @Nullable ObjectNode select, List<JsonNode> con
     boolean dependsOnlyOn(JsonNode node, Set<String> columns) {
         if (columnOf(node) instanceof String column) return columns.contains(column) || CLOCKS.contains(column);
         return ROW_WISE.contains(node.path("class").asText())
+                && !Syntax.isDotCall(node)
                 && !UNREPEATABLE.matcher(Syntax.functionOf(node)).matches()
                 && node.valueStream().allMatch(child -> dependsOnlyOn(child, columns));
     }
@@ -64,7 +64,7 @@ record Reading(ObjectNode table, @Nullable ObjectNode select, List<JsonNode> con
         JsonNode path = node.path("column_names");
         boolean mayBeOwn =
                 path.size() == 1 || (path.size() == 2 && path.get(0).asText().equalsIgnoreCase(alias()));
-        return mayBeOwn ? path.get(path.size() - 1).asText().toLowerCase(Locale.ROOT) : null;
+        return mayBeOwn ? Syntax.folded(path.get(path.size() - 1).asText()) : null;
     }
 
     /** A FROM and a WHERE that try some of its conditions on other rows. */

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +21,10 @@ record RowsAtSites(Clauses clauses) {
                         && names.get(0)
                                 .asText()
                                 .equalsIgnoreCase(clauses.reading().alias())) return null;
-                names.forEach(name -> named.add(name.asText().toLowerCase(Locale.ROOT)));
+                names.forEach(name -> named.add(Syntax.folded(name.asText())));
             }
         if (select.isEmpty()
+                || Clauses.has(select, Syntax::isDotCall)
                 || Clauses.hasClass(select, "STAR", "POSITIONAL_REFERENCE")
                 || select.findValuesAsText("ref_type").contains("NATURAL")) return null;
         String columns = clauses.columns().stream()

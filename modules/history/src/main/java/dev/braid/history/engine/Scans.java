@@ -31,9 +31,9 @@ final class Scans {
     private static final int MOST_LINE_BYTES = 24 << 20;
 
     /** A SELECT of the files of one shape and format. */
-    record Scan(int shape, String sql) {}
+    record Scan(int shape, boolean hasOtherFields, String sql) {}
 
-    private record Kind(int shape, Piece.Format format, boolean isWhole) {}
+    private record Kind(int shape, boolean hasOtherFields, Piece.Format format, boolean isWhole) {}
 
     private record Header(List<StoredColumn> columns) {}
 
@@ -46,7 +46,11 @@ final class Scans {
             Piece piece = Objects.requireNonNull(
                     Piece.named(Path.of(file).getFileName().toString()));
             kinds.computeIfAbsent(
-                            new Kind(piece.shape(), piece.format(), span.contains(piece.span())),
+                            new Kind(
+                                    piece.shape(),
+                                    rows == Job.Kind.RAW_ROWS && piece.version() == RawColumns.LAYOUT,
+                                    piece.format(),
+                                    span.contains(piece.span())),
                             _ -> new ArrayList<>())
                     .addFirst(file);
         }
@@ -62,6 +66,7 @@ final class Scans {
                     + span.to() + ")";
             scans.add(new Scan(
                     kind.getKey().shape(),
+                    kind.getKey().hasOtherFields(),
                     "SELECT * FROM " + scan + (kind.getKey().isWhole() ? "" : inSpan)));
         }
         return scans;
@@ -69,6 +74,11 @@ final class Scans {
 
     static String union(List<String> selects) {
         return String.join(" UNION ALL BY NAME ", selects);
+    }
+
+    /** A stream's files have none of the columns that windows have. */
+    static String nameIn(Job.Kind rows, String column) {
+        return rows == Job.Kind.RAW_ROWS ? column : storedName(column);
     }
 
     /** The name of a query's column in history, which must be neither one of history's own nor another column's. */
@@ -83,7 +93,7 @@ final class Scans {
             columns = Syntax.JSON.readValue(lines.readLine(), Header.class).columns();
         }
         String row = columns.stream()
-                .map(column -> name(column.name()) + " " + (isTime(column) ? "BIGINT" : column.type()))
+                .map(column -> name(column.name()) + " " + typeInJson(column))
                 .collect(joining(", ", "STRUCT(", ")[]"));
         return """
                 (SELECT to_timestamp("window") AS window_time, %s, window_row::INTEGER AS window_row,
@@ -96,11 +106,17 @@ final class Scans {
                 columns.stream().map(Scans::value).collect(joining(", ")), list(files), MOST_LINE_BYTES, text(row));
     }
 
+    static String typeInJson(StoredColumn column) {
+        return isTime(column) ? "BIGINT" : column.type();
+    }
+
     /** A time beyond the year 294,000 becomes null. */
+    static String fromJson(String value, StoredColumn column) {
+        return isTime(column) ? "TRY(make_timestamptz(" + value + " * 1000))" : value;
+    }
+
     private static String value(StoredColumn column) {
-        String field = "r[" + text(column.name()) + "]";
-        String value = isTime(column) ? "TRY(make_timestamptz(" + field + " * 1000))" : field;
-        return value + " AS " + name(storedName(column.name()));
+        return fromJson("r[" + text(column.name()) + "]", column) + " AS " + name(storedName(column.name()));
     }
 
     private static boolean isTime(StoredColumn column) {

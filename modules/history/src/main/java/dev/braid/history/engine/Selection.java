@@ -46,8 +46,15 @@ record Selection(Database database, Syntax syntax, Job.Select job) {
     /** Gives a database all that a statement may name. */
     static void furnish(Database database, Syntax syntax, Job.Text text, List<Job.Relation> relations)
             throws SQLException, IOException {
-        for (Job.Relation relation : relations) new View(database, relation).create();
+        furnish(database, syntax, text, relations, new AddedColumns(database, List.of()));
+    }
+
+    static void furnish(
+            Database database, Syntax syntax, Job.Text text, List<Job.Relation> relations, AddedColumns added)
+            throws SQLException, IOException {
+        for (Job.Relation relation : relations) new View(database, relation).create(added);
         Catalogs.create(database, syntax, relations);
+        LeftOutFunction.create(database, syntax, text.leftOut());
         database.stopClock(text);
     }
 

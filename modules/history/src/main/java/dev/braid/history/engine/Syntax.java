@@ -33,6 +33,8 @@ final class Syntax {
     private static final Pattern FORBIDDEN_FUNCTIONS = Pattern.compile(
             "current_setting|getenv|getvariable|write_log|stats|get_block_size|json_(de)?serialize_.*|pg_get_(view|constraint)def");
 
+    private static final Pattern CAPITALS = Pattern.compile("[A-Z]+");
+
     final JsonNode tree;
 
     private final Set<JsonNode> relations = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -152,6 +154,19 @@ final class Syntax {
         if (Catalogs.has(schema, name)) catalogNames.add(name);
         else if (schema.isEmpty() || schema.equals("public")) relations.add(table);
         else throw new Unanswered(Cause.UNKNOWN_NAME, "there is no " + schema + "." + name);
+    }
+
+    /** DuckDB parses {@code v.abs()} as a call in the schema {@code v}, so the tree doesn't show the column that it reads. */
+    static boolean isDotCall(JsonNode node) {
+        JsonNode path = node.at("/qualified_name/path");
+        return node.has("function_name")
+                && path.size() > 1
+                && !Set.of("main", "pg_catalog").contains(lowerCase(path.get(path.size() - 2)));
+    }
+
+    /** A name as DuckDB compares it, which ignores the case of only the letters A to Z. */
+    static String folded(String name) {
+        return CAPITALS.matcher(name).replaceAll(capitals -> capitals.group().toLowerCase(Locale.ROOT));
     }
 
     static String functionOf(JsonNode node) {

@@ -30,12 +30,12 @@ final class View {
         this.relation = relation;
     }
 
-    void create() throws SQLException, IOException {
+    void create(AddedColumns added) throws SQLException, IOException {
         var nulls = new ArrayList<String>();
         if (relation.kind() == Job.Kind.RESULTS) nulls.add("NULL::TIMESTAMPTZ AS " + Scans.TIME);
         for (StoredColumn column : relation.columns())
             nulls.add("NULL::" + column.type() + " AS "
-                    + name(shownName(Scans.storedName(column.name()), column.type())));
+                    + name(shownName(Scans.nameIn(relation.kind(), column.name()), column.type())));
         var parts = new ArrayList<>(List.of("SELECT " + String.join(", ", nulls) + " WHERE false"));
         int shape = SpoolWriter.shapeOf(relation.columns());
         String notes = String.join(", ", Scans.NOTES);
@@ -43,11 +43,11 @@ final class View {
             case RESULTS -> "* EXCLUDE (" + notes + ")";
             case TABLE -> "* EXCLUDE (" + Scans.TIME + ", " + notes + ")";
             case RAW_ROWS ->
-                "* EXCLUDE (" + RawColumns.OTHER_FIELDS + ", " + RawColumns.ARRIVAL + "), " + RawColumns.ARRIVAL
-                        + " IS NOT NULL AS " + RawColumns.LATE;
+                "* EXCLUDE (" + RawColumns.ARRIVAL + "), " + RawColumns.ARRIVAL + " IS NOT NULL AS " + RawColumns.LATE;
         };
         for (Scans.Scan scan : Scans.of(relation.kind(), relation.files(), relation.span())) {
-            String rows = "SELECT " + shown + " FROM (" + scan.sql() + ")";
+            String rows =
+                    "SELECT " + shown + " FROM (" + (scan.hasOtherFields() ? added.fillIn(scan) : scan.sql()) + ")";
             // A stream only ever gains columns.
             parts.add(scan.shape() == shape || relation.kind() == Job.Kind.RAW_ROWS ? rows : renamed(rows));
         }

@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  * The rows that answer a question.
  *
  * @param values row after row, each value as {@link #writeValue} wrote it, in the text that PostgreSQL would give
+ * @param leftOutSites those that some window which the question could read left out
  */
-public record Answer(List<Column> columns, int rowCount, byte[] values) {
+public record Answer(List<Column> columns, int rowCount, byte[] values, List<String> leftOutSites) {
     /** A node holds a whole answer in memory. */
     public static final int MOST_BYTES = 8 << 20;
 
@@ -18,6 +19,14 @@ public record Answer(List<Column> columns, int rowCount, byte[] values) {
 
     /** A column of an answer. */
     public record Column(String name, ValueType type) {}
+
+    public Answer(List<Column> columns, int rowCount, byte[] values) {
+        this(columns, rowCount, values, List.of());
+    }
+
+    public Answer leavingOut(List<String> sites) {
+        return new Answer(columns, rowCount, values, sites);
+    }
 
     public static void writeValue(WireWriter out, @Nullable String value) {
         out.bool(value != null);
@@ -38,11 +47,11 @@ public record Answer(List<Column> columns, int rowCount, byte[] values) {
     public void writeTo(WireWriter out) {
         out.list(
                 columns, (_, column) -> out.text(column.name()).u8(column.type().ordinal()));
-        out.varint(rowCount).bytes(values);
+        out.varint(rowCount).bytes(values).list(leftOutSites, WireWriter::text);
     }
 
     public static Answer readFrom(WireReader in) {
         List<Column> columns = in.list(_ -> new Column(in.text(), in.oneOf(ValueType.values())));
-        return new Answer(columns, in.bounded(Integer.MAX_VALUE), in.bytes());
+        return new Answer(columns, in.bounded(Integer.MAX_VALUE), in.bytes(), in.list(WireReader::text));
     }
 }

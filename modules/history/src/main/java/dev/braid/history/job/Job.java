@@ -2,6 +2,7 @@ package dev.braid.history.job;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.braid.catalog.LeftOutSpan;
 import dev.braid.history.store.Span;
 import dev.braid.history.store.StoredColumn;
 import java.util.List;
@@ -20,8 +21,19 @@ public sealed interface Job {
     /** Refuses what no question may do, and reports an {@link QuestionInputs} of this one. */
     record Check(Text text) implements Job {}
 
-    /** A statement, and the time that {@code now()} stands for wherever a part of it runs. */
-    record Text(String sql, long nowMillis) {}
+    /** A statement, and what {@code now()} and {@code left_out()} stand for wherever a part of it runs. */
+    record Text(String sql, long nowMillis, List<LeftOut> leftOut) {
+        public Text(String sql, long nowMillis) {
+            this(sql, nowMillis, List.of());
+        }
+
+        public Text withSql(String part) {
+            return new Text(part, nowMillis, leftOut);
+        }
+    }
+
+    /** The sites that a query's windows left out. */
+    record LeftOut(String query, List<LeftOutSpan> spans) {}
 
     /** What a name in {@code FROM} stands for. */
     enum Kind {
@@ -74,7 +86,10 @@ public sealed interface Job {
     record Place(String stream, String site, String region) {}
 
     /** Runs a part over one trio's rows. The target becomes a database of DuckDB's own, since Parquet lacks some of its types. */
-    record Part(Text text, String directory, Relation rows, String target) implements Job {}
+    record Part(Text text, String directory, Relation rows, List<Declared> stream, String target) implements Job {}
+
+    /** A stream's column, with its type as scripts spell that. */
+    record Declared(String name, String type) {}
 
     /**
      * Writes the rows that some files have in a span as one Parquet file.

@@ -14,7 +14,14 @@ public record Split(String sql, List<Part> parts) {
      * A SELECT over one stream, for each trio of some sites.
      *
      * @param columns the stream's
+     * @param namesItsSites whether its conditions rule out every other site, known or not
      * @param bounds rows with a time outside this span have no effect
      */
-    public record Part(String stream, List<StoredColumn> columns, String sql, List<String> sites, Span bounds) {}
+    public record Part(
+            String stream,
+            List<StoredColumn> columns,
+            String sql,
+            List<String> sites,
+            boolean namesItsSites,
+            Span bounds) {}
 }

@@ -1,5 +1,6 @@
 package dev.braid.history.keep;
 
+import dev.braid.catalog.LeftOutSpan;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
 import dev.braid.frame.Field;
@@ -36,15 +37,12 @@ public record Past(List<Query> versions, long firstVersion, Span kept, long read
         long byClock = newest.plan().windowAt(nowMillis);
         // A clock that jumps ahead takes nothing from a running query, since its windows don't follow.
         long present = ended ? byClock : Math.min(byClock, next);
-        long from = retention == 0 ? readableFrom : Math.max(newest.lineage().fromWindow(), present - retention);
-        // Versions from before 0.5 don't know their lineage.
-        long firstVersion = newest.lineage().firstVersion();
-        for (Query version : named)
-            if (version.endWindow() > from && retention == 0 && version.firstWindow() < next)
-                firstVersion = Math.min(firstVersion, version.id());
-        long first = firstVersion;
+        long first = newest.lineage().firstVersion();
         List<Query> versions =
                 named.stream().filter(version -> version.id() >= first).toList();
+        long from = retention == 0
+                ? Math.max(readableFrom, versions.getFirst().firstWindow())
+                : Math.max(newest.lineage().fromWindow(), present - retention);
         var awaited = new Span(Math.max(from, next), byClock);
         return new Past(versions, first, new Span(from, next), readableFrom, awaited, ended);
     }
@@ -64,6 +62,13 @@ public record Past(List<Query> versions, long firstVersion, Span kept, long read
             if (!Objects.equals(version.tenantColumn(), newest().tenantColumn()))
                 span = span.since(Math.min(version.endWindow(), kept.to()));
         return span;
+    }
+
+    /** The sites that its windows left out, and when. */
+    public List<LeftOutSpan> leftOut() {
+        return versions.stream()
+                .flatMap(version -> LeftOutSpan.upTo(version).stream())
+                .toList();
     }
 
     public long retentionWindows() {

@@ -115,7 +115,8 @@ final class OpenPiece implements AutoCloseable {
     }
 
     private Piece piece(int checksum) {
-        return new Piece(span(), 0, SpoolWriter.shapeOf(schema), checksum, Piece.Format.PARQUET, earliest);
+        return new Piece(
+                span(), RawColumns.LAYOUT, SpoolWriter.shapeOf(schema), checksum, Piece.Format.PARQUET, earliest);
     }
 
     private void flush() throws IOException {

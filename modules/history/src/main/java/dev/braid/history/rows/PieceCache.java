@@ -39,7 +39,7 @@ final class PieceCache {
     }
 
     /** @param stream the columns that the stream had then */
-    record Opened(Path path, ParquetReader file, PieceNotes notes, Schema stream) {}
+    record Opened(Path path, ParquetReader file, PieceNotes notes, Schema stream, long layout) {}
 
     private record GroupKey(Path path, int group, Index index) {}
 
@@ -64,12 +64,12 @@ final class PieceCache {
         if (held.get(key) instanceof Held(Opened opened, long _)) return opened;
         Path path = archive.pathOf(piece);
         var file = new ParquetReader(path);
-        int added = RawColumns.of(stream).size() + CONSTANT_COLUMNS - file.columns();
+        int added = RawColumns.of(stream, piece.version()).size() + CONSTANT_COLUMNS - file.columns();
         var then = new Schema(stream.fields().subList(0, stream.size() - Math.max(0, added)));
         if (SpoolWriter.shapeOf(then) != piece.shape()) return null;
 
         byte[] notes = file.notes();
-        var opened = new Opened(path, file, PieceNotes.decode(notes), then);
+        var opened = new Opened(path, file, PieceNotes.decode(notes), then, piece.version());
         hold(
                 key,
                 opened,
@@ -86,13 +86,13 @@ final class PieceCache {
         var key = new GroupKey(piece.path(), group, index);
         Group found = held.get(key) instanceof Held(Group known, long _) ? known : decode(piece, key);
         if (!(found.byWindow().get(window) instanceof Batch packed)) return null;
-        var rows = new Rows(RawColumns.of(piece.stream()));
+        var rows = new Rows(RawColumns.of(piece.stream(), piece.layout()));
         packed.appendTo(rows);
         return rows;
     }
 
     private Group decode(Opened piece, GroupKey wanted) throws IOException {
-        Rows all = piece.file().read(wanted.group(), RawColumns.of(piece.stream()));
+        Rows all = piece.file().read(wanted.group(), RawColumns.of(piece.stream(), piece.layout()));
         var groups = new EnumMap<Index, Group>(Index.class);
         for (Index index : Index.values()) groups.put(index, new Group(byWindow(all, index)));
         groups.forEach(

@@ -9,6 +9,7 @@ import dev.braid.frame.OtherFields;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.frame.TextColumn;
+import dev.braid.frame.Type;
 import dev.braid.history.parquet.ParquetWriter;
 import dev.braid.history.store.RawColumns;
 import dev.braid.wire.Windows;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class RowBuffer {
     /** For wide rows and long texts. */
     private static final long MOST_VALUES = 1 << 20, MOST_BATCH_BYTES = 4 << 20;
+
+    /** Engines hold a time as microseconds in 64 bits. */
+    private static final long FARTHEST_MILLIS = 9_000_000_000_000_000L;
 
     private final Rows stored;
     private final Rows own;
@@ -113,10 +117,27 @@ final class RowBuffer {
         for (NetColumn nets : addresses) nets.unmap(first, count);
         sources.extend(count);
         otherFields.addNulls(own.size() - otherFields.size());
+        for (int c = 1; c < own.schema().size(); c++)
+            if (own.schema().field(c).type().equals(Type.TIMESTAMP)) setFarTimesAside(c, first);
         arrivals.extend(count);
         Arrays.fill(sources.values(), first, first + count, batch.source());
         long bytes = (long) batch.size() * count / Math.max(1, batch.rowCount());
         batchBytes += bytes;
         return bytes;
+    }
+
+    /** One such time would fail every read of its row group. Questions get null for it, and replays find it among the other fields. */
+    private void setFarTimesAside(int column, int first) {
+        LongColumn times = own.longs(column);
+        for (int row = first; row < times.size(); row++) {
+            if (times.isNull(row) || (times.get(row) >= -FARTHEST_MILLIS && times.get(row) <= FARTHEST_MILLIS))
+                continue;
+            otherFields.values()[row] = OtherFields.with(
+                    otherFields.isNull(row) ? null : otherFields.get(row),
+                    own.schema().field(column).name(),
+                    times.get(row));
+            otherFields.nulls()[row] = false;
+            times.setNull(row);
+        }
     }
 }

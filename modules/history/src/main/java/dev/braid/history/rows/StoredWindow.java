@@ -7,6 +7,7 @@ import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.frame.TextColumn;
 import dev.braid.history.rows.PieceCache.Index;
+import dev.braid.history.store.RawColumns;
 import dev.braid.history.store.Span;
 import dev.braid.ingest.Absences;
 import dev.braid.ingest.Absences.Stretch;
@@ -91,12 +92,14 @@ final class StoredWindow {
     }
 
     /** The stream had only its first columns when the row was stored. */
-    private void copy(Rows stored, int row, int storedColumns, Rows to) {
-        TextColumn others = stored.texts(storedColumns + 1);
+    private void copy(Rows stored, int row, PieceCache.Opened piece, Rows to) {
+        int storedColumns = piece.stream().size();
+        boolean hasOthers = piece.layout() == RawColumns.LAYOUT
+                && !stored.column(storedColumns + 1).isNull(row);
         for (int c = 0; c < stream.size(); c++) {
-            if (c < storedColumns) to.column(c).addFrom(stored.column(c), row);
-            else if (others.isNull(row)) to.column(c).addNull();
-            else OtherFields.appendValue(others.get(row), stream.field(c), to.column(c));
+            if (c < storedColumns && !stored.column(c).isNull(row)) to.column(c).addFrom(stored.column(c), row);
+            else if (!hasOthers) to.column(c).addNull();
+            else OtherFields.appendValue(stored.texts(storedColumns + 1).get(row), stream.field(c), to.column(c));
         }
     }
 
@@ -110,11 +113,7 @@ final class StoredWindow {
         var divided = new LinkedHashMap<String, Rows>();
         for (int row = 0; row < stored.size(); row++)
             if (wanted.test(row))
-                copy(
-                        stored,
-                        row,
-                        piece.stream().size(),
-                        divided.computeIfAbsent(sources.get(row), _ -> new Rows(stream)));
+                copy(stored, row, piece, divided.computeIfAbsent(sources.get(row), _ -> new Rows(stream)));
         return divided.entrySet().stream()
                 .map(each -> PieceCache.batchOf(each.getKey(), each.getValue()))
                 .toList();

@@ -1,5 +1,6 @@
 package dev.braid.history.sites;
 
+import dev.braid.catalog.Catalog;
 import dev.braid.history.job.Caps;
 import dev.braid.history.job.Damaged;
 import dev.braid.history.job.Effort;
@@ -8,14 +9,15 @@ import dev.braid.history.job.Engines;
 import dev.braid.history.job.Job;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
+import dev.braid.history.link.OnLoop;
 import dev.braid.history.rows.LiveLogs;
 import dev.braid.history.rows.RowKeeper;
 import dev.braid.history.rows.RowPast;
 import dev.braid.history.rows.ShelfWriter;
 import dev.braid.history.store.Archives;
+import dev.braid.history.store.RawColumns;
 import dev.braid.history.store.Scratch;
 import dev.braid.history.store.Span;
-import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,10 +25,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Runs a part of a question over the rows that this node has of one trio. */
-public record PartMaker(LiveLogs logs, RowKeeper keeper, Archives archives, Engines engines, Caps caps)
+public record PartMaker(
+        LiveCluster cluster, LiveLogs logs, RowKeeper keeper, Archives archives, Engines engines, Caps caps)
         implements OrderServer.Maker {
     private static final long MOST_BYTES = 256 << 20;
 
@@ -39,11 +43,18 @@ public record PartMaker(LiveLogs logs, RowKeeper keeper, Archives archives, Engi
     /** A batch is taken while its end is kept, and may span five minutes. */
     private static final long LONGEST_BATCH_WINDOWS = 300;
 
+    /** A mate's reading of the site's clock may have let a window expire a moment sooner. */
+    private static final long CLOCK_SLACK_WINDOWS = 2;
+
     private static final long POLL_MILLIS = 20;
 
     /** Waits until every batch that has a receipt by now is sealed, and returns the first window that is not. */
     private long awaitSeals(PartRequest order, Effort effort) throws IOException, InterruptedException {
-        long present = Windows.of(logs.wallMillis().getAsLong());
+        RowPast atFirst = pastOf(order);
+        long present = cluster.presentWindowAt(atFirst.trio().name());
+        // Late rows arrive in the first window that is not sealed, which at a new trio lies ahead.
+        if (atFirst.kept().to() > present && logs.mayAwaitArrivals(atFirst))
+            present = atFirst.kept().to();
         long sinceNanos = System.nanoTime();
         while (true) {
             long sealedBefore = pastOf(order).kept().to();
@@ -72,9 +83,39 @@ public record PartMaker(LiveLogs logs, RowKeeper keeper, Archives archives, Engi
     public Path make(WireReader wish, Scratch scratch, Effort effort) throws IOException, InterruptedException {
         PartRequest order = PartRequest.read(wish);
         long sealedBefore = awaitSeals(order, effort);
+        requireAllTriosAsked(order);
         var tries = new AtomicInteger();
         return Damaged.avoiding(
                 archives, () -> attempt(order, sealedBefore, scratch.inner(tries.getAndIncrement()), effort));
+    }
+
+    /** An asker that can't reach the catalog's members may not have heard of a trio. Those that gave it their sources have. */
+    private void requireAllTriosAsked(PartRequest order) throws IOException, InterruptedException {
+        String site = pastOf(order).site().name();
+        if (!order.triosAsked().containsAll(Sites.openTriosOf(site, catalog())))
+            throw new Unanswered(Cause.UNAVAILABLE, "its site has a trio that the asking node has yet to hear of");
+    }
+
+    private Catalog catalog() throws IOException, InterruptedException {
+        return OnLoop.await(
+                logs.loop(),
+                reply -> reply.complete(Objects.requireNonNull(logs.catalog().get())));
+    }
+
+    /** The windows that the trio should have. Without a retention that is more than it keeps, if its log was lost. */
+    private Span owedBy(RowPast past) throws IOException, InterruptedException {
+        if (past.hasRetention()) return past.kept();
+        long unexpired = Math.max(
+                cluster.presentWindowAt(past.trio().name()) - past.keepWindows() + CLOCK_SLACK_WINDOWS,
+                cluster.expiredBeforeWindow());
+        long opened = catalog().inputs().stream()
+                .filter(feed -> feed.trio().equals(past.trio().name()))
+                .mapToLong(feed -> feed.firstWindowOf(past.stream().name()))
+                .min()
+                .orElse(Long.MAX_VALUE);
+        return new Span(
+                Math.min(past.kept().from(), Math.max(opened, unexpired)),
+                past.kept().to());
     }
 
     private Path attempt(PartRequest order, long sealedBefore, Scratch scratch, Effort effort)
@@ -85,11 +126,16 @@ public record PartMaker(LiveLogs logs, RowKeeper keeper, Archives archives, Engi
             var arrivals = new Span(order.bounds().from(), sealedBefore);
             Span needed = arrivals.before(order.bounds().to() + pastOf(order).keepWindows() + LONGEST_BATCH_WINDOWS);
             ShelfWriter writer = keeper.writerOf(order.shelf());
+            // These are only a copy of the log, and 0.5 wrote them without the fields that become columns later.
+            if (!pastOf(order).hasRetention())
+                archives.of(order.shelf()).deleteIf(piece -> piece.version() < RawColumns.LAYOUT);
             copyFromLog(order, writer, needed, effort);
             ShelfWriter.Snapshot snapshot = writer.snapshot(
                     arrivals.within(pastOf(order).kept()), order.bounds().to(), input);
-            Span kept = pastOf(order).kept();
-            for (Span gap : needed.within(kept).without(snapshot.spans()).reversed())
+            RowPast past = pastOf(order);
+            Span kept = past.kept();
+            for (Span gap :
+                    needed.within(owedBy(past)).without(snapshot.spans()).reversed())
                 throw new Unanswered(
                         Cause.LACKS_A_SPAN,
                         "it lacks the rows that arrived " + gap.inWords() + ". To do without, add: ts >= '"
@@ -109,6 +155,10 @@ public record PartMaker(LiveLogs logs, RowKeeper keeper, Archives archives, Engi
                             order.text(),
                             scratch.directory() + "/",
                             rows,
+                            past.stream().schema().fields().stream()
+                                    .map(field -> new Job.Declared(
+                                            field.name(), field.type().toString()))
+                                    .toList(),
                             scratch.file("part").toString()),
                     effort);
         }

@@ -48,6 +48,7 @@ public final class Sites {
 
     private static final Set<Cause> OF_ONE_CONSOLE_NODE = Set.of(Cause.UNAVAILABLE, Cause.NO_ROOM, Cause.BUSY);
 
+    private final LiveCluster cluster;
     private final PeerRequests calls;
     private final Archives archives;
     private final Caps caps;
@@ -55,32 +56,47 @@ public final class Sites {
     /** By trio, so that a dead member costs only one question its wait. */
     private final Map<String, NodeId> lastAnswered = new ConcurrentHashMap<>();
 
-    public Sites(PeerRequests calls, Archives archives, Caps caps) {
+    public Sites(LiveCluster cluster, PeerRequests calls, Archives archives, Caps caps) {
+        this.cluster = cluster;
         this.calls = calls;
         this.archives = archives;
         this.caps = caps;
     }
 
+    /** Whether this node now knows of every site, and of each one's streams. */
+    public boolean areAllKnown() throws IOException, InterruptedException {
+        return cluster.confirmCatalog();
+    }
+
+    /** A new trio takes no batch until it has a feed. */
+    static List<String> openTriosOf(String site, Catalog catalog) {
+        Set<String> opened = catalog.inputs().stream().map(TrioInput::trio).collect(Collectors.toSet());
+        return catalog.topology().site(site).trios().stream()
+                .map(Trio::name)
+                .filter(opened::contains)
+                .toList();
+    }
+
     /** Returns the files of each part. The first failure ends all the work. */
     public List<List<String>> gather(
-            Split split, long nowMillis, Catalog catalog, Scratch scratch, DoubleConsumer progress)
+            Split split, Job.Text text, Catalog catalog, Scratch scratch, DoubleConsumer progress)
             throws IOException, InterruptedException {
         var gathering = new Gathering(
-                nowMillis,
+                text,
+                catalog,
                 Math.clamp(archives.spareBytes() / 2, PartMaker.LEAST_BYTES, MOST_BYTES),
                 new AtomicLong(),
                 new ArrayList<>(),
                 progress);
-        // A new trio takes no batch until it has a feed.
-        Set<String> opened = catalog.inputs().stream().map(TrioInput::trio).collect(Collectors.toSet());
+
         var files = new ArrayList<List<String>>();
         for (Split.Part part : split.parts()) {
             files.add(new ArrayList<>());
             for (String site : part.sites())
-                for (Trio trio : catalog.topology().site(site).trios()) {
-                    if (!opened.contains(trio.name())) continue;
+                for (String trio : openTriosOf(site, catalog)) {
                     Path file = scratch.file("part-" + gathering.errands.size());
-                    gathering.errands.add(new Errand(gathering, part, trio, file));
+                    gathering.errands.add(
+                            new Errand(gathering, part, catalog.topology().trio(trio), file));
                     files.getLast().add(file.toString());
                 }
         }
@@ -123,7 +139,12 @@ public final class Sites {
     }
 
     private record Gathering(
-            long nowMillis, long mostBytes, AtomicLong bytes, List<Errand> errands, DoubleConsumer progress) {}
+            Job.Text text,
+            Catalog catalog,
+            long mostBytes,
+            AtomicLong bytes,
+            List<Errand> errands,
+            DoubleConsumer progress) {}
 
     /** One part from one trio. */
     private final class Errand {
@@ -132,6 +153,9 @@ public final class Sites {
         private final Trio trio;
         private final Path file;
         private volatile double progress;
+
+        /** Of its last download, which the next member's replaces. */
+        private long countedBytes;
 
         Errand(Gathering gathering, Split.Part part, Trio trio, Path file) {
             this.gathering = gathering;
@@ -153,6 +177,9 @@ public final class Sites {
                         if (RowPast.keepersOf(trio).contains(member)) lastAnswered.put(trio.name(), member);
                         return member;
                     } catch (Unanswered refusal) {
+                        // The member may be cut off from its mates, so the next question begins with another.
+                        if (refusal.why() == Cause.UNSEALED)
+                            lastAnswered.put(trio.name(), members.get((members.indexOf(member) + 1) % members.size()));
                         if (!OF_ONE_MEMBER.contains(refusal.why()))
                             throw new Unanswered(refusal.why(), "at the site " + trio.site() + ": " + refusal.reason());
                         refusals.put(member, refusal);
@@ -168,14 +195,16 @@ public final class Sites {
         private void fetchFrom(NodeId member, boolean insists) throws IOException, InterruptedException {
             var request = new PartRequest(
                     new Shelf(part.stream(), trio.name()),
-                    new Job.Text(part.sql(), gathering.nowMillis),
+                    openTriosOf(trio.site(), gathering.catalog),
+                    gathering.text.withSql(part.sql()),
                     part.columns(),
                     part.bounds(),
                     insists);
             try (var order = new Order(calls, member, caps)) {
                 long size = order.place(PeerRequests.Kind.PART, request.toWire(), this::note);
-                if (gathering.bytes.addAndGet(size) > gathering.mostBytes)
+                if (gathering.bytes.addAndGet(size - countedBytes) > gathering.mostBytes)
                     throw gathering.mostBytes < MOST_BYTES ? noRoom() : PartMaker.tooLarge(MOST_BYTES);
+                countedBytes = size;
                 order.download(size, file);
                 note(1);
             }

@@ -42,6 +42,7 @@ public final class Archive {
     private final Path packed;
     private final Path spool;
     private final TreeMap<Long, Piece> pieces = new TreeMap<>();
+    private long emptiedFor;
     private final Map<Piece, Long> verifiedAtNanos = new ConcurrentHashMap<>();
     private final AtomicLong losses = new AtomicLong();
 
@@ -118,6 +119,12 @@ public final class Archive {
             verifiedAtNanos.put(piece, System.nanoTime());
             for (Piece old : replaced) if (!old.equals(piece)) deleteFile(old);
         }
+    }
+
+    /** Deletes all files, unless it has done so for this version since the node started. */
+    public synchronized void emptyOnceFor(long version) throws IOException {
+        if (emptiedFor != version) deleteIf(_ -> true);
+        emptiedFor = version;
     }
 
     public synchronized void deleteIf(Predicate<Piece> unwanted) throws IOException {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One file of history, which never changes. It has every row of its span, and its name says all this.
  *
- * @param version the id of the query's version that gave its last window, or 0 for raw rows
+ * @param version the id of the query's version that gave its last window, or for raw rows their {@linkplain RawColumns#LAYOUT layout}
  * @param shape a checksum of its columns' names and types
  * @param checksum the CRC-32C of its bytes
  * @param earliest the first window that a row belongs to. A raw row that came late is in the piece of its arrival.

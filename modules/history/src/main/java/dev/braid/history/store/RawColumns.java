@@ -15,8 +15,11 @@ public final class RawColumns {
     /** The start of the window in which a late row arrived. Null for a row that was on time. */
     public static final String ARRIVAL = "arrival_time";
 
-    /** A row's fields that were no columns when its file was written, for those that are added later. */
-    public static final String OTHER_FIELDS = "other_fields";
+    /** A row's fields that were no columns when its file was written, and its times that no engine could read, as JSON. */
+    public static final String OTHER_FIELDS = "braid_other_fields";
+
+    /** The version in the names of files that have the other fields. Release 0.5 wrote 0. */
+    public static final long LAYOUT = 1;
 
     private RawColumns() {}
 
@@ -26,12 +29,21 @@ public final class RawColumns {
         for (Field field : stream.fields()) {
             boolean clashes = List.of(LATE, ARRIVAL, OTHER_FIELDS)
                     .contains(field.name().toLowerCase(Locale.ROOT).replaceFirst("_+$", ""));
-            fields.add(new Field(clashes ? field.name() + "_" : field.name(), field.type(), field.nullable()));
+            fields.add(new Field(
+                    clashes ? field.name() + "_" : field.name(),
+                    field.type(),
+                    field.nullable() || (!fields.isEmpty() && field.type().equals(Type.TIMESTAMP))));
         }
         fields.add(new Field("source", Type.VARCHAR, false));
         fields.add(new Field(OTHER_FIELDS, Type.VARCHAR, true));
         fields.add(new Field(ARRIVAL, Type.TIMESTAMP, true));
         return new Schema(List.copyOf(fields));
+    }
+
+    public static Schema of(Schema stream, long layout) {
+        return new Schema(of(stream).fields().stream()
+                .filter(field -> layout == LAYOUT || !field.name().equals(OTHER_FIELDS))
+                .toList());
     }
 
     /** As questions see them. */

@@ -1,0 +1,249 @@
+package dev.braid.history;
+
+import static dev.braid.history.TestCluster.MONTH;
+import static dev.braid.history.TestCluster.START;
+import static dev.braid.history.TestCluster.version;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.catalog.Catalog;
+import dev.braid.catalog.KeyedTable;
+import dev.braid.catalog.LeftOutSpan;
+import dev.braid.catalog.Query;
+import dev.braid.frame.Batch;
+import dev.braid.frame.BatchParser;
+import dev.braid.frame.Rows;
+import dev.braid.frame.Schema;
+import dev.braid.frame.StreamDefinition;
+import dev.braid.history.ask.Asker;
+import dev.braid.history.job.Caps;
+import dev.braid.ingest.ExpiredWindows;
+import dev.braid.ingest.SealedLog;
+import dev.braid.operators.plan.TableDefinition;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An answer has all the rows that it should, and no others, or it says what it lacks. */
+class CoverageTest {
+    private static final String COUNT = "SELECT count(*) FROM s";
+
+    @TempDir
+    Path directory;
+
+    private TestCluster cluster;
+
+    @BeforeEach
+    void create() {
+        cluster = new TestCluster(directory);
+        cluster.next = START + 9;
+        stream("n BIGINT", 0, "\"n\": 1");
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aQueryThatIsMadeAgainHasNoneOfTheDroppedOnesRows() {
+        Query dropped = version(1, "n BIGINT", START, 0);
+        cluster.versions(dropped);
+        cluster.rows = _ -> "[{\"n\":1}]";
+        cluster.next = START + 130;
+        cluster.start("a");
+        assertThat(cluster.ask("a", "SELECT sum(n) FROM pings")).containsExactly("130");
+
+        cluster.versions(dropped.endingAt(START + 130, null), version(2, "n BIGINT", START + 10, 0));
+        cluster.rows = _ -> "[{\"n\":100}]";
+        assertThat(cluster.ask("a", "SELECT sum(n) FROM pings")).containsExactly("12000");
+    }
+
+    @Test
+    void aSiteThatWindowsLeftOutIsNamedAndItsRowsCanBeFoundAfterThatVersionHasGone() {
+        Query later = version(1, "n BIGINT", START + 5, MONTH);
+        var without = new Query(
+                1, "pings", "", later.plan(), START + 2, START + 5, null, Query.OPEN, START, List.of(), List.of("b"));
+        cluster.versions(LeftOutSpan.bequeath(without, later, 0));
+        cluster.rows = _ -> "[]";
+        start();
+        assertThat(cluster.answer("a", "FROM pings", Asker.STAFF).leftOutSites())
+                .containsExactly("b");
+        assertThat(cluster.answer("a", "FROM pings WHERE window_time >= '2027-01-01 22:00:05'", Asker.STAFF)
+                        .leftOutSites())
+                .isEmpty();
+        assertThat(
+                        cluster.ask(
+                                "a",
+                                "SELECT site, count(*) FROM s WHERE left_out('pings', site, ts) GROUP BY site UNION ALL SELECT 'x', n FROM pings"))
+                .containsExactly("b|3");
+        assertThatThrownBy(() -> cluster.ask("a", COUNT + " WHERE left_out('pigns', site, ts)"))
+                .hasMessageContaining("the name of a query");
+    }
+
+    @Test
+    void anAddedColumnHasItsEarlierValuesInFilesThatWereWrittenBefore() {
+        stream(
+                "n BIGINT",
+                MONTH,
+                "\"n\": 1, \"hops\": 7, \"via\": \"2001:DB8:0::1\", \"cost\": 1.5, \"ok\": true, \"at\": 1000, \"bad\": \"x\"");
+        start();
+        assertThat(cluster.ask("a", COUNT)).containsExactly("20");
+        define("n BIGINT, hops BIGINT, via INET, cost DECIMAL(18, 2), ok BOOLEAN, at TIMESTAMP, bad DOUBLE", MONTH);
+        assertThat(cluster.ask("a", "SELECT sum(hops), via, cost, ok, epoch_ms(\"at\"), bad FROM s GROUP BY ALL"))
+                .containsExactly("140|2001:db8::1|1.50|t|1000|null");
+    }
+
+    @Test
+    void aFarTimeIsNullInQuestionsAndWholeInReplays() throws Exception {
+        long far = START * 1_000_000_000;
+        Schema schema = stream("sent TIMESTAMP NOT NULL", MONTH, "\"sent\": " + far);
+        cluster.next = START + 3700;
+        History history = cluster.start("a");
+        TestCluster.await(() -> cluster.logOf("a", "a").neededFrom.applyAsLong(Long.MAX_VALUE) == START + 3600);
+        assertThat(cluster.ask("a", "SELECT count(*), max(sent) FROM s WHERE site = 'a'"))
+                .containsExactly("3701|null");
+        assertThat(replay(history, START, schema).longs(1).get(0)).isEqualTo(far);
+    }
+
+    @Test
+    void rawRowsThatRelease05WroteAreAskedAboutAndReplayedBesideNewOnes() throws Exception {
+        String name = "1799485390-1799485431-v0-513ccea5-0c5ba66d.parquet";
+        cluster.start("a");
+        cluster.ask("a", "SELECT 1");
+        cluster.stop("a");
+        Path day = Files.createDirectories(directory.resolve("a/rows/s/a/window_date=2027-01-09"));
+        Files.copy(getClass().getResourceAsStream("/released/" + name), day.resolve(name));
+        Schema schema = stream("target INET NOT NULL, rtt_us BIGINT", MONTH, "\"target\": \"::1\"");
+        cluster.stream(StreamDefinition.withDefaultGraces("s", schema).withRetention(MONTH, 1799485390));
+        cluster.next = cluster.readableFrom = 1799485431;
+        History history = cluster.start("a");
+        assertThat(cluster.ask("a", "SELECT count(*), sum(rtt_us) FROM s WHERE site <> 'b'"))
+                .containsExactly("1366|24864147");
+        assertThat(replay(history, 1799485405, schema).size()).isEqualTo(40);
+    }
+
+    @Test
+    void aTrioWhoseFirstWindowLiesAheadDoesNotDenyTheLateRowsThatItHas() {
+        cluster.caps = new Caps(256 << 20, 2, Duration.ofSeconds(60), Duration.ofSeconds(1));
+        cluster.clockAhead = -60;
+        start();
+        assertThat(cluster.ask("a", COUNT)).containsExactly("20");
+        cluster.awaitsArrivals = true;
+        assertThatThrownBy(() -> cluster.ask("a", COUNT + " WHERE site = 'b'")).hasMessageContaining("the site b");
+    }
+
+    @Test
+    void theSitesClockSaysWhatMustBeSealed() {
+        cluster.caps = new Caps(256 << 20, 2, Duration.ofSeconds(60), Duration.ofSeconds(1));
+        cluster.ownClocksAhead = 30;
+        start();
+        assertThat(cluster.ask("a", COUNT)).containsExactly("20");
+        cluster.clockAhead = 1;
+        cluster.ownClocksAhead = -3;
+        assertThatThrownBy(() -> cluster.ask("a", COUNT)).hasMessageContaining("has sealed no window");
+    }
+
+    @Test
+    void aLogThatWasLostIsAGapButOneThatExpiredIsNot() {
+        cluster.readableFrom = START + 5;
+        Stream.of("a", "b", "c").forEach(cluster::start);
+        String since = "ts >= '2027-01-01T22:00:05Z'";
+        assertThatThrownBy(() -> cluster.ask("a", COUNT)).hasMessageContaining(since);
+        assertThat(cluster.ask("a", COUNT + " WHERE " + since)).containsExactly("10");
+        cluster.expiredBefore = START + 5;
+        assertThat(cluster.ask("a", COUNT)).containsExactly("10");
+    }
+
+    @Test
+    void aNodeThatMayNotKnowEverySiteAnswersOnlyAboutThoseThatAreNamed() {
+        start();
+        cluster.oldCatalogs.put("a", cluster.catalog);
+        for (String condition :
+                List.of("true", "site <> 'b'", "site = 'c'", "site = 'a' OR n = 1", "site IN ('a', region)"))
+            assertThatThrownBy(() -> cluster.ask("a", COUNT + " WHERE " + condition))
+                    .hasMessageContaining("site IN ('a')");
+        for (String condition : List.of("site IN ('a', 'b')", "(site = 'a' OR site = 'b') AND n = 1"))
+            assertThat(cluster.ask("a", COUNT + " WHERE " + condition)).containsExactly("20");
+    }
+
+    @Test
+    void aStreamsColumnsMayHaveAnyName() {
+        stream("window_time BIGINT, Änderung BIGINT", 0, "\"window_time\": 7, \"Änderung\": 8");
+        start();
+        assertThat(cluster.ask("a", "SELECT * FROM s LIMIT 1").getFirst()).contains("|7|8|");
+        assertThat(cluster.ask("a", "SELECT DISTINCT window_time, Änderung FROM s"))
+                .containsExactly("7|8");
+    }
+
+    @Test
+    void aTableMayBeLargerThanAnyWindow() {
+        Catalog old = cluster.catalog;
+        Schema columns = Schema.parse("k VARCHAR");
+        var table = new KeyedTable(
+                new TableDefinition(
+                        "t",
+                        columns,
+                        List.of(0),
+                        version(1, "k VARCHAR", START, 0).plan(),
+                        TableDefinition.TenantAccess.READ),
+                null);
+        cluster.catalog = new Catalog(
+                1,
+                old.topology(),
+                List.of(),
+                List.of(),
+                List.of(),
+                old.inputs(),
+                List.of(),
+                60,
+                0,
+                List.of(),
+                List.of(),
+                List.of(table),
+                false);
+        cluster.tablePage =
+                "{\"rows\":[" + ("{\"k\":\"" + "x".repeat(1000) + "\"},").repeat(55_000) + "{\"k\":\"y\"}]}";
+        cluster.start("a");
+        assertThat(cluster.ask("a", "SELECT count(*), sum(length(k)) FROM t")).containsExactly("55001|55000001");
+    }
+
+    private void start() {
+        Stream.of("a", "b").forEach(cluster::start);
+    }
+
+    private Schema define(String columns, long retention) {
+        Schema schema = Schema.parse("ts TIMESTAMP NOT NULL, " + columns);
+        cluster.stream(StreamDefinition.withDefaultGraces("s", schema).withRetention(retention, 0));
+        return schema;
+    }
+
+    /** Each trio has one row with these fields in each window. */
+    private Schema stream(String columns, long retention, String fields) {
+        Schema schema = define(columns, retention);
+        cluster.batches = window -> {
+            byte[] json = "{\"source\": \"p\", \"from\": %d000, \"until\": %d000, \"rows\": [{\"ts\": %1$d000, %s}]}"
+                    .formatted(window, window + 1, fields)
+                    .getBytes(StandardCharsets.UTF_8);
+            return new BatchParser(schema).json(json, 0, json.length, 0).batch();
+        };
+        return schema;
+    }
+
+    private static Rows replay(History history, long window, Schema schema) throws Exception {
+        var reply = new CompletableFuture<SealedLog.SealedWindow>();
+        history.expiredWindows()
+                .read(new ExpiredWindows.Read("a", "s", window, 0), reply::complete, () -> reply.cancel(false));
+        var rows = new Rows(schema);
+        for (Batch batch : reply.get().batches()) batch.appendTo(rows);
+        return rows;
+    }
+}
