@@ -71,8 +71,9 @@ final class ExportEndpoint {
 
     private static ExportOutcome ifSealed(ExportOutcome outcome, long last) {
         return outcome instanceof ExportOutcome.Pages pages && pages.sealedBefore() <= last
-                ? new ExportOutcome.NotYet("the windows from " + pages.sealedBefore()
-                        + " on are still open at this site, and may gain rows; `braid why-stale` says why")
+                ? new ExportOutcome.NotYet(
+                        "the windows from " + pages.sealedBefore()
+                                + " on are still open at this site, or have late rows that are yet to arrive; `braid why-stale` says why")
                 : outcome;
     }
 

@@ -23,7 +23,7 @@ public sealed interface ExportOutcome {
         /** An empty page is the end. If {@code failed} is called instead, the export is incomplete. */
         void next(Consumer<List<SavedBatch>> page, Consumer<String> failed);
 
-        /** The windows below this had all their rows when the export began. */
+        /** The windows below this had all their rows when the export began, and those that were late had arrived. */
         default long sealedBefore() {
             return Long.MAX_VALUE;
         }

@@ -81,7 +81,7 @@ final class Forwarding {
         else if (forwardedBytes > MAX_FORWARDED_BYTES) {
             failedAt = readThrough.nowAt();
             reply.accept(new SaveOutcome.Overloaded("too many batches are being forwarded"));
-        } else new Save(trio, shard, offer, reply).askNext();
+        } else new Save(trio, shard, offer, reply).begin();
     }
 
     /** Tells a trio how far this node has read. A batch counts as read only once the trio has answered for it. */
@@ -107,7 +107,7 @@ final class Forwarding {
             answer.accept(new SaveOutcome.Unavailable("the batch was lost on its way to its trio"));
             return;
         }
-        var forwarded = new Forwarded(in.varint());
+        var forwarded = new Forwarded(in.varint(), in.varint());
         int failoverMillis = in.bounded(Ingest.MOST_FAILOVER_MILLIS);
         Batch.Kin kin = Batch.Kin.read(in);
         shard.accept(
@@ -279,7 +279,12 @@ final class Forwarding {
         long transitNanos;
 
         Contact(long nowNanos) {
-            heardNanos = shunnedUntilNanos = nowNanos;
+            heardNanos = nowNanos - SILENCE_NANOS;
+            shunnedUntilNanos = nowNanos;
+        }
+
+        boolean isSound(long nowNanos) {
+            return nowNanos - heardNanos < SILENCE_NANOS && nowNanos - shunnedUntilNanos >= 0;
         }
     }
 
@@ -293,11 +298,13 @@ final class Forwarding {
         private final Offer offer;
         private final Batch batch;
         private final long arrivedNanos;
+        private final long stalledMillis;
         private final Consumer<SaveOutcome> reply;
         private final boolean repeatable;
         private final List<NodeId> untried = new ArrayList<>(3);
         private Loop.@Nullable Timer watch;
         private int attempt;
+        private int unsound;
         private boolean ended;
 
         /** All forwarders try a source's members in the same order, so its hedges meet at one and cost a lookup there. */
@@ -310,6 +317,8 @@ final class Forwarding {
                     offer.forwarded() == null ? 0 : offer.forwarded().delayMillis();
             arrivedNanos = loop.nanos() - readThrough.lagNanos() - earlierMillis * 1_000_000;
             this.reply = reply;
+            stalledMillis = readThrough.stalledMillis()
+                    + (offer.forwarded() == null ? 0 : offer.forwarded().stalledMillis());
             repeatable = !batch.isStamped() || batch.isStampedOnce();
             untried.addAll(trio.members());
             Collections.rotate(untried, batch.source().hashCode());
@@ -318,8 +327,41 @@ final class Forwarding {
             forwardedBytes += batch.bytes().length + FORWARDING_OVERHEAD_BYTES;
         }
 
-        void askNext() {
-            NodeId member = takeNext(untried);
+        /** A request that can't be repeated has one try, so it goes to a member that has just shown itself able. */
+        void begin() {
+            if (repeatable) askNext();
+            else
+                untried.stream()
+                        .filter(member -> contact(member).isSound(loop.nanos()))
+                        .findFirst()
+                        .ifPresentOrElse(this::send, this::findSoundMember);
+        }
+
+        private void findSoundMember() {
+            Runnable unable = () -> {
+                if (++unsound == trio.members().size())
+                    answered(
+                            0,
+                            new SaveOutcome.Unavailable(
+                                    "no member of trio " + trio.name() + " can take it; nothing was saved"));
+            };
+            for (NodeId member : trio.members())
+                calls.call(
+                        new Calls.Target(member, shard, Messenger.Priority.LIVE, SAVE_NANOS),
+                        Calls.Request.STORING,
+                        new WireWriter(),
+                        in -> {
+                            if (!in.bool()) unable.run();
+                            else if (attempt == 0) send(member);
+                        },
+                        unable);
+        }
+
+        private void askNext() {
+            send(takeNext(untried));
+        }
+
+        private void send(NodeId member) {
             int thisAttempt = ++attempt;
             if (batch.size() <= Content.LARGE_BYTES) {
                 ask(
@@ -357,7 +399,8 @@ final class Forwarding {
             if (ended) return;
             Contact contact = contact(member);
             long askedNanos = loop.nanos();
-            request.varint((askedNanos - arrivedNanos + contact.transitNanos) / 1_000_000);
+            request.varint((askedNanos - arrivedNanos + contact.transitNanos) / 1_000_000)
+                    .varint(stalledMillis);
             batch.kin().write(request.varint(offer.failoverMillis()));
             request.u8(offer.kind().ordinal()).varint(offer.hops() + 1).varint(offer.spanMillis());
             calls.call(

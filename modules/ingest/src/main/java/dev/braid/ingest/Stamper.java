@@ -35,6 +35,7 @@ final class Stamper {
     /** Bounds the seals that a request has to wait for after a long outage. */
     private static final long MOST_KEY_WINDOWS = 1800;
 
+    private static final int MOST_TIMED_OUT = 16_384;
     private static final long POLL_NANOS = 10_000_000;
     private static final long TIMEOUT_NANOS = 2_800_000_000L;
     private static final long MOST_LEAD_MILLIS = 4000;
@@ -57,6 +58,9 @@ final class Stamper {
 
     /** The first unsealed window in each of the last seconds, oldest first. */
     private final ArrayDeque<Long> frontiers = new ArrayDeque<>();
+
+    /** The window in which each request with a key first came, if it has timed out. Seals that stay behind reach that one, and never the present. */
+    private final LinkedHashMap<Long, Long> firstArrivals = new LinkedHashMap<>();
 
     private long indexedBefore;
 
@@ -141,6 +145,7 @@ final class Stamper {
         private final List<Long> ids = new ArrayList<>();
         private final long arrivalWindow = Windows.of(peers.siteMillis());
         private long deadlineNanos = loop.nanos() + TIMEOUT_NANOS;
+        private final long earliestWindow;
         private long triedWindow;
         /** The first try of a large batch takes as long as its pieces do. */
         private boolean copyingPieces;
@@ -156,6 +161,8 @@ final class Stamper {
                     .high());
             for (Digest former : keyed.kin().formerDigests())
                 ids.add(Label.batchKey(former, streamDigest).high());
+            long firstArrival = firstArrivals.getOrDefault(ids.getFirst(), arrivalWindow);
+            earliestWindow = arrivalWindow - firstArrival < KEY_WINDOWS ? firstArrival : arrivalWindow;
         }
 
         void step() {
@@ -173,7 +180,13 @@ final class Stamper {
             }
             if (answered) return;
             if (loop.nanos() - deadlineNanos < 0) loop.schedule(POLL_NANOS, this::step);
-            else answer(new SaveOutcome.Unavailable("the site's present window is not sealed yet"));
+            else timeOut();
+        }
+
+        private void timeOut() {
+            firstArrivals.putLast(ids.getFirst(), earliestWindow);
+            if (firstArrivals.size() > MOST_TIMED_OUT) firstArrivals.pollFirstEntry();
+            answer(new SaveOutcome.Unavailable("the site's present window is not sealed yet"));
         }
 
         private void answerAs(Counted counted) {
@@ -186,7 +199,7 @@ final class Stamper {
 
         private void tryFirstUnsealed() {
             long window = ledger.sealedBefore();
-            if (window < arrivalWindow || window < ledger.closedBefore() || window == triedWindow) return;
+            if (window < earliestWindow || window < ledger.closedBefore() || window == triedWindow) return;
             copyingPieces = triedWindow == 0 && batch.size() > Content.LARGE_BYTES;
             triedWindow = window;
             saver.save(batch.stampedAt(Windows.endMillis(window) - 1), outcome -> {

@@ -222,9 +222,10 @@ public final class TrioIngest implements Ingest {
     private @Nullable LocalShard routeTo(String name, Offer offer, Consumer<SaveOutcome> reply) {
         String trio = Shard.trioOf(name);
         Seat seat = seats.get(trio);
-        if (seat == null && isOpened(trio))
+        if (seat == null && isOpened(trio)) {
+            noticeStall();
             forwarding.save(Objects.requireNonNull(catalog).topology().trio(trio), name, offer, reply);
-        else if (seat == null) reply.accept(new SaveOutcome.Unavailable(NOT_OPENED));
+        } else if (seat == null) reply.accept(new SaveOutcome.Unavailable(NOT_OPENED));
         else if (!(seat.findShard(name) instanceof LocalShard shard))
             reply.accept(new SaveOutcome.Unavailable(UNKNOWN));
         else if (seat.isPartlyLost()) shard.ask((member, outcome) -> member.refuseAsLost(offer, outcome), reply);
@@ -425,6 +426,12 @@ public final class TrioIngest implements Ingest {
         return new Seating(life, moves, fenced);
     }
 
+    private void noticeStall() {
+        if (seatless != null) seatless.noticeStop();
+        else if (!seats.isEmpty())
+            seats.firstEntry().getValue().first().peerWatch.wake();
+    }
+
     private void noteFailure(Consumer<Availability> failure) {
         if (seatless != null) failure.accept(seatless.availability);
         tellAll(member -> failure.accept(member.availability));
@@ -499,6 +506,11 @@ public final class TrioIngest implements Ingest {
             switch (request) {
                 case PARCEL -> reply.accept(forwarding.parcels.receive(in));
                 case SAVE -> forwarding.serveSave((offer, outcome) -> carry(name, offer, outcome), in, reply);
+                case STORING ->
+                    shard.serve(
+                            (member, answer) -> answer.accept(
+                                    new WireWriter().bool(member.isStoring() && member.peers.anyStoring())),
+                            reply);
                 case MOVE -> shard.serve((member, answer) -> answer.accept(member.moves.answer(in)), reply);
                 case EXPORT ->
                     forwarding.serveExport(seat, openTrios(seat.trio().site()).size(), in, reply);

@@ -125,7 +125,7 @@ final class TrioMember implements TrioPeer.Handler {
     private final Ticker ticker;
     private final Watchdog watchdog;
     private final ReadThrough readThrough;
-    private final PeerWatch peerWatch;
+    final PeerWatch peerWatch;
     private final Polls polls;
     private final Closer closer;
     private final CopyReconciler reconciler;
@@ -234,8 +234,8 @@ final class TrioMember implements TrioPeer.Handler {
         intake = new Intake(loop, pulse, disputes, peers, store, ledger, roster, admission, history, receipts);
         stamper = new Stamper(loop, store, peers, ledger, fetcher);
         sealed = new SealedWindows(platform.loop(), store, ledger, fetcher, arrivals);
-        exports =
-                new Exports(loop, pulse, peers, store, ledger, history, receipts, lateness, disputes, sealed, arrivals);
+        exports = new Exports(
+                loop, pulse, peers, store, ledger, history, receipts, lateness, disputes, sealed, arrivals, announcer);
         pages = new PageServer(store);
         retention = new Retention(admission, store, ledger, sealed, on.budget);
         scrubber = new Scrubber(loop, store);
@@ -354,7 +354,21 @@ final class TrioMember implements TrioPeer.Handler {
                     offer.batch(),
                     (stamped, outcome) -> saveTimed(offer.stream(), stamped, UnaryOperator.identity(), outcome),
                     reply);
-        else crossings.save(offer, reply);
+        else if (mayHaveComeTooEarly(offer)) {
+            witness.refused(offer.source());
+            reply.accept(new SaveOutcome.Unavailable(
+                    "this node stood still, and can't tell whether the batch came over 10 s early"));
+        } else crossings.save(offer, reply);
+    }
+
+    /** Another node may then have refused it for good, though it is within the limit by now. */
+    private boolean mayHaveComeTooEarly(Offer offer) {
+        long stalledMillis = readThrough.stalledMillis()
+                + (offer.forwarded() == null ? 0 : offer.forwarded().stalledMillis());
+        if (stalledMillis == 0) return false;
+        long spareMillis =
+                peers.siteMillis() + Intake.MAX_AHEAD_MILLIS - offer.batch().until();
+        return spareMillis >= 0 && spareMillis < stalledMillis;
     }
 
     private void saveTimed(String stream, Batch batch, UnaryOperator<Label> relabel, Consumer<SaveOutcome> reply) {
@@ -782,6 +796,11 @@ final class TrioMember implements TrioPeer.Handler {
         @Override
         public boolean ensureMerged(long firstWindow, long lastWindow) {
             return history.ensureMerged(firstWindow, lastWindow);
+        }
+
+        @Override
+        public void closedAt(TrioPeer peer, long window) {
+            refill.noteClosedBefore(peer, window + 1);
         }
 
         @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.frame.Batch;
 import dev.braid.ingest.store.Page;
+import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -338,5 +339,35 @@ class LostDisksTest {
     private void wipe(int node) {
         site.machine(node).kill();
         site.machine(node).disk().wipe();
+    }
+
+    @Test
+    void aDiskFromJustBeforeTheThirdMemberDiedIsKnownToBeOld() {
+        var site = new TestSite(1).start().run(23_000);
+        var backup = site.machine(1).disk().copy();
+        site.run(2000).machine(2).kill();
+        site.run(20_000).world.machines().forEach(Machine::kill);
+        site.machine(0).disk().wipe();
+        site.machine(1).disk().restore(backup);
+        site.world.machines().forEach(Machine::start);
+        assertThat(site.run(10_000).warnings(0)).contains("ingest-history-lost");
+    }
+
+    @Test
+    void aMemberOnAnEmptyDiskCannotBeToldToStopWaitingForTheOneWithItsBatches() {
+        var site = new TestSite(1).start().run(3000);
+        site.machine(2).kill();
+        long now = site.world.millis();
+        SavingTest.late(site.save(0, TestSite.batch("a", now, now + 1, true, 1)));
+        site.run(2000).world.machines().forEach(Machine::kill);
+        site.machine(0).disk().wipe();
+        site.machine(0).start();
+        site.machine(2).start();
+        assertThat(site.run(12_000).stopWaiting(0)).isEmpty();
+        site.stopWaiting(2);
+        assertThat(site.run(5000).tryExport(2, Windows.of(now), Windows.of(now)))
+                .isEmpty();
+        site.machine(1).start();
+        assertThat(site.run(5000).export(2, Windows.of(now), Windows.of(now))).hasSize(1);
     }
 }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -251,5 +252,34 @@ class OneOffTest {
         return site.windows().values().stream()
                 .mapToInt(window -> window.batches().size())
                 .sum();
+    }
+
+    @Test
+    void aKeyedRequestThatIsSentAgainIsSavedWhileTheSealsStayBehind() {
+        site = new TestSite(1);
+        site.streams = List.of(new StreamDefinition(TestSite.STREAM, TestSite.SCHEMA, 6000, 10_000, 300_000, 0));
+        site.start().addProbes(6, false);
+        Probe behind = site.addProbe(0, false);
+        for (int step = 0; step < 16; step++) {
+            site.run(500);
+            behind.clockMillis -= 250;
+        }
+        assertThat(IntStream.range(0, 6)
+                        .mapToObj(attempt -> site.run(300).save(attempt % 3, oneOff("{}", "key")))
+                        .toList()
+                        .getLast())
+                .isInstanceOf(SaveOutcome.Saved.class);
+        assertThat(site.windows().lastKey()).isLessThan(site.window() - 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aRequestWithNoKeyIsNotForwardedToADeadMember(int dead) {
+        site = new TestSite(1, 4);
+        site.streams = List.of(StreamDefinition.withDefaultGraces(TestSite.STREAM, SCHEMA));
+        site.start().run(3000).machine(dead).kill();
+        assertThat(site.run(1000).save(3, oneOff("{}", null))).isInstanceOf(SaveOutcome.Saved.class);
+        site.run(3000);
+        assertThat(counted()).isOne();
     }
 }

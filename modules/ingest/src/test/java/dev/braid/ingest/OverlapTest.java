@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
+import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -203,5 +205,63 @@ class OverlapTest {
                 now - 100,
                 now,
                 Arrays.stream(offsets).map(offset -> now - 100 + offset).toArray());
+    }
+
+    /** Pairs of members that judge without the third can have each of three rivals lose to another. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneOfThreeRivalsWinsThoughAMemberPauses(boolean sameRows) {
+        site.wires.delayNanos = 20_000_000;
+        for (int race = 0; race < 120; race++) {
+            long from = site.world.millis();
+            var outcomes = new ArrayList<SaveOutcome>();
+            for (int node = 0; node < 3; node++) {
+                long[] times = {from + node, from + (node + 1) % 3, from + (sameRows ? (node + 2) % 3 : 5)};
+                site.run(11).send(node, TestSite.STREAM, batchOf(from, from + 10, times), outcomes::add);
+            }
+            site.run(race % 40).machine(1).pause();
+            site.run(800).machine(1).resume();
+            site.run(3000);
+            assertThat(outcomes)
+                    .as("race %d", race)
+                    .hasSize(3)
+                    .filteredOn(SaveOutcome.Saved.class::isInstance)
+                    .hasSize(sameRows ? 3 : 1);
+            assertThat(site.export(2, Windows.of(from), Windows.of(from))).hasSize(1);
+        }
+    }
+
+    @Test
+    void noExportHasALateBatchThatGoesOnToLose() {
+        site.wires.delayNanos = 5_000_000;
+        for (int race = 0; race < 40; race++) {
+            long from = site.run(3000).world.millis() - 2000;
+            var refused = new ArrayList<Digest>();
+            for (int node = 0; node < 2; node++) {
+                int target = node;
+                Batch batch = batchOf(from, from + 10, new long[] {from + node});
+                site.world.after(
+                        Duration.ofMillis(race / 2),
+                        () -> site.send(target, TestSite.STREAM, batch, outcome -> {
+                            if (outcome instanceof SaveOutcome.Overlaps) refused.add(batch.digest());
+                        }));
+            }
+            var exported = site.export(0, Windows.of(from), Windows.of(from));
+            site.run(2000);
+            assertThat(exported).map(saved -> saved.batch().digest()).doesNotContainAnyElementsOf(refused);
+        }
+    }
+
+    @Test
+    void aWindowIsNotExportedAsSealedWhileItsLateRowsHaveYetToArrive() {
+        long from = site.runToPhase(100).world.millis() - 35_000, window = Windows.of(from);
+        SavingTest.late(site.save(0, batchOf(from, from + 10, new long[] {from})));
+        assertThat(((ExportOutcome.Pages) site.open(1, window, window)).sealedBefore())
+                .isEqualTo(window);
+        assertThat(((ExportOutcome.Pages) site.open(1, window + 1, window + 1)).sealedBefore())
+                .isGreaterThan(window + 1);
+        assertThat(site.export(1, window, window)).hasSize(1);
+        assertThat(((ExportOutcome.Pages) site.run(1000).open(1, window, window)).sealedBefore())
+                .isGreaterThan(window);
     }
 }

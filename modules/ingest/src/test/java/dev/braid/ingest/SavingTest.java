@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SavingTest {
     private final TestSite site = new TestSite(1).start().run(5000);
@@ -143,5 +145,32 @@ class SavingTest {
     static List<Long> late(SaveOutcome outcome) {
         assertThat(outcome).isInstanceOf(SaveOutcome.Saved.class);
         return ((SaveOutcome.Saved) outcome).lateWindows();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aBatchThatOneNodeRefusesForItsClockIsNotSavedByAnotherThatReadsItLater(int paused) {
+        var site = new TestSite(1, 4);
+        site.trios.set(0, site.trio(TestSite.SITE, 0, 1, 3).lending(site.ids.get(3), site.ids.get(2)));
+        long until = site.start().run(3000).world.millis() + 11_500;
+        Batch batch = TestSite.batch("fast", until - 100, until, true, 1);
+        site.machine(paused).pause();
+        site.send(paused, TestSite.STREAM, batch, _ -> {});
+        assertThat(site.run(500).save(0, batch)).isInstanceOf(SaveOutcome.OutOfTime.class);
+        site.run(2500).machine(paused).resume();
+        assertThat(site.run(12_000).export(0, TestSite.FIRST_WINDOW, site.window()))
+                .isEmpty();
+    }
+
+    @Test
+    void aNewTrioGivesNoReceiptBeforeTheWindowInWhichTheRowsArrive() {
+        var site = new TestSite(1);
+        site.firstWindow += 30;
+        long now = site.start().run(3000).world.millis();
+        Batch batch = TestSite.batch("early", now - 100, now, true, 1);
+        while (site.save(0, batch) instanceof SaveOutcome.Unavailable && site.window() <= site.firstWindow)
+            site.run(100);
+        assertThat(site.window()).isEqualTo(site.firstWindow);
+        assertThat(site.run(2000).windows().get(site.firstWindow).arrivals()).containsKey(batch.digest());
     }
 }

@@ -49,7 +49,9 @@ final class IngestOrders {
                             + " is empty or old, batches that only it and the dead member held can be lost, and consoles may see two versions of a window. Starting the dead member is safer. Force it if you are sure");
         context.ingest()
                 .stopWaitingForDeadMembers(without -> call.confirm(call.name()
-                        + (without.isEmpty() ? " was not waiting for a dead member" : " goes on without " + without)));
+                        + (without.isEmpty()
+                                ? " was not waiting for a dead member, or has lost its own disk and so can't do without it"
+                                : " goes on without " + without)));
     }
 
     void acceptLoss(Call call) {

@@ -160,6 +160,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     void answered(Exchange exchange) {
+        if (exchange.request().isBatch && trusted) loop.lostReplies.replied(channel);
         conversation.answered(exchange);
         consume(input);
     }

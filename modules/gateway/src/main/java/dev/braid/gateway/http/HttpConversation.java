@@ -126,7 +126,7 @@ final class HttpConversation implements Conversation {
             watchingForStall = false;
             if (waiting == null || connection.hasMoved()) return;
             if (begun == begunThen) {
-                connection.server.leftRequestsUnread();
+                connection.server.failedClients();
                 working.removeIf(exchange -> exchange.request().header("idempotency-key") != null);
             }
             connection.resume();

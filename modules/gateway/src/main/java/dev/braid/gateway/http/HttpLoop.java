@@ -26,6 +26,7 @@ public final class HttpLoop {
     final EventLoop io;
     final Loop loop;
     final BodyBudget bodyBudget;
+    final LostReplies lostReplies;
     final KnownHeads knownHeads = new KnownHeads();
 
     /** Every connection uses this same memory, which so stays in the processor's cache. */
@@ -45,6 +46,7 @@ public final class HttpLoop {
         this.io = io;
         this.loop = loop;
         this.bodyBudget = bodyBudget;
+        lostReplies = new LostReplies(loop, LostReplies::isResending, server::failedClients);
         leftNanos = loop.nanos() - ECHO_NANOS;
         io.scheduleWithFixedDelay(this::tick, TICK_SECONDS, TICK_SECONDS, TimeUnit.SECONDS);
     }

@@ -53,7 +53,7 @@ public final class HttpServer {
         /** The server has refused a request before serving it. Its body is still to come. */
         default void turnedAway(Exchange exchange) {}
 
-        /** The server may have dropped a connection unread, or has stopped reading one. */
+        /** The server may have dropped a connection unread, has stopped reading one, or can't get its replies through. */
         default void overloaded() {}
     }
 
@@ -141,7 +141,7 @@ public final class HttpServer {
     }
 
     /** Any loop may call it. */
-    void leftRequestsUnread() {
+    void failedClients() {
         own.run(() -> own.handler().overloaded());
     }
 

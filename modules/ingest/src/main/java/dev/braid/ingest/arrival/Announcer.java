@@ -249,7 +249,7 @@ public final class Announcer {
         else if (saved.lateWindows().isEmpty()) {
             // A batch arrives no later than the window in which its receipt goes out.
             long aheadMillis = Windows.startMillis(notice.firstWindow()) - peers.siteMillis();
-            if (aheadMillis <= 0 || notice.firstWindow() == ledger.firstWindow()) batch.listener.announced(null);
+            if (aheadMillis <= 0) batch.listener.announced(null);
             else loop.schedule(aheadMillis * 1_000_000, () -> batch.listener.announced(null));
         } else {
             batch.leadMillis = Math.max(FIRST_LEAD_MILLIS, 2 * batch.leadMillis);

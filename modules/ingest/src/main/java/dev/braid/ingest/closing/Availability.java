@@ -107,6 +107,7 @@ public final class Availability {
 
     /** The process has stood still since then, for so long that sources may have abandoned their requests. */
     public void wasStopped(long sinceAt) {
+        readThrough.stoodStillSince(sinceAt);
         wasDown(sinceAt);
         stoppedAt = nowAt();
     }

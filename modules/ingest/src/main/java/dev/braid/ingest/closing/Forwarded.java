@@ -1,8 +1,9 @@
 package dev.braid.ingest.closing;
 
 /**
- * How a request came from a node outside the trio.
+ * A request that another of the site's nodes has passed on.
  *
- * @param delayMillis how long that keeps the source waiting: at that node, and on the way here and back
+ * @param delayMillis how long ago it reached that node
+ * @param stalledMillis how much longer it may have lain there, while that node stood still
  */
-public record Forwarded(long delayMillis) {}
+public record Forwarded(long delayMillis, long stalledMillis) {}

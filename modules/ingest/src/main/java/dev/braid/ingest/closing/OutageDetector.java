@@ -55,6 +55,7 @@ public final class OutageDetector {
     private final Polls polls;
     private @Nullable Count last;
     private boolean halfMissing;
+    private long surveyedAt = ReadThrough.NEVER;
     private long askedPastAt = ReadThrough.NEVER;
 
     public OutageDetector(Roster roster, Polls polls, BooleanSupplier indexIsFull, Siblings siblings) {
@@ -75,6 +76,7 @@ public final class OutageDetector {
         long at = availability.readThrough.at();
         long throughMillis = nowMillis - (availability.nowAt() - at);
         long countedAt = availability.nowAt();
+        surveyedAt = at;
         var tally = new Tally();
         tally.add(tally(window, at, throughMillis, nowMillis));
         siblings.ask(sibling -> sibling.recentTally(window, at, throughMillis, nowMillis), others -> {
@@ -131,10 +133,15 @@ public final class OutageDetector {
                 silent = tally.silent;
         if (halfOrMore(behind + heldUp + cutOff + silent, all)) all += tally.finishedWitnesses();
         halfMissing = halfOrMore(behind + cutOff + silent, all);
-        if (halfOrMore(cutOff + silent, all))
-            tellEveryShard(shard -> shard.availability.shutOut(at - SURVEY_MILLIS, at));
+        if (halfOrMore(cutOff + silent, all)) tellEveryShard(shard -> shard.halfAreSilent(window, at));
         else if (halfOrMore(heldUp + cutOff, all - silent)) tellEveryShard(shard -> shard.availability.doubt(at));
         else if (halfMissing) tellEveryShard(shard -> shard.halfAreBehind(window, at));
+    }
+
+    /** A shard that is looking at an earlier window goes by its own count, which has the sources that have finished since. */
+    private void halfAreSilent(long window, long at) {
+        if (roster.judgedBefore() >= window || at - surveyedAt > SURVEY_MILLIS)
+            availability.shutOut(at - SURVEY_MILLIS, at);
     }
 
     /** That says nothing of an earlier window, whose wait would otherwise start again at the end of every later one. */

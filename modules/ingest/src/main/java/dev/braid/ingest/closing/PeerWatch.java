@@ -61,6 +61,7 @@ public final class PeerWatch {
         if (!able) availability.wasDown(beforeAt);
         if (!merged) availability.shutOut(beforeAt, seenAt);
         if (stallNanos == 0) return;
+        availability.readThrough.stoodStillSince(beforeAt);
         for (TrioPeer peer : peers) {
             peer.stalled(stallNanos);
             peer.send(Item.STATUS);

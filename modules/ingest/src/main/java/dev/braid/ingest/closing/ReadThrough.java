@@ -28,6 +28,7 @@ public final class ReadThrough {
     private long markingSinceNanos;
     private long lastMarkerNanos;
     private long throughNanos;
+    private long stalledAt, wokeAt = NEVER;
 
     public ReadThrough(Loop loop) {
         this(loop, loop.nanos(), loop::nanos);
@@ -64,6 +65,21 @@ public final class ReadThrough {
     public void refresh(Runnable passed) {
         waiting.add(passed);
         if (!marking) mark();
+    }
+
+    /** The loop has not run since then. */
+    public void stoodStillSince(long sinceAt) {
+        stalledAt = stalledMillis() > 0 ? Math.min(stalledAt, sinceAt) : sinceAt;
+        wokeAt = nowAt();
+        refresh(() -> {});
+    }
+
+    /** How long a request that is read now may have lain in its socket through a stall, or 0 once all those have been read. */
+    public long stalledMillis() {
+        if (wokeAt != NEVER && at() >= wokeAt) wokeAt = NEVER;
+        if (wokeAt == NEVER) return 0;
+        if (!marking) refresh(() -> {});
+        return nowAt() - stalledAt;
     }
 
     public long nowAt() {

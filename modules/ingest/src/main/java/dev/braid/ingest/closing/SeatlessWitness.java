@@ -33,7 +33,7 @@ public final class SeatlessWitness {
         timer = loop.schedule(PERIOD_NANOS, this::tick);
     }
 
-    private void noticeStop() {
+    public void noticeStop() {
         if (Availability.isAStop(availability.nowAt() - seenAt)) availability.wasStopped(seenAt);
         seenAt = availability.nowAt();
     }

@@ -31,7 +31,9 @@ public final class Calls implements Caller {
         /** A range of a large batch that is about to be forwarded. */
         PARCEL,
         /** A range of the large batch that ended a page of an export. */
-        EXPORT_RANGE;
+        EXPORT_RANGE,
+        /** Whether a member could take a batch now. */
+        STORING;
 
         /** Whether only the members of one shard ask it of each other, on that shard's loop. */
         public boolean isBetweenPeers() {

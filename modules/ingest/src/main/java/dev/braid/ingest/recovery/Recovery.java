@@ -213,6 +213,8 @@ public final class Recovery {
             return peer.id();
         }
         if (!(onlyAbsentPeer() instanceof TrioPeer absent)) return null;
+        // The absent peer has the only copy of what it saved with this member, whose windows would be sealed again.
+        if (isBlank() && !isBlank(peers.other(absent))) return null;
         doWithout(absent);
         return absent.id();
     }

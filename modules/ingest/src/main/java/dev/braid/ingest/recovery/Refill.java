@@ -101,15 +101,28 @@ public final class Refill {
         Session session = sessions[peer.slot()];
         boolean wasFilled = saysFilled(peer);
         session.heard = peerLacksBefore[peer.slot()] = in.varint();
-        session.heardClosedBefore = in.varint();
-        long byPeers = Math.min(sessions[0].heardClosedBefore, sessions[1].heardClosedBefore);
-        long byAll = Math.max(in.varint(), Math.min(syncedClosedBefore, byPeers));
-        if (byAll > closedByAllBefore) {
-            closedByAllBefore = byAll;
-            store.note(new Reach(lacksBefore, byAll));
+        noteClosedBefore(peer, in.varint());
+        noteClosedByAll(in.varint());
+        return lacksBefore != NOTHING && !wasFilled && saysFilled(peer);
+    }
+
+    /** A peer has closed the windows before this one, on its disk. */
+    public void noteClosedBefore(TrioPeer peer, long window) {
+        Session session = sessions[peer.slot()];
+        session.heardClosedBefore = Math.max(session.heardClosedBefore, window);
+        noteClosedByAll(closedByAllNow());
+    }
+
+    private long closedByAllNow() {
+        return Math.min(syncedClosedBefore, Math.min(sessions[0].heardClosedBefore, sessions[1].heardClosedBefore));
+    }
+
+    private void noteClosedByAll(long window) {
+        if (window > closedByAllBefore) {
+            closedByAllBefore = window;
+            store.noteLazily(new Reach(lacksBefore, window));
         }
         if (ledger.closedBefore() < closedByAllBefore) wentBackTo = ledger.closedBefore();
-        return lacksBefore != NOTHING && !wasFilled && saysFilled(peer);
     }
 
     public void forget(TrioPeer peer) {
@@ -124,6 +137,7 @@ public final class Refill {
             syncedClosedBefore = syncingClosedBefore;
             syncingClosedBefore = store.log().writtenClosedBefore();
             closingTicket = store.log().lazyBarrier();
+            noteClosedByAll(closedByAllNow());
         }
         for (TrioPeer peer : peers) if (peer.isOpen()) tell(peer);
     }

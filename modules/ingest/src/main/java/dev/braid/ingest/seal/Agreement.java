@@ -48,6 +48,9 @@ public final class Agreement {
         boolean beganBefore(SourceId source, long window);
 
         void sealed(long window, Seal seal);
+
+        /** A peer has closed a window, on its disk. */
+        void closedAt(TrioPeer peer, long window);
     }
 
     /** How many windows may be undecided at once, as after an outage. */
@@ -150,6 +153,7 @@ public final class Agreement {
         boolean plain = in.bool();
         BatchSet alsoHeld = in.bool() ? BatchSet.read(in) : null;
         if (reported.onTime() == null) throw new MalformedException("a promise lacks its on-time set");
+        context.closedAt(peer, reported.window());
         if (isInARound(reported)
                 && unanimous.contains(reported.window())
                 && ledger.seal(reported.window()) instanceof Seal seal)

@@ -2,6 +2,7 @@ package dev.braid.ingest.serve;
 
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.SaveOutcome;
+import dev.braid.ingest.arrival.Announcer;
 import dev.braid.ingest.arrival.ArrivalIndex;
 import dev.braid.ingest.arrival.Arrivals;
 import dev.braid.ingest.copy.CopyReconciler;
@@ -19,6 +20,7 @@ import dev.braid.ingest.store.Placeholder;
 import dev.braid.ingest.store.Store;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Digest;
+import dev.braid.wire.Windows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a stream's saved batches back, once this member can vouch for the range. */
 public final class Exports {
@@ -47,6 +50,7 @@ public final class Exports {
     private final Disputes disputes;
     private final SealedWindows sealed;
     private final Arrivals arrivals;
+    private final Announcer announcer;
 
     public Exports(
             Loop loop,
@@ -59,7 +63,9 @@ public final class Exports {
             Lateness lateness,
             Disputes disputes,
             SealedWindows sealed,
-            Arrivals arrivals) {
+            Arrivals arrivals,
+            Announcer announcer) {
+        this.announcer = announcer;
         this.arrivals = arrivals;
         this.sealed = sealed;
         this.disputes = disputes;
@@ -83,10 +89,31 @@ public final class Exports {
         long shrunkPages = store.shrunkPages();
         // A window that is sealed after the comparison may have a batch that this member still lacks.
         long wholeBefore = ledger.sealedBefore();
-        history.vouch(Math.min(first, end), end, vouched -> {
-            if (vouched) new Export(stream, first, end, withArrivals, shrunkPages, wholeBefore).confirmUnsealed(reply);
+        Consumer<Boolean> compared = vouched -> {
+            if (vouched && aboutToArrive(stream, first, end, wholeBefore) instanceof Map<Digest, Long> pending)
+                new Export(stream, first, end, withArrivals, shrunkPages, wholeBefore, pending).confirmUnsealed(reply);
             else reply.accept(new ExportOutcome.NotYet("this node has not yet compared the range with its peers"));
-        });
+        };
+        // The open windows have the notices of the range's newest late batches.
+        if (Page.of(end) >= Page.of(wholeBefore))
+            history.vouch(Math.min(first, wholeBefore), CopyReconciler.ALL_LATER, compared);
+        else
+            history.vouch(Math.min(first, end), end, vouched -> {
+                if (vouched) history.vouch(wholeBefore, CopyReconciler.ALL_LATER, compared);
+                else compared.accept(false);
+            });
+    }
+
+    /** The late batches of a range that notices of open windows name, with the first window of each. Null if a notice is damaged. */
+    private @Nullable Map<Digest, Long> aboutToArrive(String stream, long first, long last, long openFrom) {
+        var batches = new HashMap<Digest, Long>();
+        for (Entry notice : noticesFrom(openFrom, stream)) {
+            if (!(store.content(notice) instanceof Content content)) return null;
+            for (Notice.Late late : Notice.decode(content).batches())
+                if (Windows.of(late.from()) <= last && Windows.of(late.until() - 1) >= first)
+                    batches.put(late.key(), Windows.of(late.from()));
+        }
+        return batches;
     }
 
     /** A notice that led to a receipt is on two members, so it is here after a comparison with one. */
@@ -94,18 +121,20 @@ public final class Exports {
         history.vouch(
                 ledger.sealedBefore(),
                 CopyReconciler.ALL_LATER,
-                vouched -> reply.accept(!vouched || hasUnsealedNotice(stream)));
+                vouched -> reply.accept(
+                        !vouched || !noticesFrom(ledger.sealedBefore(), stream).isEmpty()));
     }
 
-    private boolean hasUnsealedNotice(String stream) {
-        for (long page = store.nextPage(Page.of(ledger.sealedBefore()));
+    private List<Entry> noticesFrom(long window, String stream) {
+        var notices = new ArrayList<Entry>();
+        for (long page = store.nextPage(Page.of(window));
                 page <= Page.of(CopyReconciler.ALL_LATER);
                 page = store.nextPage(page + 1))
             for (Entry entry : store.entries(page))
                 if (Notice.is(entry.label())
-                        && entry.label().lastWindow() >= ledger.sealedBefore()
-                        && entry.label().source().stream().equals(Notice.streamOf(stream))) return true;
-        return false;
+                        && entry.label().lastWindow() >= window
+                        && entry.label().source().stream().equals(Notice.streamOf(stream))) notices.add(entry);
+        return notices;
     }
 
     private final class Export implements ExportOutcome.Pages {
@@ -114,6 +143,7 @@ public final class Exports {
         private final long last;
         private final long shrunkPages;
         private final long wholeBefore;
+        private final Map<Digest, Long> aboutToArrive;
         private final long sealedBefore = ledger.sealedBefore();
         private final Map<Digest, List<Long>> unsealedLateness = new HashMap<>();
         private final ArrayDeque<Label> queued = new ArrayDeque<>();
@@ -123,7 +153,15 @@ public final class Exports {
         private int unconfirmed;
         private boolean hasEndedOwnBatches;
 
-        Export(String stream, long first, long last, boolean withArrivals, long shrunkPages, long wholeBefore) {
+        Export(
+                String stream,
+                long first,
+                long last,
+                boolean withArrivals,
+                long shrunkPages,
+                long wholeBefore,
+                Map<Digest, Long> aboutToArrive) {
+            this.aboutToArrive = aboutToArrive;
             earlier = new EarlierBatches(
                     loop, ledger, arrivals, stream, first, withArrivals ? Math.min(last + 1, wholeBefore) : first);
             this.wholeBefore = wholeBefore;
@@ -172,7 +210,7 @@ public final class Exports {
 
         @Override
         public long sealedBefore() {
-            return wholeBefore;
+            return aboutToArrive.values().stream().reduce(wholeBefore, Math::min);
         }
 
         @Override
@@ -265,8 +303,10 @@ public final class Exports {
                 Long arrived = arrivals.arrivalOf(label, Math.max(first, label.firstWindow()), wholeBefore);
                 if (late == null || content == null || arrived == null || standing == Disputes.Standing.DISPUTED) break;
                 // Whatever counts in a window is exported, so that a replay gives the same results.
-                if (standing == Disputes.Standing.LOST && late.size() > label.lastWindow() - label.firstWindow())
-                    continue;
+                boolean countsNowhere = late.size() > label.lastWindow() - label.firstWindow();
+                if (countsNowhere
+                        && (standing == Disputes.Standing.LOST
+                                || (arrived == ArrivalIndex.NONE && isUnsettled(label, content)))) continue;
                 batches.add(new ExportOutcome.SavedBatch(
                         store.batch(content),
                         late,
@@ -274,6 +314,14 @@ public final class Exports {
                 size += content.size();
             }
             return batches;
+        }
+
+        /** Whether a late batch that has not arrived had no receipt when the export began, so that a rival may yet beat it. */
+        private boolean isUnsettled(Label batch, Content content) {
+            return batch.era() == Label.Era.PRESENT
+                    && announcer.concerns(batch, content)
+                    && !aboutToArrive.containsKey(batch.key())
+                    && !unsealedLateness.containsKey(batch.key());
         }
 
         /** Queues the batches that begin in the next page. False at the range's end. */

@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 public final class Intake {
     public static final long MAX_AHEAD_MILLIS = 10_000;
 
+    /** A batch that is too far ahead by less is no longer so when its hedge comes, so that refusal can't be final. */
+    private static final long HEDGE_MILLIS = 500;
+
     /** About 70 MB of index. Only while windows are held up does it come to that. */
     private static final int MAX_LIVE_ENTRIES = 400_000;
 
@@ -111,10 +114,18 @@ public final class Intake {
             return;
         }
         if (outOfTime != null) {
+            long excessMillis = batch.until() - now - MAX_AHEAD_MILLIS;
             reply.accept(
-                    peers.knowsSiteClock()
-                            ? new SaveOutcome.OutOfTime(outOfTime, now)
-                            : new SaveOutcome.Unavailable("this node has yet to learn the site's time"));
+                    excessMillis > 0 && excessMillis < HEDGE_MILLIS
+                            ? new SaveOutcome.Unavailable(outOfTime + ", but another node may yet save it")
+                            : new SaveOutcome.OutOfTime(outOfTime, now));
+            return;
+        }
+        if (now < Windows.startMillis(ledger.firstWindow() - 1)
+                && batch.from() < Windows.startMillis(ledger.firstWindow())
+                && batch.rowCount() > 0) {
+            reply.accept(new SaveOutcome.Unavailable(
+                    "the site takes rows once every query counts it, from window " + ledger.firstWindow() + " on"));
             return;
         }
         Digest streamDigest = streamDigests.computeIfAbsent(stream, Digest::of);
@@ -227,7 +238,8 @@ public final class Intake {
                 if (rival != null) yieldTo(rival, offer, reply);
                 // A verdict can overtake its winner, which may have the same rows.
                 else if (!vouched) vouchFirst(offer, reply);
-                else refuse(batch, batch.from(), reply);
+                else if (batch.source().isOneOff() || Placeholder.is(batch)) refuse(batch, batch.from(), reply);
+                else save(new Offer(batch.renewed(), content, offer.kin), true, reply);
                 return;
             }
         } else {

@@ -145,6 +145,12 @@ public record Label(
         return new Label(kind, key, sameSource, from, until, last, era, request, newMarks);
     }
 
+    /** For a batch that has lost a dispute to one that then lost too. It starts afresh, under the same new key at every member. */
+    public Label renewed() {
+        var renewed = new Digest(key.high(), new SplittableRandom(key.low()).nextLong());
+        return new Label(kind, renewed, source, from, until, last, era, request, marks);
+    }
+
     /** For a batch after which its source owes this trio nothing. */
     public Label asLast() {
         return new Label(kind, key, source, from, until, true, era, request, marks);

@@ -152,6 +152,11 @@ public final class Store {
         log.append(progress);
     }
 
+    /** It is written with the next note of progress. */
+    public void noteLazily(Reach newer) {
+        log.active().reach = newer;
+    }
+
     public Fence fence() {
         return fence;
     }
