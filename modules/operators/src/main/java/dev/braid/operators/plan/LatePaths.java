@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +92,10 @@ public final class LatePaths {
     }
 
     private final QueryPlan plan;
-    private final Map<Integer, List<Operator>> programs = new HashMap<>();
+
+    /** Filled on demand, by any of the workers that share a compiled query. Nothing else changes after construction. */
+    private final Map<Integer, List<Operator>> programs = new ConcurrentHashMap<>();
+
     private final Set<Place> carriers = new HashSet<>();
     private final Set<Place> takersOfFragments = new HashSet<>();
     private final Map<Place, BitSet> finalColumns = new HashMap<>();
