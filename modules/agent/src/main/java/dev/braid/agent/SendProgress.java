@@ -1,6 +1,7 @@
 package dev.braid.agent;
 
 import dev.braid.agent.formats.Format;
+import dev.braid.client.Nodes;
 import dev.braid.client.Receipt;
 import dev.braid.client.StreamWriter;
 import dev.braid.frame.Batch;
@@ -13,13 +14,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the user how sending goes: every five seconds, and at the end. */
@@ -151,10 +150,7 @@ final class SendProgress {
     }
 
     synchronized void delayed(IOException cause) {
-        String reason = cause instanceof SSLHandshakeException && cause.getCause() instanceof CertificateException
-                ? "a node's certificate is not trusted; it must be current, name that host, and be signed by one in --ca"
-                : cause.getMessage();
-        reportIfDue(() -> summary() + "; still trying after: " + reason);
+        reportIfDue(() -> summary() + "; still trying after: " + Nodes.explain(cause));
     }
 
     synchronized String summary() {

@@ -9,11 +9,13 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +68,13 @@ public record Nodes(
     /** The same nodes, whose certificates are in a PEM file or signed by one in it. */
     public Nodes trusting(Path pem) throws IOException {
         return new Nodes(addresses, token, Trust.only(pem).getSocketFactory());
+    }
+
+    /** Why a request failed, for the user of a command that takes {@link #fromOptions these options}. */
+    public static String explain(IOException cause) {
+        return cause instanceof SSLHandshakeException && cause.getCause() instanceof CertificateException
+                ? "a node's certificate is not trusted; it must be current, name that host, and be signed by one in --ca"
+                : String.valueOf(cause.getMessage());
     }
 
     int count() {

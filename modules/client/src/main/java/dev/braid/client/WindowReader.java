@@ -1,6 +1,7 @@
 package dev.braid.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.frame.Type;
 import dev.braid.wire.Windows;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -13,10 +14,14 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,12 +52,24 @@ public final class WindowReader implements AutoCloseable {
         public boolean partial() {
             return event.path("partial").asBoolean();
         }
+
+        /** Those of the version that gave it, in their order. Empty unless the reader is one {@link #withColumns}. */
+        public Map<String, Type.Kind> columns() {
+            var columns = new LinkedHashMap<String, Type.Kind>();
+            for (Map.Entry<String, JsonNode> column : event.path("columns").properties())
+                columns.put(
+                        column.getKey(),
+                        Type.Kind.valueOf(column.getValue().asText().replaceFirst("\\(.*", "")));
+            return columns;
+        }
     }
 
     private record Arrival(Window window, int chars) {}
 
     private final Nodes nodes;
     private final String path;
+    private final boolean withColumns;
+    private final long startWindow = Windows.of(System.currentTimeMillis());
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Deque<Arrival> arrived = new ArrayDeque<>();
     private final int[] nodeOf = new int[2];
@@ -65,8 +82,19 @@ public final class WindowReader implements AutoCloseable {
     private long latenessMillis;
     private int patience = LEAST_PATIENCE;
     private @Nullable IOException failure;
+    private @Nullable IOException trouble;
 
     public WindowReader(Nodes nodes, String query, long from) {
+        this(nodes, query, from, false);
+    }
+
+    /** A reader whose windows come with their columns' types. */
+    public static WindowReader withColumns(Nodes nodes, String query, long from) {
+        return new WindowReader(nodes, query, from, true);
+    }
+
+    private WindowReader(Nodes nodes, String query, long from, boolean withColumns) {
+        this.withColumns = withColumns;
         this.nodes = nodes;
         path = "/v1/queries/" + URLEncoder.encode(query, StandardCharsets.UTF_8) + "/windows";
         next = from;
@@ -84,9 +112,26 @@ public final class WindowReader implements AutoCloseable {
         return arrived.remove().window();
     }
 
+    /** Like {@link #take}, but it gives null if no window has come within this time. */
+    public synchronized @Nullable Window poll(Duration longest) throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + longest.toNanos();
+        while (arrived.isEmpty() && failure == null) {
+            long leftNanos = deadlineNanos - System.nanoTime();
+            if (leftNanos <= 0) return null;
+            TimeUnit.NANOSECONDS.timedWait(this, leftNanos);
+        }
+        return take();
+    }
+
+    /** Why the last connection failed, while no node serves this reader. */
+    public synchronized @Nullable IOException trouble() {
+        return listening.isEmpty() ? trouble : null;
+    }
+
     /** Whether the next window is past its deadline by this machine's clock, whatever the reason. */
     public synchronized boolean stale() {
-        return next != NEWEST && System.currentTimeMillis() > Windows.deadlineMillis(next) + latenessMillis;
+        return System.currentTimeMillis()
+                > Windows.deadlineMillis(next == NEWEST ? startWindow : next) + latenessMillis;
     }
 
     @Override
@@ -149,7 +194,10 @@ public final class WindowReader implements AutoCloseable {
     }
 
     private synchronized String pathFromNext() {
-        return next == NEWEST ? path : path + "?from=" + next;
+        var parameters = new StringJoiner("&", "?", "").setEmptyValue("");
+        if (next != NEWEST) parameters.add("from=" + next);
+        if (withColumns) parameters.add("with=columns");
+        return path + parameters;
     }
 
     /** False if this connection started too far on, and must ask again. */
@@ -169,6 +217,7 @@ public final class WindowReader implements AutoCloseable {
     }
 
     private synchronized void failed(int node, IOException cause) {
+        trouble = cause;
         if (!(cause instanceof RefusedException)) return;
         if (refusing.isEmpty() || !listening.isEmpty()) refusedSinceNanos = System.nanoTime();
         refusing.add(node);

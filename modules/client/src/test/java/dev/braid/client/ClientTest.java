@@ -752,4 +752,14 @@ class ClientTest {
             assertThatThrownBy(reader::take).hasMessageContaining("no longer kept");
         }
     }
+
+    @Test
+    void aReaderThatReachesNoNodeIsStaleAndKnowsWhy() throws Exception {
+        String broken = node(exchange -> reply(exchange, 502, "Bad Gateway"));
+        try (var reader = new WindowReader(Nodes.of("t", broken), "q", WindowReader.NEWEST)) {
+            while (!reader.stale() || reader.trouble() == null)
+                assertThat(reader.poll(Duration.ofMillis(100))).isNull();
+            assertThat(reader.trouble()).isNotNull();
+        }
+    }
 }

@@ -1,6 +1,8 @@
 package dev.braid.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.braid.frame.Field;
+import dev.braid.frame.Schema;
 import dev.braid.gateway.http.HttpError;
 import dev.braid.gateway.http.Json;
 import dev.braid.gateway.http.ReplyStream;
@@ -31,10 +33,21 @@ final class EventEncoder {
     }
 
     /** The rows are never copied: every connection writes the same array. */
-    void window(ResultWindow window, boolean late, ReplyStream out) {
+    void window(ResultWindow window, boolean late, boolean withColumns, ReplyStream out) {
         out.write(sharedHead(window, late));
         out.write(window.rowsJson());
-        out.write(WINDOW_TAIL);
+        out.write(withColumns ? tailWith(window.columns()) : WINDOW_TAIL);
+    }
+
+    private static byte[] tailWith(Schema columns) {
+        byte[] object = Json.object(json -> {
+            json.writeObjectFieldStart("columns");
+            for (Field column : columns.fields())
+                json.writeStringField(column.name(), column.type().toString());
+            json.writeEndObject();
+        });
+        String unopened = new String(object, 1, object.length - 1, StandardCharsets.UTF_8);
+        return ("," + unopened + "\n\n").getBytes(StandardCharsets.UTF_8);
     }
 
     byte[] sharedHead(ResultWindow window, boolean late) {

@@ -55,8 +55,11 @@ final class EventStreams {
 
     /** {@code GET /v1/queries/QUERY/windows}. */
     void serveOne(Exchange exchange, Doorkeeper.Pass pass, String query) {
-        Start start = start(pass, query, firstWindow(exchange.request()));
-        new EventStream(exchange, pass, true).subscribe(start);
+        Map<String, String> parameters = exchange.request().parameters("from", "with");
+        if (!parameters.getOrDefault("with", "columns").equals("columns"))
+            throw new HttpError(400, "with can only be columns");
+        Start start = start(pass, query, firstWindow(exchange.request(), parameters.get("from")));
+        new EventStream(exchange, pass, true, parameters.containsKey("with")).subscribe(start);
     }
 
     /** {@code GET /v1/windows?queries=A,B:FROM}. A query that can't be served ends alone, and the others go on. */
@@ -71,7 +74,7 @@ final class EventStreams {
                 refused.put(query, refusal);
             }
         });
-        var stream = new EventStream(exchange, pass, false);
+        var stream = new EventStream(exchange, pass, false, false);
         starts.forEach(stream::subscribe);
         if (!refused.isEmpty()) stream.tellEnds(refused);
     }
@@ -107,8 +110,7 @@ final class EventStreams {
     }
 
     /** A browser that reconnects repeats the address, so the header wins. */
-    private static OptionalLong firstWindow(Request request) {
-        String from = request.parameters("from").get("from");
+    private static OptionalLong firstWindow(Request request, @Nullable String from) {
         String lastSeen = request.header("last-event-id");
         if (lastSeen != null && !lastSeen.isEmpty())
             return OptionalLong.of(WindowNumbers.parse("Last-Event-ID", lastSeen) + 1);
@@ -133,12 +135,14 @@ final class EventStreams {
         private final Doorkeeper.Pass pass;
         private final Exchange exchange;
         private final boolean single;
+        private final boolean withColumns;
         private final ReplyStream reply;
         private final SequencedMap<String, Subscription> open = new LinkedHashMap<>();
 
-        EventStream(Exchange exchange, Doorkeeper.Pass pass, boolean single) {
+        EventStream(Exchange exchange, Doorkeeper.Pass pass, boolean single, boolean withColumns) {
             this.pass = pass;
             this.single = single;
+            this.withColumns = withColumns;
             this.exchange = exchange;
             exchange.onOver(quotas.connect(pass.token())::release);
             reply = exchange.stream("text/event-stream", this);
@@ -218,7 +222,7 @@ final class EventStreams {
             }
 
             void send(ResultWindow held, boolean late) {
-                encoder.window(held, late, reply);
+                encoder.window(held, late, withColumns, reply);
                 (late ? windowsLate : windowsOnTime).add(1);
             }
 

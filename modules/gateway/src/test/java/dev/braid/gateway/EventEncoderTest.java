@@ -2,6 +2,7 @@ package dev.braid.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.frame.Schema;
 import dev.braid.results.ResultWindow;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
@@ -21,7 +22,8 @@ class EventEncoderTest {
     @Test
     void onlyAPartialWindowSaysSo() {
         var encoder = new EventEncoder("q");
-        var partial = new ResultWindow(1, 0, List.of(), new byte[0], 0, List.of(), List.of(), true, 0, null);
+        var partial =
+                new ResultWindow(1, 0, List.of(), new byte[0], 0, List.of(), List.of(), true, 0, null, Schema.of());
         assertThat(encoder.sharedHead(partial, false)).asString().contains("\"partial\":true");
         assertThat(encoder.sharedHead(new ResultWindow(2, 0, List.of(), new byte[0]), false))
                 .asString()
@@ -31,7 +33,8 @@ class EventEncoderTest {
     @Test
     void eachTenantsPartOfAWindowHasItsOwnCountOfFurtherRows() {
         var encoder = new EventEncoder("q");
-        var cut = new ResultWindow(1, 0, List.of(), new byte[0], 500, List.of(), List.of(), false, 0, null);
+        var cut =
+                new ResultWindow(1, 0, List.of(), new byte[0], 500, List.of(), List.of(), false, 0, null, Schema.of());
         var whole = new ResultWindow(1, 0, List.of(), new byte[0]);
         for (int turn = 0; turn < 2; turn++) {
             assertThat(encoder.sharedHead(cut, false)).asString().contains("\"more_rows\":500");

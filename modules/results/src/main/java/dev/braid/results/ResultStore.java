@@ -2,6 +2,7 @@ package dev.braid.results;
 
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Topology;
+import dev.braid.frame.Schema;
 import dev.braid.operators.Result;
 import dev.braid.operators.TenantLayout;
 import dev.braid.platform.Platform;
@@ -40,6 +41,7 @@ final class ResultStore {
     private final List<String> tablesLackSites;
     private final long wholeFrom;
     private final long latenessWindows;
+    private final Schema columns;
     private final WindowCache recent;
 
     /** History that found the disk full, on its way to a console. */
@@ -53,6 +55,7 @@ final class ResultStore {
         keptInTables = query.sitesKeptInTables(topology);
         tablesLackSites = query.sitesLackingInTables();
         latenessWindows = query.plan().latenessWindows();
+        columns = query.plan().output();
         wholeFrom = query.wholeFromWindow();
     }
 
@@ -159,6 +162,7 @@ final class ResultStore {
                 tablesLackSites,
                 window < wholeFrom,
                 latenessWindows,
-                tenants);
+                tenants,
+                columns);
     }
 }

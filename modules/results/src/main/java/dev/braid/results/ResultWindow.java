@@ -1,5 +1,6 @@
 package dev.braid.results;
 
+import dev.braid.frame.Schema;
 import dev.braid.operators.Result;
 import dev.braid.operators.TenantLayout;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param tablesLackSites the sites that count, though tables lack some of their earlier rows
  * @param latenessWindows how much later than usual it was due
  * @param tenants null unless its version has a tenant column
+ * @param columns those of the version that gave it
  */
 public record ResultWindow(
         long window,
@@ -26,11 +28,12 @@ public record ResultWindow(
         List<String> tablesLackSites,
         boolean partial,
         long latenessWindows,
-        @Nullable TenantLayout tenants) {
+        @Nullable TenantLayout tenants,
+        Schema columns) {
     private static final byte[] NO_ROWS = {'[', ']'};
 
     public ResultWindow(long window, int missingSources, List<String> leftOutSites, byte[] rowsJson) {
-        this(window, missingSources, leftOutSites, rowsJson, 0, List.of(), List.of(), false, 0, null);
+        this(window, missingSources, leftOutSites, rowsJson, 0, List.of(), List.of(), false, 0, null, Schema.of());
     }
 
     /** As a tenant sees it. It must have {@link #tenants}. */
@@ -55,6 +58,7 @@ public record ResultWindow(
                 tablesLackSites,
                 partial,
                 latenessWindows,
-                null);
+                null,
+                columns);
     }
 }

@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class Delivery {
     private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(2);
+    private static final Duration LONGEST_SILENCE = Duration.ofSeconds(5);
 
     private final Nodes nodes;
     private final String query;
@@ -79,12 +80,23 @@ final class Delivery {
         OptionalLong last = destination.resume();
         long from = last.isPresent() ? Math.max(earliest, last.getAsLong() + 1) : first;
         LOG.info("Delivering {} from {}", query, from == WindowReader.NEWEST ? "its newest window" : from);
-        try (var reader = new WindowReader(nodes, query, from)) {
+        try (var reader = destination.needsColumns()
+                ? WindowReader.withColumns(nodes, query, from)
+                : new WindowReader(nodes, query, from)) {
             while (true) {
-                WindowReader.Window window = reader.take();
+                WindowReader.Window window = next(reader);
                 first = first == WindowReader.NEWEST ? window.window() : Math.min(first, window.window());
                 destination.write(window);
             }
+        }
+    }
+
+    /** It says so while no node can be reached, since the windows would otherwise expire unnoticed. */
+    private WindowReader.Window next(WindowReader reader) throws IOException, InterruptedException {
+        while (true) {
+            if (reader.poll(LONGEST_SILENCE) instanceof WindowReader.Window window) return window;
+            if (reader.trouble() instanceof IOException cause)
+                LOG.warn("No node serves {}, and the sink goes on trying: {}", query, Nodes.explain(cause));
         }
     }
 }

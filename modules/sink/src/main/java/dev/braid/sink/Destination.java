@@ -17,6 +17,11 @@ interface Destination extends AutoCloseable {
     /** Called first. Prepares the destination, and returns the query's last window there, if it has any. */
     OptionalLong resume() throws IOException;
 
+    /** Whether windows must come with their {@link WindowReader.Window#columns}. */
+    default boolean needsColumns() {
+        return false;
+    }
+
     void write(WindowReader.Window window) throws IOException;
 
     @Override

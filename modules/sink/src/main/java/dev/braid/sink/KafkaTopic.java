@@ -219,9 +219,12 @@ final class KafkaTopic implements Destination {
         return OptionalLong.of(Long.parseLong(number));
     }
 
+    /** The settings may name the group of the topic's own consumers, whose offsets must stay. */
     private KafkaConsumer<String, String> consumer(String isolation) {
         return new KafkaConsumer<>(
-                with(Map.of("isolation.level", isolation)), new StringDeserializer(), new StringDeserializer());
+                with(Map.of("isolation.level", isolation, "enable.auto.commit", "false")),
+                new StringDeserializer(),
+                new StringDeserializer());
     }
 
     private Properties with(Map<String, String> more) {

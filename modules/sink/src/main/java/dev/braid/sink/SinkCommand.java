@@ -1,7 +1,6 @@
 package dev.braid.sink;
 
 import dev.braid.client.Nodes;
-import dev.braid.client.QueryColumns;
 import dev.braid.client.WindowReader;
 import dev.braid.platform.PropertiesFile;
 import dev.braid.platform.Tool;
@@ -111,8 +110,9 @@ public final class SinkCommand implements Tool {
     private Destination.Opener opener(Nodes cluster, String query) throws IOException {
         Postgres postgres = target.postgres;
         if (postgres != null) {
-            TypedRows.Versions versions = postgres.typed ? new QueryColumns(cluster, query)::newest : null;
-            return () -> new PostgresTable(postgres.url, System.getenv("PGPASSWORD"), postgres.table, query, versions);
+            var failures = new PostgresFailures();
+            return () -> new PostgresTable(
+                    postgres.url, System.getenv("PGPASSWORD"), postgres.table, query, postgres.typed, failures);
         }
         Kafka kafka = Objects.requireNonNull(target.kafka);
         Properties settings = PropertiesFile.read(kafka.settings);

@@ -2,17 +2,12 @@ package dev.braid.sink;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.braid.client.QueryColumns;
 import dev.braid.client.WindowReader;
 import dev.braid.frame.Type;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,10 +18,6 @@ import java.util.stream.Collectors;
 
 /** A query's own table, with a row for each result row and a column for each that any of its versions has had. */
 final class TypedRows {
-    interface Versions {
-        QueryColumns.Version newest() throws IOException;
-    }
-
     static final String OWN_COLUMNS =
             "window_time timestamptz NOT NULL, window_row integer NOT NULL, PRIMARY KEY (window_time, window_row)";
 
@@ -43,53 +34,47 @@ final class TypedRows {
 
     final String table;
 
-    private final Connection connection;
-    private final Versions versions;
-    private final Map<String, String> types = new HashMap<>();
+    private final PostgresSession session;
+    private Map<String, String> types = new HashMap<>();
 
     /** @param schema empty, or a quoted name and a dot */
-    TypedRows(Connection connection, String schema, String query, Versions versions) {
-        this.connection = connection;
-        this.versions = versions;
+    TypedRows(PostgresSession session, String schema, String query) {
+        this.session = session;
         table = schema + quoted(query);
     }
 
-    /** Comes once the table exists. It gets its columns at once, so that it can be asked while the results are empty. */
+    /** Comes once the table exists. */
     void resume() throws SQLException, IOException {
-        try (Statement ask = connection.createStatement();
-                ResultSet other = ask.executeQuery("SELECT WHERE getdatabaseencoding() <> 'UTF8'")) {
-            if (other.next())
-                throw new MalformedException("--typed needs a database in UTF8, since a row may hold any character");
-        }
-        types.clear();
-        try (PreparedStatement list = connection.prepareStatement("SELECT attname, format_type(atttypid, atttypmod)"
-                + " FROM pg_attribute WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped")) {
-            list.setString(1, table);
-            try (ResultSet found = list.executeQuery()) {
-                while (found.next()) types.put(found.getString(1), found.getString(2));
-            }
-        }
+        if (session.holds("getdatabaseencoding() <> 'UTF8'"))
+            throw new MalformedException("--typed needs a database in UTF8, since a row may hold any character");
+        readTypes();
         if (!types.keySet().containsAll(OWN_NAMES))
             throw new MalformedException(
                     table + " is not a table of the sink's; rename it, or put --table in another schema");
-        for (var column : versions.newest().columns().entrySet())
-            addIfAbsent(column.getKey(), typeOf(column.getValue()));
     }
 
-    /** Gives the table the columns of a window that has rows, and refuses one whose values it would change. */
+    /** Gives the table a window's columns, even if that is empty, and refuses one whose values it would change. */
     void fit(WindowReader.Window window) throws SQLException, IOException {
-        QueryColumns.Version newest = versions.newest();
-        for (String name : names(window)) {
-            Type.Kind kind = newest.columns().get(name);
-            boolean declared = kind != null && window.window() >= newest.firstWindow();
-            String needed = kind != null ? typeOf(kind) : typeByValues(window.rows(), name);
+        Map<String, Type.Kind> columns = window.columns();
+        if (!columns.keySet().containsAll(names(window)))
+            throw new MalformedException("the nodes don't tell a window's columns; upgrade them to the sink's release");
+        // Each time, since a restore or an operator may change them and leave the connection open.
+        readTypes();
+        for (Map.Entry<String, Type.Kind> column : columns.entrySet()) {
+            String name = column.getKey();
+            String needed = typeOf(column.getValue());
             addIfAbsent(name, needed);
             String type = types.get(name);
             boolean fits = needed.equals(type) || ("numeric".equals(type) && NUMBERS.contains(needed));
-            if (declared && !fits)
-                throw new MalformedException("the column " + name + " of " + table + " is " + type
-                        + ", and the query now gives " + needed + "; rename that column, or alter its type");
+            if (!fits && !window.rows().isEmpty())
+                throw new MalformedException("the column " + name + " of " + table + " is " + type + ", and window "
+                        + window.window() + " has " + needed + "; rename that column, or alter its type");
         }
+    }
+
+    private void readTypes() throws SQLException, IOException {
+        types = new HashMap<>(session.columnsOf(table));
+        if (types.isEmpty()) throw new IOException("PostgreSQL: " + table + " is gone, as while it is being restored");
     }
 
     /** Inserts the {@link #values} in its one parameter, if {@code windows} has the row of their window. */
@@ -100,7 +85,14 @@ final class TypedRows {
         return "INSERT INTO " + table + " (window_time, window_row, " + each(names, TypedRows::quoted) + ") SELECT "
                 + windows + ".window_start, window_row, " + each(names, value) + " FROM " + windows
                 + ", ROWS FROM (json_to_recordset(?::json) AS (" + each(names, declared) + ")) WITH ORDINALITY given ("
-                + each(names, TypedRows::quoted) + ", window_row) ON CONFLICT DO NOTHING";
+                + each(names, TypedRows::quoted) + ", window_row)";
+    }
+
+    /** The same, without the rows that the table has with the very same values. */
+    String insertMissing(WindowReader.Window window, String windows) {
+        return insert(window, windows) + " EXCEPT SELECT window_time, window_row, "
+                + each(names(window), TypedRows::quoted) + " FROM " + table + " WHERE window_time = to_timestamp("
+                + window.window() + ")";
     }
 
     /** PostgreSQL's text can't hold U+0000. */
@@ -113,13 +105,11 @@ final class TypedRows {
         return rows;
     }
 
-    private void addIfAbsent(String name, String type) throws SQLException {
+    private void addIfAbsent(String name, String type) throws SQLException, IOException {
         if (OWN_NAMES.contains(name))
             throw new MalformedException("the sink needs the name " + name + "; give the query's column another");
         if (types.containsKey(name)) return;
-        try (Statement add = connection.createStatement()) {
-            add.execute("ALTER TABLE " + table + " ADD COLUMN IF NOT EXISTS " + quoted(name) + " " + type);
-        }
+        session.addColumn(table, quoted(name), type);
         types.put(name, type);
     }
 
@@ -138,12 +128,6 @@ final class TypedRows {
             case INET -> "inet";
             case CIDR -> "cidr";
         };
-    }
-
-    /** For a column that only a replaced version had, whose declaration the nodes no longer give. */
-    private static String typeByValues(JsonNode rows, String name) {
-        if (rows.findValues(name).stream().anyMatch(JsonNode::isNumber)) return "numeric";
-        return rows.findValues(name).stream().anyMatch(JsonNode::isBoolean) ? "boolean" : "text";
     }
 
     private static List<String> names(WindowReader.Window window) {

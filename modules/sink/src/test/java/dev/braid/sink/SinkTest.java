@@ -9,7 +9,6 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.client.ExactJson;
-import dev.braid.client.QueryColumns;
 import dev.braid.client.WindowReader;
 import dev.braid.frame.Type;
 import dev.braid.platform.FreePorts;
@@ -130,7 +129,14 @@ class SinkTest {
                             "SELECT concat(kept_in_tables, tables_lack_sites) FROM braid_windows WHERE partial");
                     assertThat(kept.next() ? kept.getString(1) : "").isEqualTo("[\"fra\"][\"syd\"]");
                 }
+                statement.execute("REVOKE SELECT ON braid_windows FROM writer");
+                assertThatThrownBy(table::resume)
+                        .as("a restore grants rights last")
+                        .isInstanceOf(IOException.class);
+                statement.execute("GRANT SELECT ON braid_windows TO writer");
                 assertARestoreInSeveralStepsIsAwaited(url, statement);
+                assertWhatARestoreTakesAwayIsAwaited(url, statement);
+                assertAWindowIsNeverRecordedWithoutItsTypedRows(url, statement);
                 assertTheManualsViewReadsAnyText(url, statement);
                 assertTypedColumnsKeepEveryValueAndFollowTheQuery(url, statement);
                 assertNoStatementIsLeftInAPoolersSession(url, statement);
@@ -139,6 +145,7 @@ class SinkTest {
                 admin.setAutoCommit(false);
                 statement.execute("LOCK braid_windows");
                 assertThatThrownBy(table::resume).as("a reason to wait").isInstanceOf(IOException.class);
+                assertNoSessionIsLeftWaitingForALock(url, statement);
             }
         }
     }
@@ -168,23 +175,22 @@ class SinkTest {
             throws Exception {
         var columns = new LinkedHashMap<String, Type.Kind>();
         for (Type.Kind kind : Type.Kind.values()) columns.put(kind.name(), kind);
-        TypedRows.Versions versions = () -> new QueryColumns.Version(2, columns);
         admin.execute("SET TIME ZONE 'UTC'");
-        try (var table = new PostgresTable(url, null, "braid_windows", "typed \"?", versions)) {
+        try (var table = typed(url, "braid_windows", "typed \"?")) {
             table.resume();
-            table.write(withRows(1, "[{\"replaced\": 1.50}]"));
-            table.write(withRows(2, """
+            table.write(withRows(1, Map.of("replaced", Type.Kind.DECIMAL), "[{\"replaced\": 1.50}]"));
+            table.write(withRows(2, columns, """
                     [{"BIGINT": 9007199254740993, "DECIMAL": 0.10, "DOUBLE": 4.9E-324, "BOOLEAN": true, "VARCHAR": "it's \\u0000",
                       "TIMESTAMP": 253402300799999, "INET": "2001:db8::1", "CIDR": "192.0.2.0/24"},
                      {"TIMESTAMP": -1}, {"TIMESTAMP": 9223372036854775807}, {"TIMESTAMP": 9000000000000001}]"""));
-            table.write(withRows(3, "[]"));
+            table.write(withRows(3, columns, "[]"));
             columns.put("window_start", Type.Kind.VARCHAR);
-            table.write(withRows(4, "[{\"window_start\": \"new\"}]"));
+            table.write(withRows(4, columns, "[{\"window_start\": \"new\"}]"));
             columns.put("BIGINT", Type.Kind.TIMESTAMP);
-            assertThatThrownBy(() -> table.write(withRows(5, "[{\"BIGINT\": 1}]")))
+            assertThatThrownBy(() -> table.write(withRows(5, columns, "[{\"BIGINT\": 1}]")))
                     .isInstanceOf(MalformedException.class)
                     .hasMessageContaining("rename that column");
-            assertThatThrownBy(() -> table.write(withRows(5, "[{\"INET\": \"none\"}]")));
+            assertThatThrownBy(() -> table.write(withRows(5, columns, "[{\"INET\": \"none\"}]")));
             assertThat(table.resume())
                     .as("a window comes with its rows or not at all")
                     .hasValue(4);
@@ -203,14 +209,115 @@ class SinkTest {
                         "2|3|infinity",
                         "2|4|287168-08-24 16:00:00.001+00",
                         "4|1|new");
-        try (var table = new PostgresTable(url, null, "braid_windows", "anomalies", versions)) {
+        try (var table = typed(url, "braid_windows", "anomalies")) {
             assertThatThrownBy(table::resume).as("the manual's view").hasMessageContaining("rename it");
         }
     }
 
-    private static WindowReader.Window withRows(long number, String rows) throws IOException {
+    private static PostgresTable typed(String url, String table, String query) throws IOException {
+        return new PostgresTable(url, null, table, query, true, new PostgresFailures());
+    }
+
+    private static WindowReader.Window withRows(long number, Map<String, Type.Kind> columns, String rows)
+            throws IOException {
+        ObjectMapper json = ExactJson.mapper().build();
         return new WindowReader.Window(
-                number, false, ExactJson.mapper().build().readTree(rows), JsonNodeFactory.instance.objectNode());
+                number, false, json.readTree(rows), json.valueToTree(Map.of("columns", columns)));
+    }
+
+    private static WindowReader.Window withCount(long number, int count) throws IOException {
+        return withRows(number, Map.of("n", Type.Kind.BIGINT), "[{\"n\": " + count + "}]");
+    }
+
+    private static void assertAWindowIsNeverRecordedWithoutItsTypedRows(String url, Statement admin) throws Exception {
+        try (var one = typed(url, "aurora", "traffic");
+                var other = typed(url, "boreal", "traffic")) {
+            one.resume();
+            other.resume();
+            one.write(withCount(1, 7));
+            assertThatThrownBy(() -> other.write(withCount(1, 8)))
+                    .isInstanceOf(MalformedException.class)
+                    .hasMessageContaining("another sink");
+            assertThat(other.resume()).isEmpty();
+
+            admin.execute("TRUNCATE aurora");
+            assertThat(one.resume()).isEmpty();
+            one.write(withCount(1, 7));
+            assertThat(one.resume()).as("its own rows are no conflict").hasValue(1);
+
+            admin.execute("ALTER TABLE traffic DROP COLUMN n");
+            one.write(withCount(2, 9));
+            var found = admin.executeQuery("SELECT concat(count(*), ' ', sum(n)) FROM traffic");
+            assertThat(found.next() ? found.getString(1) : "")
+                    .as("after a restore from before the column")
+                    .isEqualTo("2 9");
+        }
+    }
+
+    private static void assertWhatARestoreTakesAwayIsAwaited(String url, Statement admin) throws Exception {
+        admin.execute("CREATE DATABASE lost");
+        String lost = url.replace("/postgres?", "/lost?");
+        var failures = new PostgresFailures();
+        Destination.Opener opener = () -> new PostgresTable(lost, null, "braid_windows", "q", false, failures);
+        try (Destination table = opener.open()) {
+            table.resume();
+            table.write(window(1));
+        }
+        admin.execute("DROP DATABASE lost WITH (FORCE)");
+        assertThatThrownBy(opener::open).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> new PostgresTable(lost, null, "braid_windows", "q"))
+                .as("a new sink may have a wrong name")
+                .isInstanceOf(MalformedException.class);
+        admin.execute("CREATE DATABASE lost");
+        try (Destination table = opener.open()) {
+            assertThatThrownBy(table::resume).isInstanceOf(IOException.class).hasMessageContaining("restore it");
+        }
+    }
+
+    private static void assertNoSessionIsLeftWaitingForALock(String url, Statement locker) throws Exception {
+        // On a busy machine the socket may time out first, even at the login.
+        for (String cause = ""; !cause.contains("lock timeout"); ) {
+            try (var table = new PostgresTable(url + "&socketTimeout=2", null, "braid_windows", "q")) {
+                table.resume();
+            } catch (IOException e) {
+                cause = e.getMessage();
+            }
+            for (int tries = 0;
+                    locker.executeQuery("SELECT FROM pg_locks WHERE NOT granted")
+                            .next();
+                    tries++) {
+                assertThat(tries).as("looks at a session that still waits").isLessThan(600);
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    @Test
+    void aPoolersRefusalOfTheLoginIsFinalAndItsOtherErrorsAreNot() {
+        var failures = new PostgresFailures();
+        assertThatThrownBy(() -> {
+                    throw failures.of(new SQLException("FATAL: password authentication failed", "08P01"));
+                })
+                .isInstanceOf(MalformedException.class);
+        assertThat(failures.of(new SQLException("FATAL: no more connections allowed", "08P01")))
+                .hasMessageContaining("no more");
+    }
+
+    private static void assertAGroupInTheSettingsKeepsItsOffsets(String broker) throws Exception {
+        var settings = new Properties();
+        settings.putAll(Map.of("bootstrap.servers", broker, "group.id", "readers", "auto.commit.interval.ms", "0"));
+        try (var topic = new KafkaTopic(settings, "grouped", "q", false, new KafkaTopic.Tenure())) {
+            topic.resume();
+            topic.write(window(1));
+        }
+        try (var topic = new KafkaTopic(settings, "grouped", "q", false, new KafkaTopic.Tenure());
+                var admin = Admin.create(settings)) {
+            assertThat(topic.resume()).hasValue(1);
+            assertThat(admin.listConsumerGroupOffsets("readers")
+                            .partitionsToOffsetAndMetadata()
+                            .get())
+                    .isEmpty();
+        }
     }
 
     private static void assertNoStatementIsLeftInAPoolersSession(String url, Statement admin) throws Exception {
@@ -297,6 +404,8 @@ class SinkTest {
                 log.dirs=data
                 auto.create.topics.enable=false
                 log.cleaner.dedupe.buffer.size=4194304
+                offsets.topic.num.partitions=1
+                offsets.topic.replication.factor=1
                 transaction.state.log.num.partitions=1
                 transaction.state.log.replication.factor=1
                 transaction.state.log.min.isr=1
@@ -335,6 +444,7 @@ class SinkTest {
             assertANewSinkShutsTheOldOneOut(broker);
             assertAnAddressThatIsLostLaterIsAReasonToWait(broker);
             assertTheUsersTransactionalIdIsKeptAndRepeatsNoWindow(broker);
+            assertAGroupInTheSettingsKeepsItsOffsets(broker);
             assertALostTailLeavesNoGap(broker);
         }
         assertThat(values)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.braid.frame.Schema;
 import dev.braid.gateway.live.MemoryFeed;
 import dev.braid.gateway.live.WindowSubscriptions;
 import dev.braid.operators.TenantLayout;
@@ -216,7 +217,8 @@ class FiringAlertsTest {
                                 List.of(),
                                 false,
                                 0,
-                                null),
+                                null,
+                                Schema.of()),
                         false);
         assertThat(skipped).isEqualTo(7);
     }
@@ -288,7 +290,17 @@ class FiringAlertsTest {
         var layout = new TenantLayout(
                 new WireWriter().text(tenant).varint(0).bytes(run).toBytes());
         return new ResultWindow(
-                FIRST, 0, List.of(), rows.getBytes(StandardCharsets.UTF_8), 0, List.of(), List.of(), false, 0, layout);
+                FIRST,
+                0,
+                List.of(),
+                rows.getBytes(StandardCharsets.UTF_8),
+                0,
+                List.of(),
+                List.of(),
+                false,
+                0,
+                layout,
+                Schema.of());
     }
 
     private long firing() {
