@@ -11,6 +11,7 @@ import dev.braid.wire.MalformedException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -191,9 +193,120 @@ class FpingTest {
 
     @Test
     void aTargetThatIsListedTwiceCountsEveryPing() throws IOException {
-        read(eachSecond(2, i -> STEADY.replace("151", "15" + i).repeat(2)));
-        assertThat(rows).hasSize(4);
+        read(eachSecond(3, i -> STEADY + STEADY.replace("151", "15" + (i + 1))));
+        assertThat(rows).hasSize(6);
+        read(eachSecond(3, _ -> lost(1).repeat(2) + STEADY) + lost(4).repeat(2) + STEADY.replace("1/1/0", "4/4/0"));
+        assertThat(rows).hasSize(6 + 12);
         assertThat(complaints).isEmpty();
+    }
+
+    /** A loop of runs that each end with their first interval prints the very same. */
+    @Test
+    void unlessItsLinesNeverDifferWhichIsReported() throws IOException {
+        read(eachSecond(2, i -> STEADY.replace("151", "15" + i).repeat(2)));
+        assertThat(rows).hasSize(2);
+        assertThat(complaints).singleElement().asString().contains("listed twice");
+    }
+
+    /** A real run, with one target that answers and one that doesn't. */
+    private record Recording(String command, String output) {
+        boolean wasKilled() {
+            return command.matches("timeout \\d.*");
+        }
+
+        String withOtherTargets() {
+            return output.replace("127.0.0.1", "127.0.0.2").replace("192.0.2.9", "192.0.2.8");
+        }
+    }
+
+    private static List<Recording> recordings() throws IOException {
+        try (var file = FpingTest.class.getResourceAsStream("/fping-5.1.txt")) {
+            return Stream.of(new String(file.readAllBytes(), StandardCharsets.UTF_8).split("(?m)^\\$ "))
+                    .skip(1)
+                    .map(run -> run.split("\n", 2))
+                    .map(parts -> new Recording(parts[0], parts[1]))
+                    .toList();
+        }
+    }
+
+    /** Each row's target and time, if each text is an input of its own. */
+    private List<String> pingsOf(String... texts) throws IOException {
+        rows.clear();
+        complaints.clear();
+        for (String text : texts) read(text);
+        return rows.stream().map(row -> row.get(1) + " " + row.get(2)).sorted().toList();
+    }
+
+    @Test
+    void eachRealRunGivesFpingsOwnCount() throws IOException {
+        var counts = new ArrayList<Integer>();
+        for (Recording run : recordings()) {
+            counts.add(pingsOf(run.output()).size());
+            assertThat(complaints).as(run.command()).isEmpty();
+        }
+        assertThat(counts).containsExactly(6, 10, 6, 8, 4, 8, 14, 34, 14, 7, 3, 5, 7, 9, 1, 7, 19, 9);
+    }
+
+    @Test
+    void anyTwoRealRunsInTurnGiveWhatEachGivesAlone() throws IOException {
+        for (Recording first : recordings())
+            for (Recording second : recordings())
+                for (String next : List.of(second.output(), second.withOtherTargets())) {
+                    List<String> alone = pingsOf(first.output(), next);
+                    String both = first.output() + next;
+                    // What follows a killed run's reports may have the very bytes of that run's own total.
+                    List<String> together = pingsOf(both);
+                    if (first.wasKilled()
+                            && next.equals(second.output())
+                            && (first.command().contains("-Q") || !complaints.isEmpty()))
+                        assertThat(together).as("%s", both).hasSizeLessThanOrEqualTo(alone.size());
+                    else {
+                        assertThat(together).as("%s", both).isEqualTo(alone);
+                        assertThat(complaints).as("%s", both).isEmpty();
+                    }
+                }
+    }
+
+    @Test
+    void soDoAnyTwoSideBySideWithTargetsOfTheirOwn() throws IOException {
+        var random = new Random(52);
+        for (Recording one : recordings())
+            for (Recording other : recordings())
+                for (int draw = 0; draw < 10; draw++) {
+                    List<String> alone = pingsOf(one.output(), other.withOtherTargets());
+                    var left = new ArrayList<>(List.of(bursts(one.output()), bursts(other.withOtherTargets())));
+                    var both = new StringBuilder();
+                    for (; !left.isEmpty(); left.removeIf(List::isEmpty))
+                        both.append(left.get(random.nextInt(left.size())).removeFirst());
+                    assertThat(pingsOf(both.toString())).as("%s", both).isEqualTo(alone);
+                    assertThat(complaints).as("%s", both).isEmpty();
+                }
+    }
+
+    /** What fping prints at one time: a ping's line, a report or the final summary. */
+    private static List<String> bursts(String output) {
+        var bursts = new ArrayList<>(List.of(""));
+        for (String line : output.lines().toList()) {
+            bursts.add(bursts.removeLast() + line + "\n");
+            if (line.contains("], ") || line.startsWith("192.")) bursts.add("");
+        }
+        return bursts;
+    }
+
+    @Test
+    void aReportOnSigquitRepeatsNoPingsOwnLine() throws IOException {
+        String reply = "::2 : [%d], 64 bytes, 151 ms\n";
+        read(reply.formatted(0) + header(0) + STEADY + reply.formatted(1) + header(1) + STEADY + "\n"
+                + STEADY.replace("1/1/0", "2/2/0"));
+        assertThat(rows).hasSize(2);
+        assertThat(complaints).isEmpty();
+    }
+
+    @Test
+    void pingsFromBeforeTheInputBeganAreNeitherLostNorSentAgain() throws IOException {
+        read("::2 : [9], 64 bytes, 151 ms\n\n" + STEADY.replace("1/1/0", "10/9/10"));
+        assertThat(rows).hasSize(1);
+        assertThat(complaints).singleElement().asString().contains("may be missing");
     }
 
     @Test

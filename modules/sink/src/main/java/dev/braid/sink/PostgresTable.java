@@ -133,7 +133,7 @@ final class PostgresTable implements Destination {
                     session.addColumn(table, column.name(), column.type() + column.constraint());
             if (typed != null) typed.fit(window);
             boolean written =
-                    typed == null || window.rows().isEmpty() ? insertAsJson(window) : insertTyped(window, typed);
+                    (typed == null || window.rows().isEmpty()) ? insertAsJson(window) : insertTyped(window, typed);
             if (written) last = OptionalLong.of(window.window());
             // Otherwise another sink may have been first.
             else if (resume().orElse(Long.MIN_VALUE) < window.window())

@@ -12,11 +12,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The lines of fping's output, in which one {@link FpingRun} may follow another. */
+/** The lines of fping's output, in which runs may follow one another or overlap. */
 public final class Fping implements Format {
     private static final String TIME = "(?:[\\d.]++(?:e[+-]\\d++)?)";
     private static final Pattern LINE = Pattern.compile("(?:\\[([^]]+)] +)?(\\S+)(?: +\\((\\S+)\\))? +: +(.*)");
-    private static final Pattern PING = Pattern.compile("\\[\\d+], (?:timed out|\\d+ bytes, (-?" + TIME + ") ms).*");
+    private static final Pattern PING =
+            Pattern.compile("\\[(\\d{1,18})], (?:timed out|\\d+ bytes, (-?" + TIME + ") ms).*");
     private static final Pattern SUMMARY =
             Pattern.compile("xmt/rcv/%\\w+ = (\\d{1,7})/(\\d{1,7})/\\d+%(?:, outage\\(ms\\) = -?\\d+)?"
                     + "(?:, min/avg/max = (-?#)/(-?#)/(-?#))?".replace("#", TIME));
@@ -53,8 +54,9 @@ public final class Fping implements Format {
     public void read(BufferedReader text, Sink sink) throws IOException {
         var reading = new Reading(sink);
         try {
-            Records.lines(text, sink, line -> {
-                reading.line(line);
+            Records.allLines(text, sink, line -> {
+                if (line.isEmpty()) reading.blankLine();
+                else reading.line(line);
                 if (sink.isLive() && !text.ready()) reading.run.inputRunsDry();
             });
             reading.finish();
@@ -65,34 +67,39 @@ public final class Fping implements Format {
 
     private final class Reading {
         private final Sink sink;
-        private FpingRun run;
+        private final FpingLines lines;
+        private final FpingRun run;
         private @Nullable Long millis;
         private boolean anyReport;
         private boolean anyRemark;
+        private boolean afterStatistics;
 
         Reading(Sink sink) {
             this.sink = sink;
-            run = newRun();
+            lines = new FpingLines(sink, () -> millis);
+            run = new FpingRun(sink, () -> millis, lines, () -> sink.isLive() && isCumulative.getAsBoolean());
         }
 
-        private FpingRun newRun() {
-            return new FpingRun(sink, () -> millis, () -> sink.isLive() && isCumulative.getAsBoolean());
+        void blankLine() throws IOException {
+            // Those of -s end in one, too.
+            if (afterStatistics) return;
+            if (lines.awaitsTotals()) run.reports.close();
+            lines.blankLine();
         }
 
         void line(String written) throws IOException {
             String line = OTHER_ADDRESS.matcher(written).replaceAll("").strip();
             Matcher header = HEADER.matcher(line);
             Matcher parts = LINE.matcher(line);
-            if (header.matches())
-                continuingRun().reports.header(3600 * number(header, 1) + 60 * number(header, 2) + number(header, 3));
+            afterStatistics = line.endsWith("(elapsed real time)");
+            if (header.matches()) run.header(3600 * number(header, 1) + 60 * number(header, 2) + number(header, 3));
             else if (parts.matches() && read(parts)) anyReport = true;
             else if (!ROUTINE.matcher(line).matches()) remark(line);
         }
 
         void finish() throws IOException {
-            run.reports.close(true);
             run.inputEnds();
-            run.check();
+            lines.endSummaries();
             if (anyRemark && !anyReport) sink.bad(new MalformedException("it has no ping; " + NOT_FPING));
         }
 
@@ -108,23 +115,15 @@ public final class Fping implements Format {
             String report = parts.group(4);
             Matcher ping = PING.matcher(report);
             Matcher summary = SUMMARY.matcher(report);
-            if (ping.matches()) continuingRun().ping(target(parts), ping.group(1));
-            else if (summary.matches()) run.reports.line(summary(target(parts), summary));
+            if (ping.matches()) {
+                run.reports.interrupt();
+                lines.ping(target(parts), Long.parseLong(ping.group(1)), ping.group(2));
+            } else if (summary.matches()) run.reports.line(summary(target(parts), summary));
             else if (EVERY_TIME.matcher(report).matches()) {
-                run.reports.close(false);
-                run.everyTime(target(parts), report.split(" +"));
+                run.reports.interrupt();
+                run.everyTime(target(parts), List.of(report.split(" +")));
             } else return false;
             return true;
-        }
-
-        /** The run that a header or a ping belongs to, which is a new one after a final summary. */
-        private FpingRun continuingRun() throws IOException {
-            run.reports.close(false);
-            if (!run.hasEnded()) return run;
-            FpingRun ended = run;
-            run = newRun();
-            ended.check();
-            return run;
         }
 
         /** Also notes the line's time. A link-local address comes with its interface. */

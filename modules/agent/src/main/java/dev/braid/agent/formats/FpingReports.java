@@ -3,6 +3,7 @@ package dev.braid.agent.formats;
 import dev.braid.frame.Net;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +27,12 @@ final class FpingReports {
         void report(int secondOfDay, Map<Entry, FpingSummary> lines) throws IOException;
 
         void finalLine(FpingSummary line) throws IOException;
+
+        /** Whether it could include all that its target has had in reports. */
+        boolean couldBeTotal(FpingSummary line);
+
+        /** A first line's run has turned out to be over, so no later summary has its pings. */
+        void settled(FpingSummary line);
     }
 
     private enum State {
@@ -37,8 +44,17 @@ final class FpingReports {
     }
 
     private final Listener listener;
+    private final FpingRepeats repeats;
+
+    /** The list of each target's last report, which tells one fping's lines from another's. */
+    private final Map<Net, Set<Entry>> lists = new HashMap<>();
+
     private final Map<Net, Integer> mentions = new HashMap<>();
     private final List<FpingSummary> sinceHeader = new ArrayList<>();
+
+    /** Where the first of those lines' target comes again, so that the totals could begin there. */
+    private final List<Integer> restarts = new ArrayList<>();
+
     private Map<Entry, FpingSummary> open = new LinkedHashMap<>();
     private Set<Entry> listed = Set.of();
     private State state = State.OUTSIDE;
@@ -47,6 +63,22 @@ final class FpingReports {
 
     FpingReports(Listener listener) {
         this.listener = listener;
+        repeats = new FpingRepeats(listener);
+    }
+
+    void runEnds(Set<Net> targets) {
+        listed = Set.of();
+        lists.keySet().removeAll(targets);
+    }
+
+    /** A line of another kind has come. */
+    void interrupt() throws IOException {
+        close();
+        if (!repeats.isAmbiguous()) repeats.wereTotals();
+    }
+
+    boolean isInDoubt() {
+        return repeats.isInDoubt();
     }
 
     /** Comes after {@link #close}. */
@@ -57,36 +89,53 @@ final class FpingReports {
     }
 
     void line(FpingSummary line) throws IOException {
+        if (isAnotherRunsTotal(line)) close();
         boolean again = mentions.containsKey(line.target());
         switch (state) {
             case OUTSIDE -> listener.finalLine(line);
             case IN_FIRST_REPORT -> {
                 // From the first target that comes again, only what follows can tell whose the lines are.
                 if (!again && sinceHeader.size() == open.size()) add(line);
+                if (again && line.target().equals(sinceHeader.getFirst().target())) restarts.add(sinceHeader.size());
                 sinceHeader.add(line);
-                if (endsInFinalSummary(false)) close(false);
+                if (startOfTotals() < sinceHeader.size()) close();
             }
             case IN_LATER_REPORT -> {
                 if (!again || listed.contains(entryFor(line))) add(line);
                 else {
-                    close(false);
+                    close();
                     listener.finalLine(line);
                 }
             }
         }
     }
 
+    /** As from an fping beside the one that is reporting, with which it has no target in common. */
+    private boolean isAnotherRunsTotal(FpingSummary line) {
+        return !open.isEmpty()
+                && lists.get(line.target()) instanceof Set<Entry> own
+                && Collections.disjoint(own, open.keySet())
+                && listener.couldBeTotal(line);
+    }
+
     /** No more lines belong to the last header. */
-    void close(boolean inputEnded) throws IOException {
+    void close() throws IOException {
         if (state == State.OUTSIDE) return;
-        int reportLines = endsInFinalSummary(inputEnded) ? sinceHeader.size() / 2 : sinceHeader.size();
-        for (int i = open.size(); i < reportLines; i++) add(sinceHeader.get(i));
-        if (state == State.IN_FIRST_REPORT || awaited > 0) listener.report(secondOfDay, open);
+        int reportLines = startOfTotals();
         List<FpingSummary> finalLines = List.copyOf(sinceHeader.subList(reportLines, sinceHeader.size()));
-        listed = open.keySet();
+        List<FpingSummary> sure = state == State.IN_FIRST_REPORT
+                ? repeats.sift(sinceHeader.subList(0, reportLines), finalLines.isEmpty() ? restarts : List.of())
+                : List.of();
+        for (int i = open.size(); i < sure.size(); i++) add(sure.get(i));
+        if (sure.size() == reportLines) {
+            if (state == State.IN_FIRST_REPORT || awaited > 0) listener.report(secondOfDay, open);
+            listed = Set.copyOf(open.keySet());
+            for (Entry entry : listed) lists.put(entry.target(), listed);
+        }
         open = new LinkedHashMap<>();
         mentions.clear();
         sinceHeader.clear();
+        restarts.clear();
         state = State.OUTSIDE;
         for (FpingSummary line : finalLines) listener.finalLine(line);
     }
@@ -104,17 +153,17 @@ final class FpingReports {
     }
 
     /**
-     * Whether the first report's lines have come a second time, as totals. A second mention is pinged later than the first,
-     * and so never has more pings. Totals have none more only if fping was stopped, and then the input ends.
+     * Where the first report's lines begin to come again as totals, or else their end. A second mention is pinged later than the first,
+     * and so never has more pings. Totals that have none more are left to {@link FpingRepeats}.
      */
-    private boolean endsInFinalSummary(boolean inputEnded) {
-        int half = sinceHeader.size() / 2;
-        if (half == 0 || sinceHeader.size() % 2 == 1) return false;
-        if (!IntStream.range(0, half).allMatch(i -> sinceHeader.get(half + i).couldInclude(sinceHeader.get(i))))
-            return false;
-        return inputEnded
-                || IntStream.range(0, half)
-                        .anyMatch(i -> sinceHeader.get(half + i).sent()
-                                > sinceHeader.get(i).sent());
+    private int startOfTotals() {
+        int end = sinceHeader.size();
+        for (int start : restarts)
+            if (end <= 2 * start
+                    && sinceHeader.getLast().sent()
+                            > sinceHeader.get(end - 1 - start).sent()
+                    && IntStream.range(start, end)
+                            .allMatch(i -> sinceHeader.get(i).couldInclude(sinceHeader.get(i - start)))) return start;
+        return end;
     }
 }

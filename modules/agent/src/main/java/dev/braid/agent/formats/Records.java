@@ -35,9 +35,16 @@ public final class Records {
     }
 
     static void lines(BufferedReader text, Format.Sink sink, Handler<String> handler) throws IOException {
+        allLines(text, sink, line -> {
+            if (!line.isEmpty()) handler.handle(line);
+        });
+    }
+
+    /** The blank ones too. */
+    static void allLines(BufferedReader text, Format.Sink sink, Handler<String> handler) throws IOException {
         long number = 1;
         for (String line = text.readLine(); line != null; line = text.readLine(), number++)
-            if (!line.isBlank()) handle(number, line.strip(), sink, handler);
+            handle(number, line.strip(), sink, handler);
     }
 
     /** JSON objects, one after another or in an array. */
