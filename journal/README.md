@@ -11,6 +11,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | --- | --- |
 | [client-sending](client-sending.md) | When a client sends a batch, and to which node |
 | [agent-vouching](agent-vouching.md) | Gaps and routes after a lost feed, fping's reports, a client's backlog, and odd host names |
+| [connectors-0.6](connectors-0.6.md) | Runs of fping that overlap, types that come with a window, and what a spool may call done |
 | [feeds](feeds.md) | What the agent makes of other tools' output |
 | [pieces](pieces.md) | Large batches in pieces: a heap dump, and stamps that need no second copy |
 | [filing](filing.md) | The index in arrays, and where a small batch's time still goes |

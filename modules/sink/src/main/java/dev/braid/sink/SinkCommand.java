@@ -101,13 +101,13 @@ public final class SinkCommand implements Tool {
             throw new MalformedException("each query needs a topic of its own, as with --topic 'braid.{query}'");
         var deliveries = new ArrayList<Delivery>();
         for (String query : queries)
-            deliveries.add(new Delivery(
-                    cluster, query, Objects.requireNonNullElse(from, WindowReader.NEWEST), opener(cluster, query)));
+            deliveries.add(
+                    new Delivery(cluster, query, Objects.requireNonNullElse(from, WindowReader.NEWEST), opener(query)));
         Delivery.runAll(deliveries);
         return 0;
     }
 
-    private Destination.Opener opener(Nodes cluster, String query) throws IOException {
+    private Destination.Opener opener(String query) throws IOException {
         Postgres postgres = target.postgres;
         if (postgres != null) {
             var failures = new PostgresFailures();
