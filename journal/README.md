@@ -56,6 +56,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [latest-tables](latest-tables.md) | Tables that outlive their queries |
 | [long-windows](long-windows.md) | Panes as tables; replays from raw history; shares in bounded parts |
 | [one-table](one-table.md) | One table for one definition; baselines in place of succession and custody; why no query writes to a log |
+| [order-of-changes](order-of-changes.md) | Dating a table's changes through pauses and cuts; deletions; dropped tables |
 | [keyed-tables](keyed-tables.md) | Where tables with a primary key live, and how their changes are ordered |
 | [table-indexes](table-indexes.md) | Tables that cost only their changes, divided by address |
 | [priorities](priorities.md), [query-memory](query-memory.md) | What gives way when a node runs short |
@@ -137,6 +138,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [tenants](tenants.md) | Where access is decided, how a customer gets only its rows, and what quotas count |
 | [rules-as-rows](rules-as-rows.md) | 30,000 rules as one query, and how a changed rule takes effect soon |
 | [history](history.md) | Where past results live, and what answers one-off SQL |
+| [postgres-port](postgres-port.md) | Transactions, settings and parameter types at the PostgreSQL port |
 | [raw-history](raw-history.md) | Raw rows as Parquet at their site, and questions that are divided among sites |
 | [answers](answers.md) | How an answer proves what it covers |
 | [read-checks](read-checks.md) | Verifying just the bytes of Parquet that a question reads |

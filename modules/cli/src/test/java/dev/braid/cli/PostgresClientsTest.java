@@ -2,6 +2,7 @@ package dev.braid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -15,7 +16,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.Date;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Timestamp;
@@ -33,10 +36,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real clients of PostgreSQL change tables and ask about the past, at real nodes. */
 @Timeout(300)
 class PostgresClientsTest {
+    private static final String THREE_NOTES = "INSERT INTO notes VALUES (1, 'n_1'), (2, 'n_2'), (3, 'n_3')";
+
     private static RealCluster cluster;
     private static String analyst;
     private static String admin;
@@ -105,7 +112,7 @@ class PostgresClientsTest {
                 assertThatThrownBy(() -> statement.execute(refused)).hasMessageContaining("commit first");
                 client.rollback();
             }
-            statement.execute("INSERT INTO notes VALUES (2, 'undone'); INSERT INTO notes VALUES ('bad', '')");
+            statement.execute("INSERT INTO notes VALUES (2, 'undone'); INSERT INTO notes VALUES (NULL, '')");
             assertThatThrownBy(client::commit).isInstanceOf(SQLException.class);
 
             for (int id = 10; id < 1010; id++) statement.addBatch("INSERT INTO notes (id) VALUES (" + id + ")");
@@ -117,6 +124,145 @@ class PostgresClientsTest {
             client.commit();
             assertThat(ask("SELECT count(*), min(id) FROM notes")).containsExactly("990|10");
         }
+    }
+
+    @Test
+    void statementsThatAreSentTogetherFailTogetherAndEachDeleteHasItsCount() throws Exception {
+        post("sql", THREE_NOTES);
+        try (Connection client = connect(analyst, "");
+                var statement = client.createStatement()) {
+            statement.addBatch("DELETE FROM notes");
+            statement.addBatch("INSERT INTO notes VALUES (NULL, '')");
+            assertThatThrownBy(statement::executeBatch).hasMessageContaining("null");
+            for (String sql :
+                    List.of("DELETE FROM notes WHERE id = 1", "INSERT INTO notes (id) VALUES (4)", "DELETE FROM notes"))
+                statement.addBatch(sql);
+            assertThat(statement.executeBatch()).containsExactly(1, 1, 3);
+        }
+    }
+
+    /** A bar parts the messages, of which any may be refused. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE FROM notes; INSERT INTO notes VALUES (NULL, '')",
+                "DELETE FROM notes; SELECT nothing",
+                "DELETE FROM notes; INSERT INTO rules (net) VALUES (NULL)",
+                "BEGIN READ ONLY | DELETE FROM notes | COMMIT",
+                "BEGIN | SET TRANSACTION READ ONLY | DELETE FROM notes | COMMIT",
+                "SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY | DELETE FROM notes",
+                "SET default_transaction_read_only = on | BEGIN | RESET ALL | ROLLBACK | DELETE FROM notes",
+                "START TRANSACTION READ ONLY | COMMIT AND CHAIN | DELETE FROM notes | COMMIT",
+                "BEGIN | COMMIT AND CHAIN | DELETE FROM notes | ROLLBACK",
+                "BEGIN | DELETE FROM notes | COMMIT PREPARED 'x'",
+                "BEGIN ISOLATION LEVEL SERIALIZABLE; DELETE FROM notes; COMMIT",
+                "DELETE FROM notes -- just this one\rWHERE id = 9",
+                "/* off /* yearly */ DELETE FROM notes; --*/",
+                "DELETE FROM notes WHERE id < 2 // 2",
+                "DELETE FROM notes WHERE id = '1.5'::int",
+                "DELETE FROM notes WHERE note NOT LIKE 'n\\_%'"
+            })
+    void noRowGoesThatPostgreSqlWouldKeep(String messages) throws Exception {
+        post("sql", THREE_NOTES);
+        try (Connection client = connect(analyst, "preferQueryMode=simple");
+                var statement = client.createStatement()) {
+            for (String message : messages.split(" \\| ", -1)) {
+                var _ = catchThrowableOfType(SQLException.class, () -> statement.execute(message));
+            }
+        }
+        assertThat(ask("SELECT count(*) FROM notes")).containsExactly("3");
+    }
+
+    @Test
+    void aLoginsOptionsAreObeyedOrRefused() throws Exception {
+        try (Connection client = connect(analyst, "options=-c%20default_transaction_read_only=on")) {
+            assertThatThrownBy(() -> client.createStatement().execute("DELETE FROM notes"))
+                    .hasMessageContaining("read-only");
+            client.createStatement().execute("SET statement_timeout = '50 ms'");
+            assertThatThrownBy(() ->
+                            client.createStatement().execute("SELECT sum(hash(range)) FROM range(9000000000000000)"))
+                    .hasMessageContaining("statement_timeout");
+        }
+        assertThatThrownBy(() -> connect(analyst, "options=-c%20timezone=Asia/Tokyo"))
+                .hasMessageContaining("AT TIME ZONE");
+    }
+
+    @Test
+    void anUntypedParameterTakesTheTypeOfItsPlaceAndIsNeverRounded() throws Exception {
+        try (Connection client = connect(analyst, "stringtype=unspecified")) {
+            assertThat(prepare(
+                                    client,
+                                    "INSERT INTO rules (n, net, price, enabled) VALUES (?, ?, ?, ?)",
+                                    "2",
+                                    "10.0.0.0/8",
+                                    "1.25",
+                                    "true")
+                            .executeUpdate())
+                    .isOne();
+            assertThat(prepare(client, "SELECT n FROM rules WHERE price > ? AND n = ANY(?)", "1.249", "{1,2}")
+                            .executeQuery()
+                            .next())
+                    .isTrue();
+            for (String condition : List.of("n = ?", "n IN (?, 7)", "n + ? = 4"))
+                assertThatThrownBy(() -> prepare(client, "SELECT n FROM rules WHERE " + condition, "1.5")
+                                .executeQuery())
+                        .hasMessageContaining("'1.5' is no bigint");
+            assertThatThrownBy(() -> ask("SELECT n FROM rules WHERE n = '1.5'")).hasMessageContaining("without quotes");
+
+            for (String start : List.of("SELECT n FROM", "DELETE FROM")) {
+                var described = prepare(client, start + " rules WHERE n = ? AND ? < since AND note LIKE ?")
+                        .getParameterMetaData();
+                assertThat(List.of(
+                                described.getParameterTypeName(1),
+                                described.getParameterTypeName(2),
+                                described.getParameterTypeName(3)))
+                        .containsExactly("int8", "timestamptz", "text");
+            }
+            assertThat(prepare(client, "DELETE FROM rules WHERE n = ANY(?)", "{}")
+                            .executeUpdate())
+                    .isZero();
+            assertThat(prepare(
+                                    client,
+                                    "DELETE FROM rules WHERE n = ANY(?) AND price > ?",
+                                    client.createArrayOf("int8", new Long[] {2L}),
+                                    "1.249")
+                            .executeUpdate())
+                    .isOne();
+        }
+    }
+
+    @Test
+    void jdbcSendsADateAndReadsAnInterval() throws Exception {
+        try (Connection client = connect(analyst, "")) {
+            ResultSet row = prepare(client, "SELECT INTERVAL '90 seconds' WHERE now() > ?", Date.valueOf("2020-01-05"))
+                    .executeQuery();
+            assertThat(row.next()).isTrue();
+            assertThat(row.getObject(1).toString()).contains("1 mins 30");
+        }
+    }
+
+    @Test
+    void aPreparedStatementNeverReadsNewColumnsAsTheOldOnes() throws Exception {
+        try (Connection client = connect(analyst, "prepareThreshold=1");
+                var poll = client.prepareStatement("SELECT * FROM shifting")) {
+            for (String columns : List.of("n BIGINT, m BIGINT", "n DOUBLE, m DOUBLE", "m DOUBLE, n DOUBLE")) {
+                post(
+                        "sql",
+                        "DROP TABLE IF EXISTS shifting; CREATE TABLE shifting (k BIGINT PRIMARY KEY, " + columns
+                                + "); INSERT INTO shifting (k, n, m) VALUES (1, 7, 8)");
+                for (int run = 0; run < 3; run++) {
+                    ResultSet row = poll.executeQuery();
+                    assertThat(row.next()).isTrue();
+                    assertThat(row.getLong("n")).as(columns).isEqualTo(7);
+                }
+            }
+        }
+    }
+
+    private static PreparedStatement prepare(Connection client, String sql, Object... values) throws SQLException {
+        PreparedStatement statement = client.prepareStatement(sql);
+        for (int i = 0; i < values.length; i++) statement.setObject(i + 1, values[i]);
+        return statement;
     }
 
     @Test

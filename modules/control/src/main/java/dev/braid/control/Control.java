@@ -18,6 +18,7 @@ public interface Control {
      * An operator's request. The path is what follows {@code /v1/}, split at slashes; the body is JSON or SQL.
      *
      * @param allowed whether its token is still good, by this node's newest catalog
+     * @param waitedNanos since it was read from its socket
      */
     record Request(
             String method,
@@ -25,7 +26,18 @@ public interface Control {
             Map<String, String> parameters,
             byte[] body,
             Caller caller,
-            BooleanSupplier allowed) {
+            BooleanSupplier allowed,
+            long waitedNanos) {
+        public Request(
+                String method,
+                List<String> path,
+                Map<String, String> parameters,
+                byte[] body,
+                Caller caller,
+                BooleanSupplier allowed) {
+            this(method, path, parameters, body, caller, allowed, 0);
+        }
+
         /** From a node, which needs no token. */
         public Request(String method, List<String> path, Map<String, String> parameters, byte[] body) {
             this(method, path, parameters, body, Caller.NODE, () -> true);

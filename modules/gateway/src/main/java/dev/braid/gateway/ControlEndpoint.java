@@ -21,7 +21,7 @@ record ControlEndpoint(Backend backend, Doorkeeper doorkeeper, Quotas quotas) {
         Map<String, String> parameters = exchange.request().uncheckedParameters();
         exchange.header(HttpHeaderNames.CACHE_CONTROL, "no-store");
         quotas.readBody(exchange, pass.token(), Control.mostBodyBytes(path), (body, place) -> {
-            Control.Request request = request(pass, method, List.copyOf(path), parameters, body);
+            Control.Request request = request(pass, method, List.copyOf(path), parameters, body, 0);
             Consumer<Control.Response> reply = response -> {
                 place.release();
                 exchange.reply(response.status(), Json.CONTENT_TYPE, response.json());
@@ -36,11 +36,12 @@ record ControlEndpoint(Backend backend, Doorkeeper doorkeeper, Quotas quotas) {
     }
 
     /** {@code POST /v1/sql}, for a client of another protocol. */
-    CompletableFuture<Control.Response> runScript(String token, String script) {
+    CompletableFuture<Control.Response> runScript(String token, String script, long waitedNanos) {
         List<String> path = List.of("sql");
         Doorkeeper.Pass pass = doorkeeper.admit(token, Right.toCall("POST", path));
         Quotas.Hold place = quotas.request(pass.token());
-        Control.Request request = request(pass, "POST", path, Map.of(), script.getBytes(StandardCharsets.UTF_8));
+        Control.Request request =
+                request(pass, "POST", path, Map.of(), script.getBytes(StandardCharsets.UTF_8), waitedNanos);
         var reply = new CompletableFuture<Control.Response>();
         backend.control().handle(request, response -> {
             place.release();
@@ -50,9 +51,20 @@ record ControlEndpoint(Backend backend, Doorkeeper doorkeeper, Quotas quotas) {
     }
 
     private Control.Request request(
-            Doorkeeper.Pass pass, String method, List<String> path, Map<String, String> parameters, byte[] body) {
+            Doorkeeper.Pass pass,
+            String method,
+            List<String> path,
+            Map<String, String> parameters,
+            byte[] body,
+            long waitedNanos) {
         return new Control.Request(
-                method, path, parameters, body, quotas.callerOf(pass.token()), () -> doorkeeper.stillAdmits(pass));
+                method,
+                path,
+                parameters,
+                body,
+                quotas.callerOf(pass.token()),
+                () -> doorkeeper.stillAdmits(pass),
+                waitedNanos);
     }
 
     private static Control.Response refusal(int status, String error) {

@@ -2,7 +2,10 @@ package dev.braid.gateway;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.braid.catalog.KeyedTable;
+import dev.braid.control.Caller;
 import dev.braid.control.Control;
+import dev.braid.frame.Schema;
 import dev.braid.gateway.access.Quotas;
 import dev.braid.gateway.access.Right;
 import dev.braid.gateway.access.Token;
@@ -14,6 +17,7 @@ import dev.braid.history.postgres.Logins;
 import dev.braid.history.postgres.Visit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -38,8 +42,26 @@ record PostgresAdmission(
             }
 
             @Override
-            public long change(String script) {
-                return rowsChanged(onLoop(() -> control.runScript(text, script)).join());
+            public void checkToken() {
+                onLoop(() -> reader(text));
+            }
+
+            @Override
+            public Schema columnsOf(String name) {
+                return onLoop(() -> {
+                    Caller caller = quotas.callerOf(reader(text));
+                    if (control.backend().catalog().findTable(name) instanceof KeyedTable table
+                            && caller.sees(table.tenantColumn()))
+                        return table.definition().columns();
+                    throw new HttpError(404, "no table with a primary key is named " + name);
+                });
+            }
+
+            @Override
+            public List<Long> change(String script, long waitedNanos) {
+                long arrivedNanos = System.nanoTime() - waitedNanos;
+                return deletions(onLoop(() -> control.runScript(text, script, System.nanoTime() - arrivedNanos))
+                        .join());
             }
 
             @Override
@@ -53,16 +75,18 @@ record PostgresAdmission(
         return doorkeeper.admit(text, Right.READ_ROWS).token();
     }
 
-    private static long rowsChanged(Control.Response response) {
+    private static List<Long> deletions(Control.Response response) {
         try {
             JsonNode reply = JSON.readTree(response.json());
             if (response.status() >= 300)
                 throw unanswered(response.status(), reply.path("error").asText());
-            return reply.path("changes")
-                    .valueStream()
-                    .mapToLong(change -> change.path("inserted").asLong()
-                            + change.path("deleted").asLong())
-                    .sum();
+            JsonNode change = reply.at("/changes/0");
+            return change.has("deleted_by_each")
+                    ? change.get("deleted_by_each")
+                            .valueStream()
+                            .map(JsonNode::asLong)
+                            .toList()
+                    : List.of(change.path("deleted").asLong());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

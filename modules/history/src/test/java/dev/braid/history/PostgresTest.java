@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.braid.frame.Schema;
 import dev.braid.history.ask.Asker;
 import dev.braid.history.ask.Question;
 import dev.braid.history.ask.Questions;
@@ -27,6 +28,11 @@ import java.sql.SQLException;
 import java.sql.Timestamp;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -36,7 +42,8 @@ import org.junit.jupiter.api.io.TempDir;
 class PostgresTest {
     private static final Path PSQL = Path.of("/usr/bin/psql");
     private static final int PORT = FreePorts.one();
-    private static volatile String revoked = "";
+    private static final Set<String> REVOKED = ConcurrentHashMap.newKeySet();
+    private static final BlockingQueue<String> LEFT = new LinkedBlockingQueue<>();
     private static TestCluster cluster;
     private static PostgresServer server;
 
@@ -51,7 +58,7 @@ class PostgresTest {
 
     private record Guest(Questions questions, String token) implements Visit {
         Guest checked() {
-            if (!token.startsWith("good") || token.equals(revoked))
+            if (!token.startsWith("good") || REVOKED.contains(token))
                 throw new Unanswered(Unanswered.Cause.NOT_ADMITTED, "a bad token");
             return this;
         }
@@ -62,12 +69,24 @@ class PostgresTest {
         }
 
         @Override
-        public long change(String script) {
+        public void checkToken() {
+            checked();
+        }
+
+        @Override
+        public Schema columnsOf(String table) {
             throw new Unanswered(Unanswered.Cause.BAD_SQL, "no such table");
         }
 
         @Override
-        public void close() {}
+        public List<Long> change(String script, long waitedNanos) {
+            throw new Unanswered(Unanswered.Cause.BAD_SQL, "no such table");
+        }
+
+        @Override
+        public void close() {
+            LEFT.add(token);
+        }
     }
 
     @AfterAll
@@ -129,8 +148,23 @@ class PostgresTest {
             assertThat(column(statement.executeQuery("SELECT abs(n) FROM pings"), "abs"))
                     .hasSize(200);
             client.commit();
-            revoked = "good for now";
-            assertThatThrownBy(() -> statement.execute("SELECT 1")).hasMessageContaining("a bad token");
+            REVOKED.add("good for now");
+            // The session may have been ended already.
+            assertThatThrownBy(() -> statement.execute("SELECT 1")).hasMessageFindingMatch("a bad token|I/O error");
+        }
+    }
+
+    @Test
+    void anIdleSessionEndsWithItsTokenAndItsCursorGivesNoMoreRows() throws Exception {
+        try (Connection client = connect("good until fetched", "");
+                var statement = client.createStatement()) {
+            client.setAutoCommit(false);
+            statement.setFetchSize(1);
+            ResultSet rows = statement.executeQuery("SELECT n FROM pings");
+            assertThat(rows.next()).isTrue();
+            REVOKED.add("good until fetched");
+            while (!LEFT.poll(1, TimeUnit.MINUTES).equals("good until fetched")) {}
+            assertThatThrownBy(rows::next).isInstanceOf(SQLException.class);
         }
     }
 

@@ -215,6 +215,11 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
+    public Custody custodyOf(Table table) {
+        return tables.custodyOf(table);
+    }
+
+    @Override
     public boolean isCopyingTables() {
         return tables.isCopying();
     }
@@ -228,6 +233,7 @@ public final class ReplicaHost implements Replicas {
     public List<Warning> warnings() {
         var warnings = new ArrayList<Warning>();
         failures.addWarnings(warnings);
+        tables.addWarnings(warnings);
         for (StageReplica replica : replicas.values()) replica.addWarnings(warnings);
         return warnings;
     }

@@ -72,6 +72,17 @@ public interface Replicas {
         throw new UnsupportedOperationException();
     }
 
+    /** Whether a member of the table trio has a table. */
+    enum Custody {
+        KEPT,
+        NOT_YET,
+        LOST
+    }
+
+    default Custody custodyOf(Table table) {
+        return Custody.NOT_YET;
+    }
+
     /** Whether it has yet to copy a trio's share of some table from the other members. */
     default boolean isCopyingTables() {
         return false;

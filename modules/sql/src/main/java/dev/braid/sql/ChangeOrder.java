@@ -1,5 +1,6 @@
 package dev.braid.sql;
 
+import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.frame.SameRows;
 import dev.braid.operators.plan.TableDefinition;
@@ -7,26 +8,47 @@ import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /**
  * Numbers a request's changes by when it arrived, so that one which was held up can't undo what its client did next. They still follow
  * every saved change to their keys, or else are {@linkplain #isOvertaken overtaken}, so a wrong clock can only get them refused.
+ *
+ * <p>A row's number need not say when it was changed: a deletion has that of the row which it removes. So a batch's id has its writer and its
+ * {@link #date}. See journal/order-of-changes.md.
  */
-final class ChangeOrder {
+public final class ChangeOrder {
     /** Changes that arrived within this time of each other take the order in which they are made. */
-    private static final long CONCURRENT_MILLIS = 750;
+    public static final long CONCURRENT_MILLIS = 750;
 
+    /** A DELETE by a condition leaves a trace, since it is also meant for rows that are still on their way. That is a deletion with no key. */
+    static final long TRACE_NUMBER = 1;
+
+    /** A trace's step says whose rows it could mean. */
+    static final long OF_ANYONE = 0, OF_ITS_TENANT = 1;
+
+    private final TableDefinition table;
+    private final long writer;
+    private final long arrivedMillis;
+    private final long date;
     private final List<Integer> keyColumns;
     private final long laterFromNumber;
     private final Set<Digest> laterKeys = new HashSet<>();
+    private final Set<String> tenantsThatDeletedLater = new HashSet<>();
+    private boolean wasDeletedFromLater;
     private long number;
 
-    ChangeOrder(TableDefinition table, long arrivedMillis) {
+    /** @param doubtMillis how much later it may have arrived */
+    ChangeOrder(TableDefinition table, long writer, long arrivedMillis, long doubtMillis) {
+        this.table = table;
+        this.writer = writer;
+        this.arrivedMillis = arrivedMillis;
         keyColumns = table.key().stream()
                 .map(column -> TableDefinition.FIRST_COLUMN + column)
                 .toList();
-        number = numberAt(arrivedMillis);
+        date = numberAt(arrivedMillis + doubtMillis);
+        number = numberAt(arrivedMillis + Math.min(doubtMillis, CONCURRENT_MILLIS - 1));
         laterFromNumber = numberAt(arrivedMillis + CONCURRENT_MILLIS);
     }
 
@@ -35,12 +57,24 @@ final class ChangeOrder {
         return TableDefinition.firstNumber(window) + (millis - Windows.startMillis(window)) * perMilli;
     }
 
+    static boolean isTrace(Rows changes, int row) {
+        return changes.longs(TableDefinition.NUMBER).get(row) == TRACE_NUMBER && !isInsertion(changes, row);
+    }
+
+    static boolean concernsAllTenants(Rows changes, int row) {
+        return isTrace(changes, row) && changes.longs(KeyClaims.STEP).get(row) == OF_ANYONE;
+    }
+
     /** It must be given all saved changes from the window of the arrival on. */
-    void follow(Rows saved) {
-        for (int row = 0; row < saved.size(); row++) {
+    void follow(Batch batch, Rows saved) {
+        Digest id = Objects.requireNonNull(batch.oneOff()).id();
+        for (int row = 0; row < saved.size() && id.high() != writer; row++) {
             long other = saved.longs(TableDefinition.NUMBER).get(row);
-            if (other >= laterFromNumber) laterKeys.add(SameRows.digestOf(saved, row, keyColumns));
-            else number = Math.max(number, other + 1);
+            if (other < laterFromNumber) number = Math.max(number, other + 1);
+            if (Math.max(other, id.low()) < laterFromNumber) continue;
+            if (concernsAllTenants(saved, row)) wasDeletedFromLater = true;
+            else if (isTrace(saved, row)) tenantsThatDeletedLater.add(tenantOf(saved, row));
+            else if (other > TRACE_NUMBER) laterKeys.add(SameRows.digestOf(saved, row, keyColumns));
         }
     }
 
@@ -48,12 +82,37 @@ final class ChangeOrder {
         return number;
     }
 
-    /** Whether a later request has changed the key of one of these changes, or inserted the row that it deletes. */
+    /** The latest that the request can have arrived, as a number. */
+    long date() {
+        return date;
+    }
+
+    /** It beats the changes that surely came before the request, and none that races with it. */
+    long numberOfEarlierChanges() {
+        return numberAt(arrivedMillis - CONCURRENT_MILLIS);
+    }
+
+    /** Whether a later request has changed the key of one of these changes, inserted the row that it deletes, or may have meant to delete its row. */
     boolean isOvertaken(Rows changes, int firstRow) {
-        for (int row = firstRow; row < changes.size() && !laterKeys.isEmpty(); row++) {
-            if (changes.longs(TableDefinition.NUMBER).get(row) > number) return true;
+        if (laterKeys.isEmpty() && !wasDeletedFromLater && tenantsThatDeletedLater.isEmpty()) return false;
+        for (int row = firstRow; row < changes.size(); row++) {
+            if (changes.longs(TableDefinition.NUMBER).get(row) <= TRACE_NUMBER) continue;
             if (laterKeys.contains(SameRows.digestOf(changes, row, keyColumns))) return true;
+            if (isInsertion(changes, row)
+                    && (wasDeletedFromLater
+                            || (!tenantsThatDeletedLater.isEmpty()
+                                    && tenantsThatDeletedLater.contains(tenantOf(changes, row))))) return true;
         }
         return false;
+    }
+
+    private static boolean isInsertion(Rows changes, int row) {
+        return changes.longs(TableDefinition.LIVE).get(row) != 0;
+    }
+
+    private String tenantOf(Rows changes, int row) {
+        return changes.texts(TableDefinition.FIRST_COLUMN
+                        + table.plan().tenantIndex().orElseThrow())
+                .get(row);
     }
 }

@@ -1,6 +1,7 @@
 package dev.braid.sql;
 
 import dev.braid.frame.Field;
+import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.frame.Type;
@@ -24,6 +25,7 @@ import dev.braid.sql.bind.Namespace;
 import dev.braid.sql.bind.QueryBinder;
 import dev.braid.sql.bind.Relation;
 import dev.braid.sql.script.RankingMode;
+import dev.braid.sql.script.Script;
 import dev.braid.sql.script.Statement;
 import dev.braid.sql.script.StreamSyntax;
 import dev.braid.sql.stage.Stager;
@@ -52,6 +54,7 @@ final class Declarations {
     private final Set<String> changedTables = new HashSet<>();
     private final Set<String> queries = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     private final long startMillis;
+    private int conditions;
 
     Declarations(boolean ofEarlierRelease, long startMillis) {
         this.startMillis = startMillis;
@@ -191,7 +194,7 @@ final class Declarations {
             case Statement.Change change -> {
                 TableDefinition table = tableOf(statement);
                 changedTables.add(table.name());
-                return new Planner.DeclaredChange(table.name(), statement.sql(), planned(change, table));
+                return new Planner.DeclaredChange(table.name(), statement.sql(), table, planned(change, table));
             }
             case Statement.Drop drop -> {
                 return drop(statement, drop);
@@ -238,12 +241,15 @@ final class Declarations {
     private TableChange planned(Statement.Change change, TableDefinition table) {
         return switch (change) {
             case Statement.Insert insert -> new TableChange.Insert(KeyedTables.rows(insert, table.columns()));
-            case Statement.Delete(var rows) ->
-                new TableChange.Delete(rows == null ? table.plan() : selection(rows, table));
+            case Statement.Delete(var rows, var equalities) ->
+                KeyedTables.key(equalities, table) instanceof Rows key
+                        ? new TableChange.DeleteKey(key)
+                        : new TableChange.Delete(rows == null ? table.plan() : selection(rows, table));
         };
     }
 
     private QueryPlan selection(Statement.Select select, TableDefinition table) {
+        Script.checkCount(++conditions, select.at());
         Relation rows = QueryBinder.bind(
                 select, names.with(table.name(), KeyedTables.withOrder(table.name(), table.columns(), table.key())));
         if (!RelLineage.streams(rows.rel()).equals(Set.of(TableDefinition.streamOf(table.name()))))

@@ -21,9 +21,9 @@ import java.util.stream.IntStream;
  */
 final class KeyClaims {
     static final int WRITER = TableDefinition.NUMBER + 1;
+    static final int STEP = WRITER + 1;
 
     private static final long NUMBER = 0;
-    private static final int STEP = WRITER + 1;
 
     /** What a step means here. A release ends all of its writer's claims, and is saved with that one's changes. */
     private static final long TENANTS_CLAIM = 0, RELEASE = 1, ADMINS_CLAIM = 2;

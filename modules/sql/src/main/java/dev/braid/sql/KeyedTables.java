@@ -8,6 +8,7 @@ import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.frame.Type;
 import dev.braid.operators.plan.Expr;
+import dev.braid.operators.plan.SqlException;
 import dev.braid.operators.plan.TableDefinition;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.sql.algebra.Rel;
@@ -18,9 +19,11 @@ import dev.braid.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Plans tables with a primary key, and the rows that statements give them. */
 final class KeyedTables {
@@ -73,6 +76,34 @@ final class KeyedTables {
             }
         }
         return rows;
+    }
+
+    /** The one row that can have these values, if they are those of the whole key, and an INSERT reads each just as a comparison would. */
+    static @Nullable Rows key(Map<String, Statement.Constant> values, TableDefinition table) {
+        if (values.size() != table.key().size()) return null;
+        var row = new Rows(table.columns());
+        try {
+            for (int column = 0; column < table.columns().size(); column++) {
+                Field field = table.columns().field(column);
+                Statement.Constant value = values.get(field.name().toLowerCase(Locale.ROOT));
+                if (!table.key().contains(column)) row.column(column).addNull();
+                else if (value != null && isExact(value, field.type())) append(value, field, row.column(column));
+                else return null;
+            }
+            return row;
+        } catch (SqlException _) {
+            return null;
+        }
+    }
+
+    private static boolean isExact(Statement.Constant value, Type type) {
+        return switch (type.kind()) {
+            case BIGINT -> !value.isQuoted() && value.text().matches("-?\\d+");
+            case BOOLEAN -> !value.isQuoted();
+            case VARCHAR -> value.isQuoted();
+            case INET, CIDR -> value.isQuoted() && value.text().contains("/") == type.equals(Type.CIDR);
+            case DECIMAL, DOUBLE, TIMESTAMP -> false;
+        };
     }
 
     private static List<Integer> indexes(List<Statement.Word> names, Schema columns) {

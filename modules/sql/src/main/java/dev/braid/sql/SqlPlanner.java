@@ -35,11 +35,15 @@ public final class SqlPlanner implements Planner {
 
     @Override
     public List<DeclaredChange> planChanges(List<String> earlier, String script) {
-        List<Statement> changes =
-                Lists.filter(Script.parse(script), statement -> statement.body() instanceof Statement.Change);
+        List<Statement> all = Script.parse(script);
         Misreadings.check(script);
-        return Lists.map(
-                plan(new Declarations(false, TimeBounds.ANY_START), earlier, changes), DeclaredChange.class::cast);
+        List<Statement> needed = Outline.neededByChanges(outline(script)).stream()
+                .mapToObj(all::get)
+                .toList();
+        return plan(new Declarations(false, TimeBounds.ANY_START), earlier, needed).stream()
+                .filter(DeclaredChange.class::isInstance)
+                .map(DeclaredChange.class::cast)
+                .toList();
     }
 
     @Override

@@ -40,7 +40,7 @@ public final class TableEdit implements TableView {
 
         private OvertakenException() {
             super(
-                    "this request was held up, and a later one has changed the same rows. Send it again if it should still apply");
+                    "this request was held up, and a later one has changed the same rows, or may have meant to delete them. Send it again if it should still apply");
         }
     }
 
@@ -55,6 +55,7 @@ public final class TableEdit implements TableView {
     private final Rows changes;
     private final ChangeOrder changeOrder;
     private final KeyClaims claims;
+    private final NamedRows namedRows;
     private @Nullable Rows found;
     private boolean awaitsTenant;
 
@@ -62,11 +63,19 @@ public final class TableEdit implements TableView {
      * {@code writer} tells them from others that are made at the same time.
      * Reading the table may take {@code roomBytes} of the heap. */
     public TableEdit(TableDefinition table, long window, long arrivedMillis, long writer, long roomBytes) {
+        this(table, window, arrivedMillis, 0, writer, roomBytes);
+    }
+
+    /** The same, for a request that may have arrived up to {@code doubtMillis} later. */
+    public TableEdit(
+            TableDefinition table, long window, long arrivedMillis, long doubtMillis, long writer, long roomBytes) {
         this.roomBytes = roomBytes;
         this.table = table;
         this.window = window;
         this.writer = writer;
-        changeOrder = new ChangeOrder(table, arrivedMillis);
+        changeOrder = new ChangeOrder(
+                table, writer, arrivedMillis, Math.min(doubtMillis, Windows.endMillis(window) - arrivedMillis));
+        namedRows = new NamedRows(table);
         claims = new KeyClaims(table, window, writer);
         recentWrites = new RecentWrites(table, arrivedMillis, writer);
         changes = new Rows(table.changes());
@@ -87,7 +96,7 @@ public final class TableEdit implements TableView {
     public void addSaved(Batch batch) {
         var saved = new Rows(table.changes());
         batch.appendTo(saved);
-        changeOrder.follow(saved);
+        changeOrder.follow(batch, saved);
         claims.follow(saved, changes);
         recentWrites.follow(saved);
         frames.add(frameOf(batch));
@@ -108,7 +117,13 @@ public final class TableEdit implements TableView {
                         rows,
                         IntStream.range(0, table.columns().size()).boxed().toList());
             }
-            case TableChange.Delete(QueryPlan selection) -> delete(select(selection));
+            case TableChange.Delete(QueryPlan selection) -> {
+                return delete(select(selection), null);
+            }
+            case TableChange.DeleteKey(Rows key) -> {
+                if (!namedRows.knows(key)) namedRows.find(List.of(change), () -> select(table.plan()), changes);
+                return deleteKey(key);
+            }
         }
         return changes.size() - before;
     }
@@ -116,6 +131,7 @@ public final class TableEdit implements TableView {
     @Override
     public List<Integer> applyAll(List<TableChange> statements) {
         int firstChange = changes.size();
+        namedRows.find(statements, () -> select(table.plan()), changes);
         List<Integer> counts = wholeOrNothing(() -> Lists.map(statements, this::apply));
         if (table.hasContestedKeys()) awaitsTenant |= claims.claimForAdmin(changes, firstChange);
         return counts;
@@ -130,6 +146,8 @@ public final class TableEdit implements TableView {
         } catch (RuntimeException e) {
             changes.truncate(before);
             throw e;
+        } finally {
+            namedRows.forget();
         }
     }
 
@@ -162,6 +180,21 @@ public final class TableEdit implements TableView {
         return claims.wanted.size() == 0 ? null : batchOf(claims.wanted, 0);
     }
 
+    /** Just the traces of its DELETEs by a condition. It may have no rows. */
+    public Batch traces() {
+        var traces = new Rows(table.changes());
+        for (int row = 0; row < changes.size(); row++)
+            if (ChangeOrder.isTrace(changes, row)) traces.addFrom(changes, row);
+        return batchOf(traces);
+    }
+
+    /** Of a batch that an earlier edit made for the same request. */
+    public boolean isOvertaken(Batch earlier) {
+        var rows = new Rows(table.changes());
+        earlier.appendTo(rows);
+        return changeOrder.isOvertaken(rows, 0);
+    }
+
     /** Whether the edit must be made again later, since a tenant has claimed one of its keys and not finished. */
     public boolean awaitsTenant() {
         return awaitsTenant;
@@ -188,13 +221,13 @@ public final class TableEdit implements TableView {
     }
 
     private Batch batchOf(Rows some) {
-        return batchOf(some, changeOrder.number());
+        return batchOf(some, changeOrder.date());
     }
 
-    private Batch batchOf(Rows some, long number) {
+    private Batch batchOf(Rows some, long date) {
         long start = Windows.startMillis(window);
         return Batch.of(SOURCE, start, start + 1, true, some)
-                .asOneOff(new OneOff(OneOff.Timing.GIVEN, new Digest(writer, number)));
+                .asOneOff(new OneOff(OneOff.Timing.GIVEN, new Digest(writer, date)));
     }
 
     /** The table after the statements so far. */
@@ -244,9 +277,30 @@ public final class TableEdit implements TableView {
     }
 
     /** A deletion takes the place of the very row that was seen, so it can't undo an insertion that raced with it. */
-    int delete(Rows selected) {
+    int delete(Rows selected, @Nullable String tenant) {
         for (int row = 0; row < selected.size(); row++) repeat(selected, row, false, changes);
+        begin(
+                changes,
+                ChangeOrder.TRACE_NUMBER,
+                writer,
+                tenant == null ? ChangeOrder.OF_ANYONE : ChangeOrder.OF_ITS_TENANT,
+                false);
+        for (int column = 0; column < table.columns().size(); column++)
+            if (tenant != null && column == table.plan().tenantIndex().orElseThrow())
+                changes.texts(TableDefinition.FIRST_COLUMN + column).add(tenant);
+            else changes.column(TableDefinition.FIRST_COLUMN + column).addNull();
         return selected.size();
+    }
+
+    /** Any row with the key meets the condition, so this also beats the insertions that came before it and are still on their way. */
+    private int deleteKey(Rows key) {
+        NamedRows.Order seen = namedRows.orderOf(key, changes);
+        if (seen != null && seen.number() >= changeOrder.numberOfEarlierChanges())
+            begin(changes, seen.number(), seen.writer(), seen.step(), false);
+        else begin(changes, changeOrder.numberOfEarlierChanges(), writer, 0, false);
+        for (int column = 0; column < table.columns().size(); column++)
+            changes.column(TableDefinition.FIRST_COLUMN + column).addFrom(key.column(column), 0);
+        return seen == null ? 0 : 1;
     }
 
     /** Adds a change with a row's own order. One that is not live has only the key. */

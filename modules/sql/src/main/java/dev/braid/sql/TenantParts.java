@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Cuts a table whose key has its tenant column into one small table for each tenant, which a {@link TableEdit} takes like a whole one. */
 public final class TenantParts {
@@ -35,9 +37,16 @@ public final class TenantParts {
         for (Batch batch : saved) {
             var changes = new Rows(table.changes());
             batch.appendTo(changes);
-            byTenant(changes, tenantColumn, tenants::contains)
-                    .forEach((tenant, own) -> shares.computeIfAbsent(tenant, _ -> new ArrayList<>())
-                            .add(Batch.of(batch.source(), batch.from(), batch.until(), true, own)));
+            Map<String, Rows> byTenant = byTenant(changes, tenantColumn, tenants::contains);
+            IntStream.range(0, changes.size())
+                    .filter(row -> ChangeOrder.concernsAllTenants(changes, row))
+                    .findFirst()
+                    .ifPresent(trace ->
+                            tenants.forEach(tenant -> byTenant.computeIfAbsent(tenant, _ -> new Rows(table.changes()))
+                                    .addFrom(changes, trace)));
+            byTenant.forEach((tenant, own) -> shares.computeIfAbsent(tenant, _ -> new ArrayList<>())
+                    .add(Batch.of(batch.source(), batch.from(), batch.until(), true, own)
+                            .asOneOff(Objects.requireNonNull(batch.oneOff()))));
         }
         return shares;
     }

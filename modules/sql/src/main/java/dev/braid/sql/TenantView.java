@@ -1,13 +1,16 @@
 package dev.braid.sql;
 
 import dev.braid.frame.Rows;
+import dev.braid.frame.SameRows;
 import dev.braid.frame.TextColumn;
 import dev.braid.operators.QueryLimitException;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.TableChange;
 import dev.braid.operators.plan.TableDefinition;
 import dev.braid.sql.algebra.Lists;
+import dev.braid.wire.Digest;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** One tenant's rows of a table. A condition is given no others, so it can neither delete them nor tell of them. */
 public final class TenantView implements TableView {
@@ -88,8 +91,20 @@ public final class TenantView implements TableView {
                 throw new ForbiddenException(
                         "this token may insert only rows whose " + table.tenantColumn() + " is '" + tenant + "'");
             case TableChange.Delete(QueryPlan selection) ->
-                edit.delete(edit.select(selection, List.of(edit.frameOf(ownRows()))));
+                edit.delete(edit.select(selection, List.of(edit.frameOf(ownRows()))), tenant);
+            case TableChange.DeleteKey(Rows key)
+            when table.hasTenantInKey() -> own(key).size() == 0 ? 0 : edit.apply(change);
+            case TableChange.DeleteKey(Rows key) -> edit.delete(ownRowWith(key), tenant);
         };
+    }
+
+    private Rows ownRowWith(Rows key) {
+        Rows rows = ownRows();
+        Digest sought = SameRows.digestOf(key, 0, table.key());
+        rows.keep(IntStream.range(0, rows.size())
+                .filter(row -> SameRows.digestOf(rows, row, table.key()).equals(sought))
+                .toArray());
+        return rows;
     }
 
     /** The whole table is read once for all the tenants that share an edit. */

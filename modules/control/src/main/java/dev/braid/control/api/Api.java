@@ -64,6 +64,7 @@ public final class Api {
     private final ApiContext context;
     private final RpcForwarder forwarder;
     private final Staleness staleness;
+    private final ArrivalClock arrivals;
     private final TableRequests tables;
     private final ChangeLog changeLog = new ChangeLog();
     private final List<Route> routes = new ArrayList<>();
@@ -71,13 +72,15 @@ public final class Api {
     public Api(ApiContext context) {
         this.context = context;
         staleness = new Staleness(context.loop(), context.store());
+        arrivals = new ArrivalClock(context.loop());
         tables = new TableRequests(context, this::dispatch, staleness);
         forwarder = new RpcForwarder(
                 context.loop(),
                 context.channel(),
                 context.store(),
-                (id, request, sendersVersion, reply) ->
-                        (isRead(request) || !staleness.mayBeStale(sendersVersion)) && serveHere(id, request, reply));
+                (id, request, sendersVersion, reply) -> (isRead(request) || !staleness.mayBeStale(sendersVersion))
+                        && !call(id, request, reply).mayBeAbandoned()
+                        && serveHere(id, request, reply));
     }
 
     /** Call every second. */
@@ -91,7 +94,7 @@ public final class Api {
 
     private Call call(long id, Control.Request request, Consumer<Control.Response> reply) {
         long now = context.loop().nanos();
-        return new Call(id, request, reply, now, now + Seconds.nanos(CHANGE_SECONDS));
+        return new Call(id, request, reply, arrivals.date(request.waitedNanos()), now + Seconds.nanos(CHANGE_SECONDS));
     }
 
     public void handle(Control.Request request, Consumer<Control.Response> reply) {
@@ -108,13 +111,12 @@ public final class Api {
             int mostBytes = Control.mostBodyBytes(request.path());
             if (request.body().length > mostBytes)
                 throw new Refusal(413, "the body is over " + (mostBytes >> 20) + " MiB");
-            if (!isRead(request) && staleness.hasJustWoken())
-                throw new Refusal(
-                        503,
-                        "this node has just stood still, so the request may be an old one; nothing was changed, so try again");
+            if (!isRead(request) && staleness.hasJustWoken()) throw Refusal.afterStall();
             if (route.isScript() && request.caller().tenant() != null) tables.tenantsScript(call);
             else if (route.isScript() && TableRequests.mayChangeRows(call)) tables.script(call);
             else if (route.isRestore()) tables.backups().restore(call);
+            else if (request.path().getFirst().equals("tables")) route.handler().accept(call);
+            else if (call.mayBeAbandoned()) throw Refusal.afterStall();
             else dispatch(request, call.reply());
         });
     }

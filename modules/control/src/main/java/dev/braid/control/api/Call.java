@@ -10,6 +10,7 @@ import dev.braid.control.Caller;
 import dev.braid.control.Control;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Refusal;
+import dev.braid.control.table.Arrival;
 import dev.braid.operators.plan.SqlException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +20,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id the same each time that another node sends it, or {@link #LOCAL}
  */
-record Call(long id, Control.Request request, Consumer<Control.Response> reply, long arrivedNanos, long deadlineNanos) {
+record Call(long id, Control.Request request, Consumer<Control.Response> reply, Arrival arrival, long deadlineNanos) {
     /** For a request that came to this node, and ends with it. */
     static final long LOCAL = 0;
+
+    private static final long MOST_DOUBT_MILLIS = 2000;
 
     /** The second part of the path, which names a query, stream, node or site. */
     String name() {
@@ -43,6 +46,11 @@ record Call(long id, Control.Request request, Consumer<Control.Response> reply, 
 
     boolean isDryRun() {
         return "true".equals(parameter("dry_run"));
+    }
+
+    /** Changes to rows are ordered by their arrival. Others are not, so one that its caller may have given up is refused. */
+    boolean mayBeAbandoned() {
+        return !request.method().equals("GET") && arrival.doubtMillis() > MOST_DOUBT_MILLIS;
     }
 
     JsonNode json() {

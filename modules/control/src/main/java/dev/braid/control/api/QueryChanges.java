@@ -9,6 +9,8 @@ import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Table;
 import dev.braid.catalog.Zones;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Topology;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.catalog.ServedRequest;
@@ -121,10 +123,32 @@ final class QueryChanges {
     /** Any node changes a table by its own catalog. So the running ones hear of a new or dropped table before the caller does. */
     private void awaitTables(Call call, List<Table> before, Runnable then) {
         long version = context.state().catalog().version();
+        // A node that was cut off asks these before it acknowledges a change.
+        BooleanSupplier trioHasHeard = () -> {
+            if (keyedTables().containsAll(before)) return true;
+            List<NodeId> members =
+                    context.state().topology().trio(Topology.TABLES).members();
+            return members.size()
+                    < 2
+                            * members.stream()
+                                    .filter(member -> context.view().report(member) instanceof NodeReport report
+                                            && report.version() >= version)
+                                    .count();
+        };
         BooleanSupplier heard = () -> context.state().topology().nodes().stream()
                 .allMatch(node -> !(context.view().report(node.id()) instanceof NodeReport report)
                         || report.version() >= version);
-        context.await(call, heard, before.equals(keyedTables()) ? 0 : SPREAD_SECONDS, then);
+        context.await(
+                call,
+                heard,
+                before.equals(keyedTables()) ? 0 : SPREAD_SECONDS,
+                () -> context.await(call, trioHasHeard, HANDOVER_SECONDS, () -> {
+                    if (!trioHasHeard.getAsBoolean())
+                        throw new Refusal(
+                                503,
+                                "the script has taken effect, but most of the table trio has yet to hear of its DROP; see `braid status`");
+                    then.run();
+                }));
     }
 
     void drop(Call call) {

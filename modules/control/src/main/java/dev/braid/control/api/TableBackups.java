@@ -8,6 +8,7 @@ import dev.braid.catalog.RestoreProblems;
 import dev.braid.control.Control;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.messaging.Seconds;
+import dev.braid.control.table.Arrival;
 import dev.braid.control.table.TableAccess;
 import dev.braid.frame.Rows;
 import dev.braid.operators.plan.TableChange;
@@ -113,7 +114,7 @@ record TableBackups(ApiContext context, TableRequests.ToPlacer placer, PlanningQ
                 changes,
                 call.caller(),
                 call.request().body().length,
-                now,
+                Arrival.at(now),
                 now + TABLE_NANOS,
                 whenDone(call, done -> {
                     int inserted = done.counts().getLast();

@@ -3,6 +3,7 @@ package dev.braid.control.api;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import dev.braid.catalog.Catalog;
 import dev.braid.catalog.KeyedTable;
 import dev.braid.control.Control;
 import dev.braid.control.catalog.ClusterState;
@@ -25,9 +26,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Serves what reads or changes the rows of tables with a primary key, at the node that took the request. */
 final class TableRequests {
@@ -68,17 +71,56 @@ final class TableRequests {
                         .find();
     }
 
-    /** The placer first applies a script's other statements, and in doing so checks them all. */
     void script(Call call) {
         String sql = PlanningQueue.scriptOf(call);
         work.run(call, () -> context.planner().outline(sql), statements -> {
-            List<Outline> changes = statements.stream()
-                    .filter(statement -> statement.kind() == Outline.Kind.CHANGE)
+            List<Outline> needed = Outline.neededByChanges(statements).stream()
+                    .mapToObj(statements::get)
                     .toList();
-            if (changes.isEmpty()) placer.accept(call.request(), call.reply());
-            else if (changes.size() == statements.size()) plan(call, sql, changes, emptyAnswer());
-            else viaPlacer(call, call.request(), answer -> plan(call, sql, changes, answer));
+            boolean declares = statements.stream().anyMatch(statement -> statement.kind() != Outline.Kind.CHANGE);
+            if (declares && call.mayBeAbandoned()) throw Refusal.afterStall();
+            if (needed.isEmpty()) placer.accept(call.request(), call.reply());
+            else
+                awaitTables(
+                        call,
+                        undeclared(needed),
+                        () -> onceLevel(call, needed, declares, () -> plan(call, sql, needed, declares)));
         });
+    }
+
+    /** The tables that a script changes, and doesn't create. */
+    private static List<String> undeclared(List<Outline> statements) {
+        var names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        for (Outline statement : statements.reversed())
+            if (statement.kind() == Outline.Kind.CHANGE) names.add(statement.name());
+            else names.remove(statement.name());
+        return List.copyOf(names);
+    }
+
+    /** A table is checked as it is changed. What else a script reads must be known to be current before. */
+    private void onceLevel(Call call, List<Outline> needed, boolean declares, Runnable then) {
+        Catalog catalog = context.state().catalog();
+        boolean readsDefinitions = declares
+                || needed.stream()
+                        .flatMap(statement -> statement.mentions().stream())
+                        .distinct()
+                        .anyMatch(name -> catalog.findTable(name) == null && isDeclared(name));
+        if (!readsDefinitions || catalog.keyedTables().isEmpty()) then.run();
+        else
+            access.levelCatalog(
+                    () -> call.attempt(() -> {
+                        for (String name : undeclared(needed)) requireSame(catalog.findTable(name), name);
+                        then.run();
+                    }),
+                    call::refuse);
+    }
+
+    /** A request that was held up may be meant for a table that has gone since. */
+    private void requireSame(@Nullable KeyedTable meant, String name) {
+        if (meant != null
+                && !(context.state().catalog().findTable(name) instanceof KeyedTable table
+                        && table.stream().equals(meant.stream())))
+            throw new Refusal(503, name + " has been dropped meanwhile, and was not changed; try again");
     }
 
     /** It is planned on the tenant's tables alone, so no condition or error can tell of anything else. */
@@ -87,7 +129,7 @@ final class TableRequests {
         ClusterState state = context.state();
         work.run(
                 call,
-                () -> editsOf(sql, tenantsDefinitions(call, sql, state), state),
+                () -> editsOf(context.planner().planChanges(tenantsDefinitions(call, sql, state), sql), state),
                 edits -> apply(call, edits, emptyAnswer(), call::answer));
     }
 
@@ -188,25 +230,40 @@ final class TableRequests {
         awaitTables(call, awaited, () -> then.accept(visibleTable(call, context.state(), call.name())));
     }
 
-    private void plan(Call call, String sql, List<Outline> changes, ObjectNode answer) {
-        awaitTables(call, changes.stream().map(Outline::name).toList(), () -> {
-            ClusterState state = context.state();
-            work.run(
-                    call,
-                    () -> editsOf(sql, state.definitions().usedBy(changes, new Outliner(context.planner())), state),
-                    edits -> apply(call, edits, answer, call::answer));
-        });
+    /** Changes are planned on what stood before the script. The placer then applies its other statements, and in doing so checks them all. */
+    private void plan(Call call, String sql, List<Outline> needed, boolean declares) {
+        ClusterState before = context.state();
+        work.run(
+                call,
+                () -> context.planner()
+                        .planChanges(before.definitions().usedBy(needed, new Outliner(context.planner())), sql),
+                changes -> {
+                    if (declares) viaPlacer(call, call.request(), answer -> applyAfter(call, changes, answer));
+                    else apply(call, editsOf(changes, before), emptyAnswer(), call::answer);
+                });
     }
 
-    private List<Edit> editsOf(String sql, List<String> earlier, ClusterState state) {
+    private void applyAfter(Call call, List<Planner.DeclaredChange> changes, ObjectNode answer) {
+        try {
+            apply(call, editsOf(changes, context.state()), answer, call::answer);
+        } catch (Refusal refusal) {
+            throw afterSome(refusal, answer);
+        }
+    }
+
+    private static List<Edit> editsOf(List<Planner.DeclaredChange> changes, ClusterState state) {
         var edits = new LinkedHashMap<String, Edit>();
-        for (Planner.DeclaredChange declared : context.planner().planChanges(earlier, sql))
-            edits.computeIfAbsent(
-                            declared.name(),
-                            name -> new Edit(
-                                    Objects.requireNonNull(state.catalog().findTable(name)), new ArrayList<>()))
+        for (Planner.DeclaredChange declared : changes) {
+            if (!(state.catalog().findTable(declared.name()) instanceof KeyedTable table
+                    && table.definition().hasShapeOf(declared.table())))
+                throw new Refusal(
+                        503,
+                        "this node doesn't have " + declared.name()
+                                + " as the script found it, so it was not changed; try again");
+            edits.computeIfAbsent(declared.name(), _ -> new Edit(table, new ArrayList<>()))
                     .changes()
                     .add(declared.change());
+        }
         return List.copyOf(edits.values());
     }
 
@@ -223,7 +280,7 @@ final class TableRequests {
                 edit.changes(),
                 call.caller(),
                 call.request().body().length,
-                call.arrivedNanos(),
+                call.arrival(),
                 call.deadlineNanos(),
                 outcome -> call.attempt(() -> {
                     switch (outcome) {
@@ -250,21 +307,21 @@ final class TableRequests {
 
     private static void note(Edit edit, TableAccess.Done done, ObjectNode answer) {
         int inserted = 0;
-        int deleted = 0;
+        var deletions = new ArrayList<Integer>();
         for (int index = 0; index < edit.changes().size(); index++)
-            if (edit.changes().get(index) instanceof TableChange.Delete)
-                deleted += done.counts().get(index);
+            if (edit.changes().get(index).deletes()) deletions.add(done.counts().get(index));
             else inserted += done.counts().get(index);
 
         answer.put(
                 "from_window",
                 Math.max(done.fromWindow(), answer.path("from_window").asLong()));
-        answer.withArray("changes")
+        ObjectNode change = answer.withArray("changes")
                 .addObject()
                 .put("table", edit.table().name())
                 .put("inserted", inserted)
-                .put("deleted", deleted)
+                .put("deleted", deletions.stream().mapToInt(count -> count).sum())
                 .put("from_window", done.fromWindow());
+        if (deletions.size() > 1) deletions.forEach(change.putArray("deleted_by_each")::add);
     }
 
     private void read(Call call, KeyedTable table, ObjectNode page, Consumer<ObjectNode> then) {

@@ -14,4 +14,10 @@ public final class Refusal extends RuntimeException {
     public int status() {
         return status;
     }
+
+    public static Refusal afterStall() {
+        return new Refusal(
+                503,
+                "this node has just stood still, so the request may be an old one; nothing was changed, so try again");
+    }
 }

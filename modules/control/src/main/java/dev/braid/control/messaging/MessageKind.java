@@ -29,5 +29,7 @@ public enum MessageKind {
     TENANT_PART_REQUEST,
     TENANT_PART,
     READ_REQUEST,
-    READ_REPLY
+    READ_REPLY,
+    TABLE_CHECK,
+    TABLE_CUSTODY
 }

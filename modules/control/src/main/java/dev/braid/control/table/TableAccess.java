@@ -10,11 +10,14 @@ import dev.braid.ingest.Ingest;
 import dev.braid.operators.plan.TableChange;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
+import dev.braid.sql.ChangeOrder;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -62,7 +65,7 @@ public final class TableAccess {
             List<TableChange> changes,
             Caller caller,
             int bytes,
-            long arrivedNanos,
+            Arrival arrival,
             long deadlineNanos,
             Consumer<Outcome> reply) {
         boolean isRead() {
@@ -96,6 +99,7 @@ public final class TableAccess {
     private final Parts node;
     private final List<Request> waiting = new ArrayList<>();
     private final TenantReads tenantReads;
+    private final TrioChecks checks;
 
     /** The {@link Request#soleTenant} of each session that is under way, which may be null. */
     private final Set<@Nullable String> busy = new HashSet<>();
@@ -103,6 +107,7 @@ public final class TableAccess {
     public TableAccess(Parts node) {
         this.node = node;
         tenantReads = new TenantReads(node);
+        checks = new TrioChecks(node);
         TenantPartServer.start(node);
     }
 
@@ -112,7 +117,7 @@ public final class TableAccess {
             List<TableChange> changes,
             Caller caller,
             int bytes,
-            long arrivedNanos,
+            Arrival arrival,
             long deadlineNanos,
             Consumer<Outcome> reply) {
         if (waiting.size() >= MOST_WAITING
@@ -121,13 +126,29 @@ public final class TableAccess {
                     429, "too many changes to tables are waiting here; nothing was changed, so try again shortly")));
             return;
         }
-        waiting.add(new Request(table, changes, caller, bytes, arrivedNanos, deadlineNanos, reply));
+        waiting.add(new Request(table, changes, caller, bytes, arrival, deadlineNanos, reply));
         next();
     }
 
     /** It sees every change that was acknowledged before. */
     public void read(KeyedTable table, Caller caller, long deadlineNanos, Consumer<Outcome> reply) {
-        change(table, List.of(), caller, 0, node.loop().nanos(), deadlineNanos, reply);
+        change(table, List.of(), caller, 0, Arrival.at(node.loop().nanos()), deadlineNanos, reply);
+    }
+
+    /** Goes on once this node's catalog is as new as that of most of the table trio. */
+    public void levelCatalog(Runnable then, Consumer<Refusal> refused) {
+        var cancel = new AtomicReference<Runnable>(() -> {});
+        Loop.Timer timeout = node.loop().schedule(TableSession.PATIENCE_NANOS, () -> {
+            Objects.requireNonNull(cancel.get()).run();
+            refused.accept(
+                    new Refusal(
+                            503,
+                            "the trio that keeps the tables does not answer; nothing was changed. See `braid status`, and try again"));
+        });
+        cancel.set(checks.check(null, _ -> {
+            timeout.cancel();
+            then.run();
+        }));
     }
 
     private void next() {
@@ -144,14 +165,23 @@ public final class TableAccess {
     private void begin(Request first) {
         waiting.remove(first);
         var group = new ArrayList<>(List.of(first));
-        group.addAll(waiting.stream().filter(first::goesWith).toList());
-        waiting.removeIf(first::goesWith);
+        // A group's changes get one number and date, so they must have arrived together.
+        Arrival arrival = first.arrival();
+        for (Iterator<Request> others = waiting.iterator(); others.hasNext(); ) {
+            Request other = others.next();
+            Arrival both = arrival.and(other.arrival());
+            if (!first.goesWith(other) || (!first.isRead() && both.doubtMillis() >= ChangeOrder.CONCURRENT_MILLIS))
+                continue;
+            arrival = both;
+            group.add(other);
+            others.remove();
+        }
 
         busy.add(first.soleTenant());
 
         long deadlineNanos =
                 group.stream().mapToLong(Request::deadlineNanos).min().orElseThrow();
-        new TableSession(node, tenantReads, first.table(), group, deadlineNanos, outcomes -> {
+        new TableSession(node, tenantReads, checks, first.table(), group, deadlineNanos, outcomes -> {
             busy.remove(first.soleTenant());
             for (int i = 0; i < group.size(); i++) group.get(i).reply().accept(outcomes.get(i));
             node.loop().defer(this::next);

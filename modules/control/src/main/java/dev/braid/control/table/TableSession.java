@@ -18,9 +18,11 @@ import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One read of a table with a primary key, and the changes that follow from it. It reads the batches since its first request arrived from the
@@ -28,7 +30,7 @@ import java.util.function.LongConsumer;
  * sent again for a later window. It keeps its number, so it can't undo what was done since.
  */
 final class TableSession {
-    private static final long PATIENCE_NANOS = Seconds.nanos(20);
+    static final long PATIENCE_NANOS = Seconds.nanos(20);
     private static final long READ_PATIENCE_NANOS = Seconds.nanos(6);
 
     /** A trio takes no batch from over 10 s ahead. */
@@ -42,6 +44,12 @@ final class TableSession {
 
     private static final long CLAIMS_REACH_NANOS = Seconds.nanos(45);
 
+    /** A reading that took this long met a fault, which may have held up other requests too. */
+    private static final long SLOW_READ_NANOS = Seconds.nanos(1), TENANTS_SLOW_READ_NANOS = Seconds.nanos(2);
+
+    /** A reading fetches the batch's own late tries, so a larger one would never catch up. */
+    private static final int MOST_RECHECKED_BYTES = 256 << 10;
+
     private final TableAccess.Parts node;
     private final TenantReads tenantReads;
     private final KeyedTable table;
@@ -49,8 +57,10 @@ final class TableSession {
     private final boolean wantsRows;
     private final long writer;
     private final long arrivedNanos;
+    private final long doubtMillis;
     private final Consumer<List<TableAccess.Outcome>> reply;
     private final Loop.Timer timeout;
+    private final Runnable cancelCheck;
     private Runnable cancelRead = () -> {};
     private String trouble = "it does not answer";
 
@@ -63,6 +73,17 @@ final class TableSession {
     /** Takes the first window that sees the batch. */
     private LongConsumer onSaved = this::confirm;
 
+    /** What waits for the trio's word that the table stands. Null once that has come. */
+    private @Nullable Runnable awaitingCheck = () -> {};
+
+    /** A batch that was held up, and is saved once a new reading shows that nothing has overtaken it. */
+    private @Nullable Batch rechecked;
+
+    /** Once its DELETEs' traces are saved ahead of them, the last window that could gain a row from a request which missed those. */
+    private OptionalLong tracedThrough = OptionalLong.empty();
+
+    private long readSinceNanos;
+    private boolean wasReadSlowly;
     private long computedFor;
     private long leadMillis;
 
@@ -75,6 +96,7 @@ final class TableSession {
     TableSession(
             TableAccess.Parts node,
             TenantReads tenantReads,
+            TrioChecks checks,
             KeyedTable table,
             List<TableAccess.Request> requests,
             long deadlineNanos,
@@ -86,33 +108,64 @@ final class TableSession {
         wantsRows = requests.getFirst().isRead();
         this.reply = reply;
         writer = node.loop().random().nextLong();
-        arrivedNanos = requests.stream()
-                .mapToLong(TableAccess.Request::arrivedNanos)
-                .min()
+        Arrival arrival = requests.stream()
+                .map(TableAccess.Request::arrival)
+                .reduce(Arrival::and)
                 .orElseThrow();
+        arrivedNanos = arrival.earliestNanos();
+        doubtMillis = arrival.doubtMillis();
         timeout = node.loop()
                 .schedule(
                         Math.min(deadlineNanos - node.loop().nanos(), wantsRows ? READ_PATIENCE_NANOS : PATIENCE_NANOS),
                         this::giveUp);
+        cancelCheck = checks.check(table, this::checked);
         read();
+    }
+
+    private void checked(TrioChecks.Verdict verdict) {
+        switch (verdict) {
+            case DROPPED -> fail(refusal(503, "it has been dropped, which this node had yet to hear; try again"));
+            case LOST ->
+                fail(refusal(409, "its rows are lost; drop it, and restore it from a backup or create it again"));
+            case SOUND -> {
+                Runnable step = Objects.requireNonNull(awaitingCheck);
+                awaitingCheck = null;
+                step.run();
+            }
+        }
     }
 
     private void read() {
         if (done) return;
+        readSinceNanos = node.loop().nanos();
         if (requests.getFirst().soleTenant() instanceof String tenant)
             cancelRead =
-                    tenantReads.read(table, tenant, arrivedNanos, this::compute, reason -> fail(refusal(422, reason)));
+                    tenantReads.read(table, tenant, arrivedNanos, this::take, reason -> fail(refusal(422, reason)));
         else readWholeTable();
     }
 
     private void readWholeTable() {
         long sinceNanos = claimedAtMillis.isPresent() ? arrivedNanos - CLAIMS_REACH_NANOS : arrivedNanos;
-        cancelRead =
-                new OpenChanges(node, table, sinceNanos, reason -> trouble = reason, this::readEarlierRows)::cancel;
+        cancelRead = new OpenChanges(
+                node, table, sinceNanos, reason -> trouble = reason, changes -> take(changes, null))::cancel;
+    }
+
+    /** @param parts null if the earlier rows have yet to be read */
+    private void take(OpenChanges.Found changes, @Nullable List<byte[]> parts) {
+        wasReadSlowly |= isReadingOld();
+        if (changes.readFrom() <= tracedThrough.orElse(Long.MIN_VALUE)) retry("it seals no windows", this::read);
+        else if (parts != null) compute(changes, parts);
+        else readEarlierRows(changes);
+    }
+
+    private boolean isReadingOld() {
+        // A tenant's change must count within three seconds through a cut, which leaves no time for a second reading.
+        boolean isTenants = requests.getFirst().soleTenant() != null;
+        return node.loop().nanos() - readSinceNanos > (isTenants ? TENANTS_SLOW_READ_NANOS : SLOW_READ_NANOS);
     }
 
     private void readEarlierRows(OpenChanges.Found changes) {
-        boolean needed = wantsRows || requests.stream().anyMatch(TableSession::readsRows);
+        boolean needed = rechecked == null && (wantsRows || requests.stream().anyMatch(TableSession::readsRows));
         if (!needed || changes.readFrom() <= table.table().firstWindow()) compute(changes, List.of());
         else
             cancelRead = node.replicas().fetchTable(table.table(), changes.readFrom(), parts -> {
@@ -140,13 +193,28 @@ final class TableSession {
                     table.definition(),
                     window,
                     claimedAtMillis.orElse(changes.arrivedMillis()),
+                    doubtMillis,
                     writer,
                     node.roomBytes());
             parts.forEach(edit::addPart);
             changes.saved().forEach(edit::addSaved);
+            if (rechecked instanceof Batch held) {
+                boolean isOvertaken = edit.isOvertaken(held);
+                return () -> {
+                    rechecked = null;
+                    // A new edit finds out which of the requests it is.
+                    if (isOvertaken) read();
+                    else saveFrom(Math.max(window, Windows.of(held.from())), held);
+                };
+            }
             List<TableAccess.Outcome> computed = requests.stream()
                     .map(request -> request.caller().payFor(node.loop(), () -> serve(request, edit, window)))
                     .toList();
+            if (wasReadSlowly && tracedThrough.isEmpty() && claimedAtMillis.isEmpty()) {
+                Batch traces = edit.traces();
+                if (traces.rowCount() > 0)
+                    return () -> saveAhead(traces, next -> tracedThrough = OptionalLong.of(next));
+            }
             if (edit.claims() instanceof Batch claims) return () -> claim(claims, changes.arrivedMillis());
             if (edit.awaitsTenant())
                 return () -> retry("a tenant's insertion of the same key has not ended", this::read);
@@ -190,26 +258,37 @@ final class TableSession {
     }
 
     private void claim(Batch claims, long arrivedMillis) {
-        onSaved = _ -> {
+        saveAhead(claims, _ -> claimedAtMillis = OptionalLong.of(claimedAtMillis.orElse(arrivedMillis)));
+    }
+
+    /** Saves a batch that changes no row, and then makes the edit again. */
+    private void saveAhead(Batch notice, LongConsumer saved) {
+        onSaved = fromWindow -> {
             onSaved = this::confirm;
-            claimedAtMillis = OptionalLong.of(claimedAtMillis.orElse(arrivedMillis));
+            saved.accept(fromWindow);
             mayBeSaved = false;
             leadMillis = 0;
             read();
         };
-        begin(claims, List.of());
+        begin(notice, List.of());
     }
 
     private void begin(Batch batch, List<TableAccess.Outcome> computed) {
         computedFor = Windows.of(batch.from());
         outcomes = computed;
-        if (batch.rowCount() == 0) end(outcomes);
-        else if (node.hasJustWoken().getAsBoolean())
-            fail(
-                    new Refusal(
-                            503,
-                            "this node has just stood still, so the request may be an old one; nothing was changed, so try again"));
-        else saveFrom(computedFor, batch);
+        if (batch.rowCount() == 0) answer(outcomes);
+        else if (node.hasJustWoken().getAsBoolean()) fail(Refusal.afterStall());
+        else recheck(computedFor, batch);
+    }
+
+    /** Its number makes it lose to later insertions and deletions by key, but only a reading shows a DELETE by a condition. */
+    private void recheck(long firstWindow, Batch batch) {
+        if (!isReadingOld() || outcomes.isEmpty() || batch.bytes().length > MOST_RECHECKED_BYTES)
+            saveFrom(firstWindow, batch);
+        else {
+            rechecked = batch.stampedAt(Windows.startMillis(firstWindow));
+            read();
+        }
     }
 
     /** The same batch counts once, however often it is sent. */
@@ -242,7 +321,7 @@ final class TableSession {
     private void saveLater(Batch batch, long openWindow) {
         leadMillis = Math.min(2 * leadMillis + LEAD_STEP_MILLIS, MOST_LEAD_MILLIS);
         trouble = "it is too slow to save these changes in the present window";
-        node.loop().defer(() -> saveFrom(openWindow, batch));
+        node.loop().defer(() -> recheck(openWindow, batch));
     }
 
     /** Skips the windows that will be over when the batch gets there. See journal/rules-as-rows.md. */
@@ -273,11 +352,18 @@ final class TableSession {
     }
 
     private void confirm(long fromWindow) {
-        end(outcomes.stream()
+        answer(outcomes.stream()
                 .map(outcome -> outcome instanceof TableAccess.Done made
                         ? new TableAccess.Done(fromWindow, made.counts(), null)
                         : outcome)
                 .toList());
+    }
+
+    /** Only this waits for the check. A batch for a table that has gone harms nobody. */
+    private void answer(List<TableAccess.Outcome> answers) {
+        trouble = "too few of its members say that they have the table";
+        if (awaitingCheck == null) end(answers);
+        else awaitingCheck = () -> end(answers);
     }
 
     private void fail(Refusal refusal) {
@@ -289,6 +375,7 @@ final class TableSession {
         done = true;
         timeout.cancel();
         cancelRead.run();
+        cancelCheck.run();
         reply.accept(answers);
     }
 }

@@ -32,6 +32,7 @@ public final class Questions implements AutoCloseable {
 
     /** What is wanted of a statement. */
     public enum Wanted {
+        /** Of a statement that still has parameters, it gives their types, in columns that are named by their numbers. */
         COLUMNS,
         ROWS
     }

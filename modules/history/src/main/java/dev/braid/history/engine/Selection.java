@@ -31,6 +31,9 @@ record Selection(Database database, Syntax syntax, Job.Select job) {
         // A tenant's rows have been copied out of the files, which hold others' too.
         database.confineTo(
                 job.relations().stream().anyMatch(relation -> relation.owner() != null) ? null : job.directory());
+        var implied = new ImpliedTypes(database, syntax);
+        if (job.describeOnly() && !ImpliedTypes.parametersIn(syntax).isEmpty()) return implied.ofParameters();
+        implied.refuseRounding();
         database.execute("BEGIN TRANSACTION READ ONLY");
         try (PreparedStatement statement = database.prepare(job.text().sql())) {
             List<Answer.Column> columns = columnsOf(statement.getMetaData());

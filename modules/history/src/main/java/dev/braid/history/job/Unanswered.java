@@ -9,6 +9,10 @@ public final class Unanswered extends RuntimeException {
         BAD_SQL(400, "42601"),
         UNKNOWN_NAME(400, "42P01"),
         UNSUPPORTED(400, "0A000"),
+        BAD_VALUE(400, "22P02"),
+        /** Its columns have changed since it was prepared. */
+        STALE_STATEMENT(400, "0A000"),
+        READ_ONLY(400, "25006"),
         FAILED_TRANSACTION(400, "25P02"),
         NOT_ADMITTED(401, "28P01"),
         FORBIDDEN(403, "42501"),

@@ -5,33 +5,37 @@ import dev.braid.history.ask.Questions;
 import dev.braid.history.job.Answer;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One client's statements, by the simple or the extended protocol. Each sees the newest windows, in a transaction or not. */
 final class ClientSession {
-    /** @param text it is split anew at each use, since tokens take far more memory */
-    private record Prepared(String text, List<Integer> parameterTypes) {}
+    /** What {@code unknown} is called, which some drivers send for no type. */
+    private static final int UNKNOWN = 705;
 
     /** A statement with its values. It is asked when it is first described or executed. */
     private sealed interface Bound {
-        record Command(List<String> words) implements Bound {}
+        record Commanding(Command command) implements Bound {}
 
         record Changing(Change change) implements Bound {}
 
-        record Unasked(String sql, List<Integer> formats) implements Bound {}
+        record Unasked(Prepared source, String sql, List<Integer> formats) implements Bound {}
 
-        record Answered(Portal portal) implements Bound {}
+        record Answered(Prepared source, Portal portal) implements Bound {}
     }
 
     private final Wire wire;
@@ -40,11 +44,16 @@ final class ClientSession {
     private final Held<Bound> portals;
     private final Transaction transaction;
     private volatile @Nullable Question running;
+    private volatile @Nullable Unanswered dismissal;
 
-    ClientSession(Wire wire, Visit visit, Semaphore memory) {
+    /** When the messages that are being served began to be read. */
+    private long arrivedNanos;
+
+    ClientSession(Wire wire, Visit visit, Settings settings, Semaphore memory) {
         this.wire = wire;
         this.visit = visit;
-        transaction = new Transaction(visit, memory);
+        transaction =
+                new Transaction(script -> visit.change(script, System.nanoTime() - arrivedNanos), settings, memory);
         statements = new Held<>("prepared statement", memory);
         portals = new Held<>("portal", memory);
     }
@@ -54,21 +63,32 @@ final class ClientSession {
         if (running instanceof Question question) question.cancel();
     }
 
+    /** Says why its input is about to end. Any thread may call it. */
+    void dismiss(Unanswered reason) {
+        dismissal = reason;
+        if (running instanceof Question question) question.refuse(reason);
+    }
+
     /** @param key with it another connection can cancel this one's question */
     void run(long key) throws IOException {
         try {
             greet(key);
-            boolean awaitsSync = false;
+            boolean awaitsSync = false, isPipelined = false;
             for (char type; (type = wire.readType()) != 'X'; ) {
+                if (!isPipelined) arrivedNanos = System.nanoTime();
                 ByteBuffer message = wire.readContent(Questions.MOST_SQL_BYTES);
-                if (!awaitsSync) awaitsSync = !attempt(type, message);
+                if (awaitsSync && type != 'S') continue;
+                awaitsSync = !attempt(type, message);
+                isPipelined = wire.hasInput();
                 if (type == 'S' || type == 'Q') {
-                    awaitsSync = false;
+                    awaitsSync = isPipelined = false;
                     ready();
                 }
             }
+        } catch (EOFException e) {
+            if (dismissal instanceof Unanswered reason) wire.fatal(reason);
         } finally {
-            transaction.rollBack();
+            transaction.end(false, false);
             statements.clear();
             portals.clear();
         }
@@ -76,10 +96,10 @@ final class ClientSession {
 
     private void greet(long key) throws IOException {
         wire.send('R', out -> out.writeInt(0));
-        for (var setting : Settings.REPORTED.entrySet())
+        for (Settings.Setting setting : Settings.REPORTED)
             wire.send('S', out -> {
-                Wire.writeText(out, setting.getKey());
-                Wire.writeText(out, setting.getValue());
+                Wire.writeText(out, setting.name());
+                Wire.writeText(out, setting.initial());
             });
         wire.send('K', out -> out.writeLong(key));
         ready();
@@ -104,7 +124,7 @@ final class ClientSession {
                     wire.send('3');
                 }
                 case 'H' -> wire.flush();
-                case 'S' -> transaction.sync();
+                case 'S' -> sync();
                 default -> throw new Unanswered(Cause.UNSUPPORTED, "messages of type " + type + " are not served");
             }
             return true;
@@ -121,26 +141,37 @@ final class ClientSession {
         return false;
     }
 
+    /** All of a message's statements are one transaction, unless they say otherwise. */
     private void query(String script) throws IOException {
         List<ClientStatement> all = ClientStatement.split(script);
         if (all.isEmpty()) wire.send('I');
         for (ClientStatement statement : all) {
-            hold("", bound(statement, List.of(), List.of()));
-            if (answered("") instanceof Portal portal) portal.describe(wire);
-            if (portals.get("") instanceof Bound.Changing(Change change)) {
-                String tag = transaction.add(change);
-                transaction.sync();
-                complete(tag);
-            } else execute("", 0);
+            hold("", bound(new Prepared("", List.of()), statement, List.of(), List.of()));
+            if (answered("") instanceof Bound.Answered answered)
+                answered.portal().describe(wire);
+            execute("", 0);
             portals.remove("");
+        }
+        sync();
+    }
+
+    private void sync() {
+        try {
+            transaction.sync();
+        } catch (Unanswered refusal) {
+            wire.retract();
+            throw refusal;
         }
     }
 
     private void parse(ByteBuffer message) throws IOException {
         String name = Wire.readText(message);
         String text = Wire.readText(message);
+        statements.remove(name);
         var types = new ArrayList<>(numbers(message, message::getInt));
-        for (int count = only(text).parameterCount(); types.size() < count; ) types.add(0);
+        Collections.replaceAll(types, UNKNOWN, Argument.UNTYPED);
+        for (int count = ClientStatement.only(text).parameterCount(); types.size() < count; )
+            types.add(Argument.UNTYPED);
         statements.put(name, new Prepared(text, types), 2 * text.length() + 16 * types.size());
         wire.send('1');
     }
@@ -149,95 +180,134 @@ final class ClientSession {
         String name = Wire.readText(message);
         Prepared prepared = statements.get(Wire.readText(message));
         List<Integer> formats = numbers(message, message::getShort);
-        var arguments = new ArrayList<String>();
-        for (int i = 0, count = message.getChar(); i < count; i++) {
-            int length = message.getInt();
-            ByteBuffer value = length < 0 ? null : message.slice(message.position(), length);
-            message.position(message.position() + Math.max(length, 0));
-            arguments.add(Values.expression(prepared.parameterTypes().get(i), value, Portal.isBinary(formats, i)));
+        int count = message.getChar();
+        if (count != prepared.types().size())
+            throw new Unanswered(
+                    Cause.BAD_SQL,
+                    "there are " + count + " values for " + prepared.types().size() + " parameters");
+        var arguments = new ArrayList<Argument>();
+        for (int i = 0; i < count; i++) {
+            ByteBuffer value = Values.next(message);
+            boolean isBinary = value != null && Portal.isBinary(formats, i);
+            if (isBinary && prepared.types().get(i) == Argument.UNTYPED) settleTypes(prepared);
+            int type = prepared.types().get(i);
+            arguments.add(new Argument(
+                    type, value == null ? null : isBinary ? Values.decode(type, value) : Wire.utf8(value)));
         }
-        hold(name, bound(only(prepared.text()), arguments, numbers(message, message::getShort)));
+        if (arguments.stream().anyMatch(Argument::needsType)) settleTypes(prepared);
+        for (int i = 0; i < count; i++)
+            arguments.set(i, arguments.get(i).orAs(prepared.types().get(i)));
+        hold(name, bound(prepared, prepared.statement(), arguments, numbers(message, message::getShort)));
         wire.send('2');
+    }
+
+    private void settleTypes(Prepared prepared) {
+        List<Integer> types = prepared.types();
+        if (!types.contains(Argument.UNTYPED)) return;
+        ClientStatement statement = prepared.statement();
+        if (isChange(statement)) {
+            prepared.settleTypes(new ChangeStatement(statement, visit::columnsOf).parameterTypes());
+            return;
+        }
+        List<String> parameters = IntStream.rangeClosed(1, types.size())
+                .mapToObj(n -> types.get(n - 1) == Argument.UNTYPED
+                        ? "$" + n
+                        : new Argument(types.get(n - 1), null).inQuestion())
+                .toList();
+        var implied = new HashMap<Integer, Integer>();
+        if (!Collections.disjoint(
+                Set.copyOf(statement.tokens()),
+                parameters.stream().filter(it -> it.startsWith("$")).toList())) {
+            Set<Integer> arrays = statement.arrayParameters();
+            for (Answer.Column use : ask(
+                            statement.sqlWithParameters(parameters, transaction::show), Questions.Wanted.COLUMNS)
+                    .columns()) {
+                int number = Integer.parseInt(use.name());
+                ClientType type = ClientType.of(use.type());
+                implied.putIfAbsent(number, arrays.contains(number) ? type.arrayOid : type.oid);
+            }
+        }
+        prepared.settleTypes(implied);
     }
 
     private void describe(char kind, String name) throws IOException {
         if (kind == 'P') {
-            if (answered(name) instanceof Portal portal) portal.describe(wire);
-            else wire.send('n');
+            if (answered(name) instanceof Bound.Answered(Prepared source, Portal portal)) {
+                source.tell(portal.columns());
+                portal.describe(wire);
+            } else wire.send('n');
             return;
         }
         Prepared prepared = statements.get(name);
-        List<String> nulls = prepared.parameterTypes().stream()
-                .map(type -> Values.expression(type, null, false))
-                .toList();
-        Portal columns = switch (bound(only(prepared.text()), nulls, List.of())) {
+        settleTypes(prepared);
+        List<Argument> nulls =
+                prepared.types().stream().map(type -> new Argument(type, null)).toList();
+        Portal empty = switch (bound(prepared, prepared.statement(), nulls, List.of())) {
             case Bound.Unasked unasked -> new Portal(ask(unasked.sql(), Questions.Wanted.COLUMNS), List.of());
-            case Bound.Answered(Portal portal) -> portal;
-            case Bound.Command _, Bound.Changing _ -> new Portal(Answer.NONE, List.of());
+            case Bound.Answered answered -> answered.portal();
+            case Bound.Commanding _, Bound.Changing _ -> new Portal(Answer.NONE, List.of());
         };
         wire.send('t', out -> {
-            out.writeShort(prepared.parameterTypes().size());
-            for (int type : prepared.parameterTypes()) out.writeInt(type);
+            out.writeShort(prepared.types().size());
+            for (int type : prepared.types()) out.writeInt(type);
         });
-        columns.describe(wire);
+        prepared.tell(empty.columns());
+        empty.describe(wire);
     }
 
     private void execute(String name, int mostRows) throws IOException {
-        if (portals.get(name) instanceof Bound.Command(List<String> words)) obey(words);
-        else if (portals.get(name) instanceof Bound.Changing(Change change)) complete(transaction.add(change));
-        else if (answered(name) instanceof Portal portal) portal.sendRows(wire, mostRows);
-    }
-
-    private void obey(List<String> words) throws IOException {
-        if (words.isEmpty()) {
-            wire.send('I');
+        if (answered(name) instanceof Bound.Answered(Prepared source, Portal portal)) {
+            transaction.requireUnfailed();
+            visit.checkToken();
+            if (!portal.isDescribed()) source.requireAsTold(portal.columns());
+            portal.sendRows(wire, mostRows);
             return;
         }
-        String tag = words.getFirst().toUpperCase(Locale.ROOT);
-        switch (words.getFirst()) {
-            case "begin", "start" -> transaction.begin();
-            case "commit", "end" -> tag = transaction.commit() ? "COMMIT" : "ROLLBACK";
-            case "rollback", "abort" -> {
-                if (words.contains("to")) transaction.rollBackTo(words.getLast());
-                else transaction.rollBack();
+        Bound once = portals.get(name);
+        portals.remove(name);
+        if (once instanceof Bound.Changing(Change change)) wire.completeLater(transaction.add(change));
+        else if (once instanceof Bound.Commanding(Command.Empty _)) wire.send('I');
+        else if (once instanceof Bound.Commanding(Command command)) wire.complete(obey(command));
+    }
+
+    /** Gives the tag of its reply. */
+    private String obey(Command command) throws IOException {
+        if (!(command instanceof Command.End || command instanceof Command.RollBackTo)) transaction.requireUnfailed();
+        switch (command) {
+            case Command.Begin begin -> transaction.begin(begin.readOnly());
+            case Command.End(boolean commits, boolean chains) -> {
+                if (transaction.state() == Transaction.State.IMPLICIT && !chains)
+                    wire.warn("25P01", "there is no transaction in progress");
+                portals.clear();
+                if (!transaction.end(commits, chains)) return "ROLLBACK";
             }
-            case "savepoint" -> transaction.save(words.getLast());
-            case "release" -> transaction.release(words.getLast());
-            case "set" -> Settings.checkSet(words);
-            case "deallocate", "discard" -> {
-                if (words.getLast().equals("all")) statements.clear();
-                else statements.remove(words.getLast().replace("\"", ""));
+            case Command.Savepoint(String name) -> transaction.save(name);
+            case Command.Release(String name) -> transaction.release(name);
+            case Command.RollBackTo(String name) -> transaction.rollBackTo(name);
+            case Command.Assign set -> transaction.set(set.name(), set.value(), set.isLocal());
+            case Command.ResetAll _ -> transaction.resetSettings();
+            case Command.Deallocate deallocate -> {
+                if (deallocate.name() instanceof String name) statements.remove(name);
+                else statements.clear();
             }
-            default -> {}
+            case Command.CloseAll _ -> portals.clear();
+            case Command.DiscardAll _ -> {
+                if (!transaction.isEmpty())
+                    throw new Unanswered(Cause.BAD_SQL, "DISCARD ALL can't run in a transaction");
+                transaction.resetSettings();
+                transaction.sync();
+                statements.clear();
+                portals.clear();
+            }
+            case Command.Moot _, Command.Empty _, Command.Show _ -> {}
         }
-        complete(tag);
+        return Command.tagOf(command);
     }
 
-    private void complete(String tag) throws IOException {
-        wire.send('C', out -> Wire.writeText(out, tag));
-    }
-
-    private static Bound bound(ClientStatement statement, List<String> arguments, List<Integer> formats) {
-        List<String> words = statement.words();
-        return switch (words.isEmpty() ? "" : words.getFirst()) {
-            case "",
-                    "begin",
-                    "start",
-                    "commit",
-                    "end",
-                    "rollback",
-                    "abort",
-                    "savepoint",
-                    "release",
-                    "set",
-                    "reset",
-                    "deallocate",
-                    "discard" -> new Bound.Command(words);
-            case "show" -> {
-                String name = String.join(" ", words.subList(1, words.size()));
-                yield new Bound.Answered(new Portal(Answer.ofTexts(name, List.of(Settings.get(name))), formats));
-            }
-            case "insert", "delete" -> new Bound.Changing(Change.of(statement, arguments));
+    /** It refuses those that are not served. */
+    private static boolean isChange(ClientStatement statement) {
+        return switch (statement.firstWord()) {
+            case "insert", "delete" -> true;
             case "update" ->
                 throw new Unanswered(Cause.UNSUPPORTED, "write INSERT, which replaces the row with the same key");
             case "copy" ->
@@ -246,8 +316,26 @@ final class ClientSession {
             case "create", "alter", "drop" ->
                 throw new Unanswered(
                         Cause.UNSUPPORTED, "this port changes only rows; run that with `braid query create`");
-            default -> new Bound.Unasked(statement.sql(arguments, Questions.MOST_SQL_BYTES), formats);
+            default -> false;
         };
+    }
+
+    private Bound bound(Prepared source, ClientStatement written, List<Argument> arguments, List<Integer> formats) {
+        if (Command.FIRST_WORDS.contains(written.firstWord())) {
+            Command command = Command.of(written);
+            return command instanceof Command.Show(String name)
+                    ? new Bound.Answered(
+                            source, new Portal(Answer.ofTexts(name, List.of(transaction.show(name))), formats))
+                    : new Bound.Commanding(command);
+        }
+        transaction.requireUnfailed();
+        ClientStatement statement = written.withEscapes(arguments);
+        if (isChange(statement))
+            return new Bound.Changing(new ChangeStatement(statement, visit::columnsOf).with(arguments));
+        return new Bound.Unasked(
+                source,
+                statement.sql(arguments.stream().map(Argument::inQuestion).toList(), transaction::show),
+                formats);
     }
 
     private void hold(String name, Bound bound) {
@@ -255,28 +343,39 @@ final class ClientSession {
                 name,
                 bound,
                 switch (bound) {
-                    case Bound.Command(List<String> words) ->
-                        words.stream().mapToInt(word -> 50 + word.length()).sum();
+                    case Bound.Commanding(Command command) ->
+                        2 * command.toString().length();
                     case Bound.Unasked unasked ->
-                        2 * unasked.sql().length() + 8 * unasked.formats().size();
+                        2 * (unasked.sql().length() + unasked.source().text.length())
+                                + 8 * unasked.formats().size();
                     case Bound.Changing(Change change) -> 2 * change.length();
-                    case Bound.Answered _ -> 0;
+                    case Bound.Answered answered -> 2 * answered.source().text.length();
                 });
     }
 
-    /** Null for a command. */
-    private @Nullable Portal answered(String name) {
-        if (portals.get(name) instanceof Bound.Unasked(String sql, List<Integer> formats)) {
+    /** The portal, once any question of it has been asked. */
+    private Bound answered(String name) {
+        if (portals.get(name) instanceof Bound.Unasked(Prepared source, String sql, List<Integer> formats)) {
             transaction.beforeReading(sql);
             Answer answer = ask(sql, Questions.Wanted.ROWS);
-            portals.put(name, new Bound.Answered(new Portal(answer, formats)), answer.values().length);
+            portals.put(
+                    name,
+                    new Bound.Answered(source, new Portal(answer, formats)),
+                    answer.values().length + 2 * source.text.length());
         }
-        return portals.get(name) instanceof Bound.Answered(Portal portal) ? portal : null;
+        return portals.get(name);
     }
 
     private Answer ask(String sql, Questions.Wanted wanted) {
         Question question = visit.ask(sql, wanted);
         running = question;
+        if (transaction.settings().timeoutMillis() instanceof Long millis) {
+            var _ = question.answer
+                    .copy()
+                    .orTimeout(millis, TimeUnit.MILLISECONDS)
+                    .whenComplete((_, _) ->
+                            question.refuse(new Unanswered(Cause.CANCELLED, "the statement_timeout has passed")));
+        }
         try {
             return question.answer.join();
         } catch (CompletionException e) {
@@ -284,12 +383,6 @@ final class ClientSession {
         } finally {
             running = null;
         }
-    }
-
-    private static ClientStatement only(String text) {
-        List<ClientStatement> all = ClientStatement.split(text);
-        if (all.size() > 1) throw new Unanswered(Cause.BAD_SQL, "a prepared statement can't be several");
-        return all.isEmpty() ? new ClientStatement(List.of()) : all.getFirst();
     }
 
     private static List<Integer> numbers(ByteBuffer message, IntSupplier next) {

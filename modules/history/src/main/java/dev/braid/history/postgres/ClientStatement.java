@@ -1,14 +1,19 @@
 package dev.braid.history.postgres;
 
+import dev.braid.history.ask.Questions;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,39 +25,118 @@ import org.jspecify.annotations.Nullable;
 record ClientStatement(List<String> tokens) {
     static final String BLANK = " ";
 
-    /** What is never closed runs to the end, so that nothing is searched twice. The engine then refuses it. */
+    /** PostgreSQL's tokens, but for block comments, which nest. What is never closed runs to the end, so that nothing is searched twice. */
     private static final Pattern TOKEN = Pattern.compile(
-            "(?<blank>(?:\\s++|--[^\\n]*+|/\\*.*?\\*/)++)|[eE]'(?:[^'\\\\]++|\\\\.|'')*+'?|'(?:[^']++|'')*+'?|\"(?:[^\"]++|\"\")*+\""
-                    + "|/\\*.*+|(?<tag>\\$(?:\\p{L}\\w*+)?\\$).*?(?:\\k<tag>|\\z)|\\$\\d++|[\\p{L}\\p{N}_][\\p{L}\\p{N}_$]*+|.",
+            "(?<blank>\\s++|--[^\\n\\r]*+|/\\*)|[eE]'(?:[^'\\\\]++|\\\\.|'')*+'|(?![eE]')(?:'(?:[^']++|'')*+'|\"(?:[^\"]++|\"\")*+\""
+                    + "|(?<tag>\\$(?:[\\p{L}_][\\p{L}\\w]*+)?\\$).*?\\k<tag>|\\$\\d++|[\\p{L}\\p{N}_][\\p{L}\\p{N}_$]*+|[^'\"$])|(?<open>.++)",
             Pattern.DOTALL);
 
+    private static final Pattern COMMENT_MARK = Pattern.compile("/\\*|\\*/");
+    private static final Pattern ESCAPE = Pattern.compile("''|\\\\(.)", Pattern.DOTALL);
     private static final Pattern QUOTED_NUMBER = Pattern.compile("'-?\\d*+\\.?(\\d*+)'");
+    private static final int MOST_OPERAND_TOKENS = 1000;
     private static final int NUMERIC_SCALE = 12;
-    private static final Set<String> OBJECT_TYPES = Set.of("regclass", "regnamespace", "regtype");
+    private static final Set<String> OBJECT_TYPES = Set.of("regclass", "regnamespace", "regtype", "regproc");
     private static final Pattern ALIAS = Pattern.compile(
             "(?i)(?!(where|group|having|order|limit|offset|union|except|intersect|join|inner|left|right|full|cross|natural|on|using|with|window|fetch)$)\\w+");
     private static final Pattern PARAMETER = Pattern.compile("\\$[1-9]\\d{0,3}");
+    private static final Pattern ARRAY_PARAMETER = Pattern.compile(
+            "\\b(?:any|all|some) \\( \\$(\\d{1,4}) \\)|\\$(\\d{1,4}) : : \\w+ (?:precision |varying )?\\[");
 
     static List<ClientStatement> split(String script) {
         var statements = new ArrayList<ClientStatement>();
         var tokens = new ArrayList<String>();
-        for (Matcher token = TOKEN.matcher(script); token.find(); ) {
+        Matcher token = TOKEN.matcher(script);
+        boolean followsText = false;
+        for (int at = 0;
+                token.find(at);
+                at = token.group().equals("/*") ? endOfComment(script, token.end()) : token.end()) {
+            if (token.group("open") != null) throw new Unanswered(Cause.BAD_SQL, "a quote is never closed");
+            if (token.group("blank") != null) {
+                if (tokens.isEmpty() || !tokens.getLast().equals(BLANK)) tokens.add(BLANK);
+                continue;
+            }
+            // Across lines PostgreSQL joins them. On one line the engine would take the second for a name.
+            if (followsText && isText(token.group())) throw new Unanswered(Cause.BAD_SQL, "join two texts with ||");
+            followsText = isText(token.group());
             if (token.group().equals(";")) {
                 statements.add(new ClientStatement(List.copyOf(tokens)));
                 tokens.clear();
-            } else tokens.add(token.group("blank") == null ? token.group() : BLANK);
+            } else tokens.add(token.group());
         }
         statements.add(new ClientStatement(tokens));
         statements.removeIf(statement -> statement.tokens.stream().allMatch(BLANK::equals));
         return statements;
     }
 
-    /** Its tokens in lower case, without blanks. */
+    static ClientStatement only(String text) {
+        List<ClientStatement> all = split(text);
+        if (all.size() > 1) throw new Unanswered(Cause.BAD_SQL, "a prepared statement can't be several");
+        return all.isEmpty() ? new ClientStatement(List.of()) : all.getFirst();
+    }
+
+    private static int endOfComment(String script, int from) {
+        int depth = 1;
+        for (Matcher mark = COMMENT_MARK.matcher(script).region(from, script.length()); mark.find(); ) {
+            depth += mark.group().equals("/*") ? 1 : -1;
+            if (depth == 0) return mark.end();
+        }
+        throw new Unanswered(Cause.BAD_SQL, "a comment is never closed");
+    }
+
+    private static boolean isText(String token) {
+        return token.endsWith("'") || (token.startsWith("$") && token.endsWith("$"));
+    }
+
+    /** What a quoted text says, or null for another token. */
+    static @Nullable String textOf(String token) {
+        if (!isText(token)) return null;
+        if (token.startsWith("'")) return token.substring(1, token.length() - 1).replace("''", "'");
+        if (token.startsWith("$")) {
+            int tag = token.indexOf('$', 1) + 1;
+            return token.substring(tag, token.length() - tag);
+        }
+        return ESCAPE.matcher(token.substring(2, token.length() - 1)).replaceAll(escape -> {
+            int known = "'\\nrt".indexOf(Objects.requireNonNullElse(escape.group(1), "'"));
+            if (known < 0) throw new Unanswered(Cause.UNSUPPORTED, "write the character itself for " + escape.group());
+            return Matcher.quoteReplacement("'\\\n\r\t".substring(known, known + 1));
+        });
+    }
+
+    static String nameOf(String token) {
+        return token.startsWith("\"")
+                ? token.substring(1, token.length() - 1).replace("\"\"", "\"")
+                : token.toLowerCase(Locale.ROOT);
+    }
+
+    List<String> withoutBlanks() {
+        return tokens.stream().filter(token -> !token.equals(BLANK)).toList();
+    }
+
+    /** The same in lower case. */
     List<String> words() {
-        return tokens.stream()
-                .filter(token -> !token.equals(BLANK))
+        return withoutBlanks().stream()
                 .map(token -> token.toLowerCase(Locale.ROOT))
                 .toList();
+    }
+
+    String firstWord() {
+        return tokens.stream()
+                .filter(token -> !token.equals(BLANK))
+                .findFirst()
+                .orElse("")
+                .toLowerCase(Locale.ROOT);
+    }
+
+    /** The numbers of the parameters that stand for arrays: those in ANY or ALL, or with a cast to one. */
+    Set<Integer> arrayParameters() {
+        String outline =
+                words().stream().map(word -> isText(word) ? "''" : word).collect(Collectors.joining(" "));
+        return ARRAY_PARAMETER
+                .matcher(outline)
+                .results()
+                .map(use -> Integer.valueOf(Objects.requireNonNullElse(use.group(1), use.group(2))))
+                .collect(Collectors.toSet());
     }
 
     int parameterCount() {
@@ -60,13 +144,13 @@ record ClientStatement(List<String> tokens) {
     }
 
     /** The text for the engine, with these expressions in the place of its parameters. */
-    String sql(List<String> arguments, int mostLength) {
+    String sql(List<String> arguments, UnaryOperator<String> settings) {
         if (parameterCount() > arguments.size())
             throw new Unanswered(Cause.BAD_SQL, "$" + parameterCount() + " has no value");
-        if (withColumnsOfFunctions() instanceof ClientStatement respelled) return respelled.sql(arguments, mostLength);
+        if (withColumnsOfFunctions() instanceof ClientStatement respelled) return respelled.sql(arguments, settings);
         var sql = new StringBuilder();
         for (int at = 0; at < tokens.size(); ) {
-            if (sql.length() > mostLength)
+            if (sql.length() > Questions.MOST_SQL_BYTES)
                 throw new Unanswered(Cause.TOO_COSTLY, "the statement is too long with its values");
             if (spells(at, "operator", "(", "pg_catalog", ".")) {
                 for (at += 4; at < tokens.size() && !tokens.get(at).equals(")"); at++) sql.append(tokens.get(at));
@@ -79,7 +163,7 @@ record ClientStatement(List<String> tokens) {
             } else if (isBareNumeric(at))
                 sql.append("DECIMAL(38, ").append(scaleOfCast(at++)).append(')');
             else if (spells(at, "current_setting", "(") && spells(at + 3, ")")) {
-                sql.append(Values.quote(Settings.get(tokens.get(at + 2))));
+                sql.append(Values.quote(settings.apply(Settings.unquoted(tokens.get(at + 2)))));
                 at += 4;
             } else {
                 String token = tokens.get(at++);
@@ -87,6 +171,48 @@ record ClientStatement(List<String> tokens) {
             }
         }
         return sql.toString();
+    }
+
+    /** The same, for finding the types of the parameters that have no expression. One in ANY or ALL stands for an item. */
+    String sqlWithParameters(List<String> arguments, UnaryOperator<String> settings) {
+        return sql(arguments, settings).replaceAll("(?i)\\b(?:any|all|some) ?(\\( ?\\(\\$\\d+\\) ?\\))", "$1");
+    }
+
+    /** PostgreSQL's LIKE escapes with a backslash unless it is told otherwise, and neither dialect here does. */
+    ClientStatement withEscapes(List<Argument> arguments) {
+        var ends = new TreeSet<Integer>();
+        for (int like = 0; like < tokens.size(); like++) {
+            if (!spells(like, "like") && !spells(like, "ilike")) continue;
+            int end = endOfOperand(like + 1);
+            boolean escapes = tokens.subList(like, end).stream()
+                    .map(token -> parameterOf(token) == 0 || parameterOf(token) > arguments.size()
+                            ? token
+                            : String.valueOf(
+                                    arguments.get(parameterOf(token) - 1).text()))
+                    .anyMatch(text -> text.contains("\\"));
+            if (escapes && !spells(end, "escape")) ends.add(end);
+        }
+        var respelled = new ArrayList<>(tokens);
+        for (int end : ends.reversed()) respelled.addAll(end, List.of(BLANK, "ESCAPE", BLANK, "'\\'", BLANK));
+        return new ClientStatement(respelled);
+    }
+
+    /** It ends at a word that follows a value, or at a sign that binds less than LIKE. */
+    private int endOfOperand(int from) {
+        boolean followsValue = false;
+        int end = Math.min(tokens.size(), from + MOST_OPERAND_TOKENS);
+        for (int at = from, depth = 0; at < end; at++) {
+            String token = tokens.get(at).toLowerCase(Locale.ROOT);
+            if (token.equals(BLANK)) continue;
+            boolean isWord = Character.isLetterOrDigit(token.charAt(0)) && !isText(token);
+            if (depth == 0 && ((isWord && followsValue) || ")],=<>".contains(token))) return at;
+            if (List.of("(", "[", "case").contains(token)) depth++;
+            if (List.of(")", "]", "end").contains(token)) depth--;
+            followsValue = isWord || token.length() > 1 || ")]".contains(token);
+        }
+        if (end < tokens.size())
+            throw new Unanswered(Cause.TOO_COSTLY, "the pattern of a LIKE is too long an expression");
+        return end;
     }
 
     /**

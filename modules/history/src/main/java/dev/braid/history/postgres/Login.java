@@ -5,7 +5,12 @@ import dev.braid.history.job.Unanswered.Cause;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +25,7 @@ sealed interface Login {
     int MOST_BYTES = 10_000;
     int SILENCE_MILLIS = 30_000;
 
-    record Admitted(Wire wire, Visit visit) implements Login {}
+    record Admitted(Wire wire, Settings settings, Visit visit) implements Login {}
 
     record Cancel(long key) implements Login {}
 
@@ -56,11 +61,34 @@ sealed interface Login {
             String token = askPassword(wire);
 
             socket.setSoTimeout(0);
-            return new Admitted(wire, admission.admit(token));
+            return new Admitted(wire, settingsOf(message), admission.admit(token));
         } catch (Unanswered refusal) {
             wire.fatal(refusal);
             return new Refused();
         }
+    }
+
+    private static Settings settingsOf(ByteBuffer startup) {
+        var given = new LinkedHashMap<String, String>();
+        for (String name = Wire.readText(startup); !name.isEmpty(); name = Wire.readText(startup))
+            given.put(name, Wire.readText(startup));
+        // Unasked, libpq sends its terminal's encoding, and pgJDBC its machine's zone. Both go by the values that are
+        // reported back.
+        given.keySet().removeAll(List.of("user", "database", "client_encoding"));
+        if (given.containsKey("DateStyle")) given.remove("TimeZone");
+
+        Settings settings = Settings.DEFAULTS;
+        String options = Objects.requireNonNullElse(given.remove("options"), "").strip();
+        Matcher option = Pattern.compile("(?:-c\\s*|--)([\\w.-]+)=((?:[^\\s\\\\]++|\\\\.)*+)\\s*")
+                .matcher(options);
+        for (int at = 0; at < options.length(); at = option.end()) {
+            if (!option.region(at, options.length()).lookingAt())
+                throw new Unanswered(Cause.UNSUPPORTED, "each option must be -c NAME=VALUE");
+            settings = settings.with(
+                    option.group(1).replace('-', '_'), option.group(2).replaceAll("\\\\(.)", "$1"));
+        }
+        for (var setting : given.entrySet()) settings = settings.with(setting.getKey(), setting.getValue());
+        return settings;
     }
 
     private static String askPassword(Wire wire) throws IOException {

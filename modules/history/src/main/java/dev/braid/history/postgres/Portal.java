@@ -13,6 +13,7 @@ final class Portal {
     private final List<Integer> formats;
     private final WireReader values;
     private int sent;
+    private boolean isDescribed;
 
     Portal(Answer answer, List<Integer> formats) {
         this.answer = answer;
@@ -25,12 +26,17 @@ final class Portal {
         return !formats.isEmpty() && formats.get(formats.size() == 1 ? 0 : index) == BINARY;
     }
 
-    boolean hasColumns() {
-        return !answer.columns().isEmpty();
+    List<Answer.Column> columns() {
+        return answer.columns();
+    }
+
+    boolean isDescribed() {
+        return isDescribed;
     }
 
     void describe(Wire wire) throws IOException {
-        if (!hasColumns()) {
+        isDescribed = true;
+        if (answer.columns().isEmpty()) {
             wire.send('n');
             return;
         }
@@ -50,6 +56,8 @@ final class Portal {
 
     /** @param most or 0 for all */
     void sendRows(Wire wire, int most) throws IOException {
+        if (sent == 0 && !answer.leftOutSites().isEmpty())
+            wire.warn("01000", "some of the windows left out " + String.join(", ", answer.leftOutSites()));
         int count = most > 0 ? Math.min(most, answer.rowCount() - sent) : answer.rowCount() - sent;
         for (int row = 0; row < count; row++, sent++)
             wire.send('D', out -> {

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -30,6 +31,7 @@ public final class PostgresServer implements AutoCloseable {
     /** For all sessions' statements and unread answers. */
     private static final int MOST_HELD_BYTES = 32 << 20;
 
+    private static final Duration TOKEN_PAUSE = Duration.ofMillis(400);
     private static final Duration ACCEPT_PAUSE = Duration.ofMillis(100);
 
     private final ServerSocket listener;
@@ -82,10 +84,12 @@ public final class PostgresServer implements AutoCloseable {
                 case Login.Cancel(long key) -> {
                     if (sessions.get(key) instanceof ClientSession session) session.cancel();
                 }
-                case Login.Admitted(Wire wire, Visit visit) -> {
+                case Login.Admitted(Wire wire, Settings settings, Visit visit) -> {
                     try (visit) {
                         know(socket);
-                        run(wire, new ClientSession(wire, visit, memory));
+                        var session = new ClientSession(wire, visit, settings, memory);
+                        Thread.startVirtualThread(() -> endWithToken(socket, visit, session));
+                        run(wire, session);
                     }
                 }
                 case Login.Refused _ -> {}
@@ -97,6 +101,25 @@ public final class PostgresServer implements AutoCloseable {
             LOG.error("A session of PostgreSQL's protocol failed", e);
         } finally {
             know(socket);
+        }
+    }
+
+    /** So that a token that is no longer good holds no place, and gets no more of an answer that it reads slowly. */
+    private static void endWithToken(Socket socket, Visit visit, ClientSession session) {
+        try (socket) {
+            while (!socket.isClosed())
+                try {
+                    LockSupport.parkNanos(TOKEN_PAUSE.toNanos());
+                    visit.checkToken();
+                } catch (Unanswered refusal) {
+                    // The end of its input wakes the session, which has a moment to say why.
+                    session.dismiss(refusal);
+                    socket.shutdownInput();
+                    LockSupport.parkNanos(TOKEN_PAUSE.toNanos());
+                    return;
+                }
+        } catch (IOException | RejectedExecutionException _) {
+            // The client has left, or the node is stopping.
         }
     }
 

@@ -2,66 +2,109 @@ package dev.braid.history.postgres;
 
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** The settings that clients expect of a PostgreSQL server. None can be changed. */
-final class Settings {
-    /** Sent at login. */
-    static final Map<String, String> REPORTED = Map.of(
-            "server_version", "14.0",
-            "server_encoding", "UTF8",
-            "client_encoding", "UTF8",
-            "DateStyle", "ISO, MDY",
-            "IntervalStyle", "postgres",
-            "TimeZone", "UTC",
-            "integer_datetimes", "on",
-            "standard_conforming_strings", "on");
+/**
+ * The settings that clients expect of a PostgreSQL server. Each takes only values that are obeyed, or on which no answer depends.
+ *
+ * @param changed those that a client has given a value, by their proper names
+ */
+record Settings(Map<String, String> changed) {
+    static final Settings DEFAULTS = new Settings(Map.of());
 
-    private static final Map<String, String> OTHERS = Map.of(
-            "server_version_num", "140000",
-            "search_path", "public",
-            "max_identifier_length", "63",
-            "transaction_isolation", "read committed",
-            "transaction isolation level", "read committed",
-            "time zone", "UTC");
+    private static final String ON = "on|true|yes|1", OFF = "off|false|no|0", ANY = ".*";
+    private static final Pattern DURATION = Pattern.compile("(\\d{1,9}) ?(ms|s|min|h|d|)");
+    private static final int MOST_CHARACTERS = 200;
 
-    /** Drivers set these unasked, and no answer depends on them. */
-    private static final Set<String> IGNORED = Set.of(
-            "application_name",
-            "extra_float_digits",
-            "client_min_messages",
-            "datestyle",
-            "search_path",
-            "statement_timeout",
-            "characteristics",
-            "transaction");
+    /** @param accepted a pattern, in which case doesn't count */
+    record Setting(String name, String initial, String accepted) {}
 
-    private static final Set<String> PRESENT_VALUES = Set.of("utc", "etc/utc", "gmt", "utf8", "utf-8", "default");
+    /** Sent at login. Their patterns are just spellings of the one value. */
+    static final List<Setting> REPORTED = List.of(
+            new Setting("server_version", "14.0", "14.0"),
+            new Setting("server_encoding", "UTF8", "UTF8"),
+            new Setting("client_encoding", "UTF8", "UTF-?8|UNICODE"),
+            new Setting("DateStyle", "ISO, MDY", "ISO( ?, ?(MDY|DMY|YMD))?"),
+            new Setting("IntervalStyle", "postgres", "postgres"),
+            new Setting("TimeZone", "UTC", "(Etc/)?(UTC|GMT)"),
+            new Setting("integer_datetimes", "on", ON),
+            new Setting("standard_conforming_strings", "on", ON));
 
-    private Settings() {}
+    private static final List<Setting> OTHERS = List.of(
+            new Setting("default_transaction_read_only", "off", ON + "|" + OFF),
+            new Setting("statement_timeout", "0", DURATION.pattern()),
+            new Setting("server_version_num", "140000", "140000"),
+            new Setting("max_identifier_length", "63", "63"),
+            new Setting("in_hot_standby", "off", OFF),
+            new Setting("search_path", "public", "(.*[ ,])?public([ ,].*)?"),
+            new Setting("transaction_isolation", "read committed", "read (un)?committed"),
+            new Setting("default_transaction_isolation", "read committed", "read (un)?committed"),
+            new Setting("extra_float_digits", "1", "[123]"),
+            new Setting("application_name", "", ANY),
+            new Setting("client_min_messages", "notice", ANY),
+            new Setting("jit", "off", ANY),
+            // Nothing is ever locked.
+            new Setting("lock_timeout", "0", ANY),
+            new Setting("idle_in_transaction_session_timeout", "0", ANY));
 
-    static String get(String name) {
-        String bare = unquoted(name);
-        for (Map<String, String> known : List.of(REPORTED, OTHERS))
-            for (var setting : known.entrySet()) if (setting.getKey().equalsIgnoreCase(bare)) return setting.getValue();
-        throw new Unanswered(Cause.UNSUPPORTED, "there is no setting " + bare);
+    static boolean isOn(String value) {
+        if (!value.matches("(?i)" + ON + "|" + OFF)) throw new Unanswered(Cause.BAD_SQL, value + " is not on or off");
+        return value.matches("(?i)" + ON);
     }
 
-    /** Refuses a SET whose sender would expect other answers from then on. */
-    static void checkSet(List<String> words) {
-        String name = words.stream()
-                .skip(1)
-                .filter(word -> !word.equals("session") && !word.equals("local"))
-                .findFirst()
-                .orElse("");
-        if (!IGNORED.contains(name) && !PRESENT_VALUES.contains(unquoted(words.getLast())))
+    String get(String name) {
+        Setting setting = named(name);
+        return changed.getOrDefault(setting.name, setting.initial);
+    }
+
+    Settings with(String name, String written) {
+        Setting setting = named(name);
+        String value = unquoted(written);
+        if (value.length() > MOST_CHARACTERS || !value.matches("(?is)" + setting.accepted))
             throw new Unanswered(
-                    Cause.UNSUPPORTED, "settings can't be changed; for another time zone write AT TIME ZONE");
+                    Cause.UNSUPPORTED,
+                    setting.name + " can't be set to " + value + "; it is " + get(name)
+                            + (setting.name.equals("TimeZone") ? ", so write AT TIME ZONE" : ""));
+        if (REPORTED.contains(setting)) return this;
+        var more = new HashMap<>(changed);
+        more.put(setting.name, value);
+        return new Settings(more);
     }
 
-    private static String unquoted(String word) {
+    boolean beginsReadOnly() {
+        return isOn(get("default_transaction_read_only"));
+    }
+
+    /** Null for none. */
+    @Nullable
+    Long timeoutMillis() {
+        Matcher parts = DURATION.matcher(get("statement_timeout").toLowerCase(Locale.ROOT));
+        long count = parts.matches() ? Long.parseLong(parts.group(1)) : 0;
+        if (count == 0) return null;
+        return count
+                * switch (parts.group(2)) {
+                    case "s" -> 1000;
+                    case "min" -> 60_000;
+                    case "h" -> 3_600_000;
+                    case "d" -> 86_400_000;
+                    default -> 1;
+                };
+    }
+
+    static String unquoted(String word) {
         return word.replace("'", "").replace("\"", "");
+    }
+
+    private static Setting named(String name) {
+        String bare = unquoted(name);
+        for (List<Setting> known : List.of(REPORTED, OTHERS))
+            for (Setting setting : known) if (setting.name.equalsIgnoreCase(bare)) return setting;
+        throw new Unanswered(Cause.UNSUPPORTED, "there is no setting " + bare);
     }
 }

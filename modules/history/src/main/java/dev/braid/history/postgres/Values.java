@@ -5,23 +5,22 @@ import dev.braid.history.job.Unanswered.Cause;
 import dev.braid.history.job.ValueType;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Values in the protocol's two forms, text and binary. */
 final class Values {
-    private static final int UNSPECIFIED = 0;
-    private static final int FLOAT4 = 700;
-    private static final int VARCHAR = 1043;
     private static final int NEGATIVE = 0x4000;
     private static final int MOST_DIGITS = 11;
     private static final BigInteger DIGIT = BigInteger.valueOf(10_000);
@@ -35,21 +34,22 @@ final class Values {
         return "'" + text.replace("'", "''") + "'";
     }
 
-    /** A parameter as SQL. One of unspecified type stays a bare string, which takes the type that its place calls for. */
-    static String expression(int oid, @Nullable ByteBuffer value, boolean binary) {
-        ValueType type = Arrays.stream(ValueType.values())
-                .filter(each -> each.oid == oid)
-                .findFirst()
-                .orElse(oid == FLOAT4 ? ValueType.FLOAT8 : ValueType.TEXT);
-        if (value == null) return type == ValueType.TEXT ? "NULL" : "NULL::" + type.sqlName;
-        if (binary && type == ValueType.TEXT && oid != type.oid && oid != VARCHAR && oid != UNSPECIFIED)
+    /** The text of a parameter that came in binary. */
+    static String decode(int oid, ByteBuffer value) {
+        if (!(ClientType.of(oid) instanceof ClientType type))
             throw new Unanswered(Cause.UNSUPPORTED, "a parameter of the type " + oid + " must be sent as text");
-        String text = binary ? textOf(type, value) : Wire.utf8(value);
-        return switch (type) {
-            case TEXT -> quote(text);
-            case NUMERIC -> quote(text) + "::DECIMAL(38, " + Math.max(0, new BigDecimal(text).scale()) + ")";
-            default -> quote(text) + "::" + type.sqlName;
-        };
+        String text = type.oid == oid ? textOf(type, value) : arrayOf(type, value);
+        if (value.hasRemaining()) throw new Unanswered(Cause.BAD_VALUE, "a value is too long for the type " + oid);
+        return text;
+    }
+
+    /** Takes a value that follows its length. */
+    static @Nullable ByteBuffer next(ByteBuffer in) {
+        int length = in.getInt();
+        if (length < 0) return null;
+        ByteBuffer value = in.slice(in.position(), length);
+        in.position(in.position() + length);
+        return value;
     }
 
     static byte[] encode(ValueType type, String text, boolean binary) {
@@ -76,19 +76,48 @@ final class Values {
         };
     }
 
-    private static String textOf(ValueType type, ByteBuffer in) {
+    private static String textOf(ClientType type, ByteBuffer in) {
         return switch (type) {
             case BOOL -> in.get() != 0 ? "t" : "f";
             case INT2 -> Short.toString(in.getShort());
             case INT4 -> Integer.toString(in.getInt());
             case INT8 -> Long.toString(in.getLong());
-            case FLOAT8 -> Double.toString(in.remaining() == Float.BYTES ? in.getFloat() : in.getDouble());
+            case FLOAT4 -> Float.toString(in.getFloat());
+            case FLOAT8 -> Double.toString(in.getDouble());
             case NUMERIC -> numeric(in).toPlainString();
-            case TEXT -> Wire.utf8(in);
+            case TEXT, VARCHAR -> Wire.utf8(in);
+            case INET, CIDR -> network(in);
             case DATE -> EPOCH.toLocalDate().plusDays(in.getInt()).toString();
             case TIMESTAMP, TIMESTAMPTZ -> ValueType.TIME.format(EPOCH.plus(in.getLong(), ChronoUnit.MICROS));
             case INTERVAL -> in.getLong() + " microseconds " + in.getInt() + " days " + in.getInt() + " months";
         };
+    }
+
+    private static String arrayOf(ClientType type, ByteBuffer in) {
+        int dimensions = in.getInt();
+        in.getInt(); // whether it has nulls
+        if (in.getInt() != type.oid || dimensions > 1)
+            throw new Unanswered(Cause.BAD_VALUE, "an array must have one dimension, and items of its own type");
+        var items = new StringJoiner(",", "{", "}");
+        // Its length is followed by its first index.
+        for (long left = dimensions == 0 ? 0 : in.getLong() >> Integer.SIZE; left > 0; left--)
+            items.add(
+                    next(in) instanceof ByteBuffer item
+                            ? '"' + decode(type.oid, item).replaceAll("[\"\\\\]", "\\\\$0") + '"'
+                            : "NULL");
+        return items.toString();
+    }
+
+    /** Its family, length in bits, kind and size come before the address. */
+    private static String network(ByteBuffer in) {
+        int head = in.getInt();
+        byte[] address = new byte[head & 0xff];
+        in.get(address);
+        try {
+            return InetAddress.getByAddress(address).getHostAddress() + "/" + (head >> 16 & 0xff);
+        } catch (UnknownHostException _) {
+            throw new Unanswered(Cause.BAD_VALUE, "an address has 4 or 16 bytes");
+        }
     }
 
     /** Digits of base 10,000, with the power of the first. */

@@ -11,6 +11,9 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
 
 /** The framing of messages on one connection. */
 final class Wire {
@@ -19,6 +22,13 @@ final class Wire {
         void write(DataOutputStream out) throws IOException;
     }
 
+    /** The reply to a change, and the messages after it. */
+    private record Withheld(Supplier<String> tag, ByteArrayOutputStream following) {}
+
+    private static final int MOST_WITHHELD_BYTES = 256 << 10;
+
+    private final List<Withheld> withheld = new ArrayList<>();
+    private int withheldBytes;
     private final DataInputStream in;
     private final DataOutputStream out;
 
@@ -69,9 +79,41 @@ final class Wire {
     void send(char type, Content writer) throws IOException {
         var content = new ByteArrayOutputStream();
         writer.write(new DataOutputStream(content));
-        out.write(type);
-        out.writeInt(Integer.BYTES + content.size());
-        content.writeTo(out);
+        if (withheldBytes + content.size() > MOST_WITHHELD_BYTES) release();
+        DataOutputStream to = withheld.isEmpty() ? out : new DataOutputStream(withheld.getLast().following);
+        to.write(type);
+        to.writeInt(Integer.BYTES + content.size());
+        content.writeTo(to);
+        if (!withheld.isEmpty()) withheldBytes += to.size();
+    }
+
+    void complete(String tag) throws IOException {
+        send('C', content -> writeText(content, tag));
+    }
+
+    /** Ends a change's reply as late as the client allows, since its count is known only once it is committed. */
+    void completeLater(Supplier<String> tag) throws IOException {
+        if (++withheldBytes > MOST_WITHHELD_BYTES) release();
+        withheld.add(new Withheld(tag, new ByteArrayOutputStream(0)));
+    }
+
+    /** Takes back the last such reply, if it has not left, so that an error stands in its place. Drivers expect none after it. */
+    void retract() {
+        if (!withheld.isEmpty()) withheld.removeLast();
+    }
+
+    private void release() throws IOException {
+        List<Withheld> replies = List.copyOf(withheld);
+        withheld.clear();
+        withheldBytes = 0;
+        for (Withheld reply : replies) {
+            complete(reply.tag.get());
+            reply.following.writeTo(out);
+        }
+    }
+
+    boolean hasInput() throws IOException {
+        return in.available() > 0;
     }
 
     /** The reply to a request for encryption is one bare byte. */
@@ -84,16 +126,26 @@ final class Wire {
         report("ERROR", cause);
     }
 
+    void warn(String sqlState, String message) throws IOException {
+        send('N', fields -> {
+            for (String field : List.of("SWARNING", "VWARNING", "C" + sqlState, "M" + message, ""))
+                writeText(fields, field);
+        });
+    }
+
     void fatal(Unanswered cause) throws IOException {
         report("FATAL", cause);
     }
 
     void flush() throws IOException {
+        release();
         out.flush();
     }
 
     private void report(String severity, Unanswered cause) throws IOException {
         send('E', fields -> {
+            // On this name, drivers prepare the statement again.
+            if (cause.why() == Unanswered.Cause.STALE_STATEMENT) writeText(fields, "RRevalidateCachedQuery");
             for (String field :
                     new String[] {"S" + severity, "V" + severity, "C" + cause.why().sqlState, "M" + cause.reason(), ""})
                 writeText(fields, field);

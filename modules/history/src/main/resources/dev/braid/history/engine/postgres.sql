@@ -20,7 +20,7 @@ FROM braid_columns;
 
 CREATE TEMP VIEW pg_type AS
 SELECT oid, typname, 11::BIGINT AS typnamespace, 'b' AS typtype, 0 AS typcollation, 0 AS typbasetype, -1 AS typtypmod,
-    false AS typnotnull, 0 AS typelem, 0 AS typarray, 0 AS typrelid, ',' AS typdelim
+    false AS typnotnull, 0 AS typelem, 0 AS typarray, 0 AS typrelid, ',' AS typdelim, typname || 'in' AS typinput
 FROM braid_types;
 
 CREATE TEMP VIEW pg_database AS
@@ -46,6 +46,9 @@ CREATE TEMP MACRO pg_relation_is_publishable(oid) AS false;
 CREATE TEMP MACRO pg_table_size(oid) AS NULL::BIGINT;
 CREATE TEMP MACRO format_type(wanted, modifier) AS (SELECT sql_name FROM braid_types WHERE oid = wanted);
 CREATE TEMP MACRO pg_table_is_visible(oid) AS true;
+CREATE TEMP MACRO pg_type_is_visible(oid) AS true;
+CREATE TEMP MACRO pg_is_other_temp_schema(oid) AS false;
+CREATE TEMP MACRO pg_advisory_unlock_all() AS NULL::TEXT;
 CREATE TEMP MACRO pg_get_userbyid(oid) AS 'braid';
 CREATE TEMP MACRO pg_get_expr(tree, relation) AS tree, (tree, relation, pretty) AS tree;
 CREATE TEMP MACRO current_database() AS 'braid';

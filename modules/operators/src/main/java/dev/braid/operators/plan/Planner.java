@@ -23,7 +23,7 @@ public interface Planner {
     record DeclaredTable(String name, String sql, TableDefinition table) implements Declaration {}
 
     /** An {@code INSERT} or a {@code DELETE}, with its table's name. It declares nothing, and later scripts don't get its text. */
-    record DeclaredChange(String name, String sql, TableChange change) implements Declaration {}
+    record DeclaredChange(String name, String sql, TableDefinition table, TableChange change) implements Declaration {}
 
     /** A {@code DROP} of a name that exists, as it was declared. */
     record Dropped(String name, String sql) implements Declaration {}
@@ -62,7 +62,7 @@ public interface Planner {
         return plan(earlier, script);
     }
 
-    /** Plans a script's changes to tables, and passes over its other statements. */
+    /** Plans a script's changes to tables, each on what the statements before it have declared. */
     default List<DeclaredChange> planChanges(List<String> earlier, String script) {
         throw new UnsupportedOperationException();
     }

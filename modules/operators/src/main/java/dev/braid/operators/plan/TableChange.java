@@ -19,4 +19,11 @@ public sealed interface TableChange {
 
     /** @param selection gives the rows to delete, as the table's own plan gives all */
     record Delete(QueryPlan selection) implements TableChange {}
+
+    /** @param key one row, which is null but for its key */
+    record DeleteKey(Rows key) implements TableChange {}
+
+    default boolean deletes() {
+        return this instanceof Delete || this instanceof DeleteKey;
+    }
 }

@@ -19,6 +19,8 @@ import dev.braid.operators.plan.TableBranch;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.overlay.StreamKey;
 import dev.braid.platform.Platform;
+import dev.braid.platform.Warning;
+import dev.braid.replica.Replicas.Custody;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.resources.MemoryBudget;
@@ -51,6 +53,7 @@ public final class TableHost {
     private final Map<TableName, TrioTable> tables = new LinkedHashMap<>();
     private final Map<String, SealedLog> logs = new HashMap<>();
     private final Set<Long> misled = new HashSet<>();
+    private List<KeyedTable> keyedTables = List.of();
     private boolean swept;
 
     /** {@code lost} runs when some table has a new {@link #failure}. */
@@ -73,6 +76,7 @@ public final class TableHost {
 
     public void follow(Dataflow flow, Function<Query, QueryCode> code, Function<QueryPlan, CompiledQuery> compiler) {
         Catalog catalog = flow.catalog();
+        keyedTables = catalog.keyedTables();
         var wanted = new HashMap<TableName, List<Reader>>();
         for (Trio trio : catalog.topology().trios()) {
             SealedLog log = trio.members().contains(self) ? logOfTrio.apply(trio.name()) : null;
@@ -163,6 +167,25 @@ public final class TableHost {
                 if (tables.get(TableName.of(code.tableOf(table), table.branch(), trio)) instanceof TrioTable kept
                         && kept.failure() != null) return kept.failure();
         return null;
+    }
+
+    public Custody custodyOf(Table table) {
+        TrioTable kept = tables.get(TableName.of(table, 0, Topology.TABLES));
+        if (kept == null || kept.awaitsCopy()) return Custody.NOT_YET;
+        return kept.failure() == null ? Custody.KEPT : Custody.LOST;
+    }
+
+    /** A table with a primary key may have no reader to tell of its loss. */
+    public void addWarnings(List<Warning> warnings) {
+        for (KeyedTable keyed : keyedTables)
+            if (tables.get(TableName.of(keyed.table(), 0, Topology.TABLES)) instanceof TrioTable kept
+                    && kept.failure() != null)
+                warnings.add(new Warning(
+                        "table-lost",
+                        self + " has lost the table " + keyed.name(),
+                        kept.failedAtMillis(),
+                        "If all members of the table trio have, it can't be read or changed",
+                        "Then drop it, and restore it from a backup or create it again"));
     }
 
     public boolean isCopying() {

@@ -72,6 +72,7 @@ final class TrioTable {
     private long retryFromWindow;
     private boolean copiesNewest;
     private @Nullable String failure;
+    private long failedAtMillis;
 
     TrioTable(
             Platform platform,
@@ -115,6 +116,10 @@ final class TrioTable {
     @Nullable
     String failure() {
         return failure;
+    }
+
+    long failedAtMillis() {
+        return failedAtMillis;
     }
 
     /** Whether it could not give the table without its mates, but will once it has copied it. */
@@ -288,6 +293,7 @@ final class TrioTable {
     private void fail(String what) {
         if (failure != null) return;
         failure = StopReasons.stateLost(what);
+        failedAtMillis = loop.wallMillis();
         endWriting();
         lost.accept(failure);
     }

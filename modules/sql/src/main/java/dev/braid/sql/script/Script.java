@@ -32,6 +32,7 @@ public final class Script {
         var lexer = new Lexer(script);
         var statements = new ArrayList<Statement>();
         var tokens = new ArrayList<SqlToken>();
+        int planned = 0;
         while (true) {
             SqlToken token = lexer.next();
             if (!token.is(";") && token.kind() != SqlToken.Kind.END) {
@@ -42,14 +43,27 @@ public final class Script {
                 continue;
             }
             if (!tokens.isEmpty()) {
-                if (statements.size() == MAX_STATEMENTS)
-                    throw tokens.getFirst().at().refuse("a script may have at most " + MAX_STATEMENTS + " statements");
                 tokens.add(new SqlToken(SqlToken.Kind.END, "", token.start(), token.start(), token.at()));
                 statements.add(new Script(script, tokens).statement());
+                if (needsPlanning(statements.getLast()))
+                    checkCount(++planned, tokens.getFirst().at());
                 tokens = new ArrayList<>();
             }
             if (token.kind() == SqlToken.Kind.END) return statements;
         }
+    }
+
+    public static void checkCount(int planned, Position at) {
+        if (planned > MAX_STATEMENTS)
+            throw at.refuse("a script may have at most " + MAX_STATEMENTS
+                    + " statements, besides INSERTs, and DELETEs of one key");
+    }
+
+    /** The script's length bounds the others. */
+    private static boolean needsPlanning(Statement statement) {
+        return statement.body() instanceof Statement.Delete delete
+                ? delete.equalities().isEmpty()
+                : !(statement.body() instanceof Statement.Insert);
     }
 
     private Statement statement() {
@@ -95,8 +109,10 @@ public final class Script {
         checkSize(new SqlTokens(all), MAX_SELECT_TOKENS);
         String select = "SELECT*";
         var at = new Position(from.at().line(), Math.max(1, from.at().column() - select.length()));
+        var equalities = TableSyntax.equalities(name.text(), new SqlTokens(all.subList(3, all.size())));
         var rows = TableSyntax.hasCondition(in) ? new Statement.Select(select + textFrom(from), at) : null;
-        return new Statement(name.text(), name.at(), textFrom(all.getFirst()), false, new Statement.Delete(rows));
+        return new Statement(
+                name.text(), name.at(), textFrom(all.getFirst()), false, new Statement.Delete(rows, equalities));
     }
 
     private Statement drop() {

@@ -66,8 +66,11 @@ public record Statement(String name, Position at, String sql, boolean replace, B
     /** @param columns empty for all, in their order */
     public record Insert(List<Word> columns, List<List<Constant>> rows) implements Change {}
 
-    /** @param rows those that go, or null for all */
-    public record Delete(@Nullable Select rows) implements Change {}
+    /**
+     * @param rows those that go, or null for all
+     * @param equalities by their columns in lower case, if the condition is only such, joined by AND. Else it is empty.
+     */
+    public record Delete(@Nullable Select rows, Map<String, Constant> equalities) implements Change {}
 
     /** @param kind STREAM, VIEW, TABLE or FUNCTION */
     public record Drop(String kind, boolean ifExists) implements Body {}

@@ -6,9 +6,11 @@ import dev.braid.operators.plan.SqlException;
 import dev.braid.operators.plan.TableDefinition.TenantAccess;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -175,6 +177,26 @@ final class TableSyntax {
 
     private static SqlException notConstant(Position at) {
         return at.refuse("INSERT takes only constants: a number, 'text', TRUE, FALSE or NULL");
+    }
+
+    /** Reads what follows the table's name. See {@link Statement.Delete#equalities}. */
+    static Map<String, Statement.Constant> equalities(String table, SqlTokens in) {
+        var values = new HashMap<String, Statement.Constant>();
+        try {
+            in.expect("WHERE");
+            do {
+                if (in.peekSecond().is(".") && (!in.name("a table").text().equalsIgnoreCase(table) || !in.skip(".")))
+                    return Map.of();
+                String column = in.name("a column").text().toLowerCase(Locale.ROOT);
+                in.expect("=");
+                if (in.peekSecond().kind() == SqlToken.Kind.STRING || values.put(column, constant(in)) != null)
+                    return Map.of();
+            } while (in.skip("AND"));
+            in.expectEnd();
+            return values;
+        } catch (SqlException _) {
+            return Map.of();
+        }
     }
 
     /** Checks what follows the table's name, and says whether there is a condition. */

@@ -1,0 +1,162 @@
+package dev.braid.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.cluster.NodeId;
+import dev.braid.control.Control;
+import dev.braid.world.Machine;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A change goes to the table that its sender meant, and undoes nothing that came after it. */
+class ChangeOrderTest extends TableScenario {
+    private static final String OWNERS = "CREATE TABLE owners (k BIGINT PRIMARY KEY, v BIGINT);";
+
+    private NodeId sound;
+    private NodeId troubled;
+
+    @BeforeEach
+    void createTable() {
+        start(TABLE);
+        sound = cluster.placers().getFirst();
+        sql(OWNERS + "INSERT INTO owners VALUES (1, 10)");
+        troubled = cluster.topology.tableTrio().members().stream()
+                .filter(member -> !member.equals(sound))
+                .toList()
+                .getLast();
+        world.runFor(Duration.ofSeconds(2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1200, 3000})
+    void anInsertThatLayAtAPausedNodeLosesToANewerOne(int pauseMillis) {
+        cluster.machine(troubled).pause();
+        Requests.begin(cluster, troubled, "POST sql", "INSERT INTO owners VALUES (1, 11)");
+        Requests.begin(cluster, troubled, "PUT tables/owners/rows", "[]");
+        world.runFor(Duration.ofMillis(pauseMillis - 200));
+        world.after(Duration.ofMillis(200), cluster.machine(troubled)::resume);
+        sql("INSERT INTO owners VALUES (1, 12)");
+        assertThat(rowsAfter(10)).isEqualTo("1=12");
+    }
+
+    @Test
+    void aDropThatLayAtAPausedNodeIsRefused() {
+        cluster.machine(troubled).pause();
+        Requests.begin(cluster, troubled, "POST sql", "DROP TABLE owners");
+        world.runFor(Duration.ofSeconds(3));
+        cluster.machine(troubled).resume();
+        assertThat(rowsAfter(10)).isEqualTo("1=10");
+    }
+
+    /** The cut comes at each step between the INSERT's arrival and its receipt. */
+    @ParameterizedTest
+    @CsvSource({"1, WHERE k = 1", "2, WHERE k = 2", "1, WHERE v > 5", "2, WHERE v = 11", "2, ''"})
+    void anInsertThatWasCutOffBringsBackNothingThatWasDeletedLater(int key, String condition) {
+        for (int millis = 0; millis <= 240; millis += 30) {
+            sql("INSERT INTO owners VALUES (1, 10)");
+            Requests.begin(cluster, troubled, "POST sql", "INSERT INTO owners VALUES (" + key + ", 11)");
+            world.runFor(Duration.ofMillis(millis));
+            Runnable heal = cutOff();
+            world.runFor(Duration.ofSeconds(3));
+            sql("DELETE FROM owners " + condition);
+            heal.run();
+            assertThat(rowsAfter(8)).as("cut after %d ms", millis).doesNotContain("11");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"POST tables/owners/rows", "GET tables/owners/rows"})
+    void aNodeThatMissedADropAnswersNothingFromTheOldTable(String line) {
+        Runnable heal = cutOff();
+        sql("DROP TABLE owners");
+        sql(OWNERS);
+        List<Control.Response> answers = Requests.begin(cluster, troubled, line, "[{\"k\": 2, \"v\": 20}]");
+        world.runFor(Duration.ofSeconds(1));
+        heal.run();
+        assertThat(rowsAfter(25)).isEmpty();
+        assertThat(answers).extracting(Control.Response::status).containsExactly(503);
+    }
+
+    @Test
+    void aDeleteReadsAFixedTableAsItStandsAtItsOwnPlaceInTheScript() {
+        String step =
+                "CREATE OR REPLACE TABLE ids (k BIGINT) AS VALUES (%d); DELETE FROM owners WHERE k IN (SELECT k FROM ids);";
+        sql("INSERT INTO owners VALUES (2, 20), (3, 30), (4, 40);" + step.formatted(1) + step.formatted(2));
+        assertThat(rowsAfter(0)).isEqualTo("3=30 4=40");
+        sql("CREATE OR REPLACE TABLE ids (k BIGINT) AS VALUES (3)");
+        sql("DELETE FROM owners WHERE k IN (SELECT k FROM ids); DROP TABLE ids");
+        assertThat(rowsAfter(0)).isEqualTo("4=40");
+    }
+
+    @Test
+    void aDeleteAtANodeThatMissedAReplacementReadsTheNewFixedTable() {
+        sql("INSERT INTO owners VALUES (2, 20); CREATE TABLE ids (k BIGINT) AS VALUES (1)");
+        world.runFor(Duration.ofSeconds(2));
+        Runnable heal = cutOff();
+        sql("CREATE OR REPLACE TABLE ids (k BIGINT) AS VALUES (2)");
+        world.after(Duration.ofSeconds(1), heal);
+        Requests.ok(cluster, troubled, "POST sql", "DELETE FROM owners WHERE k IN (SELECT k FROM ids)");
+        assertThat(rowsAfter(0)).isEqualTo("1=10");
+    }
+
+    @Test
+    void aScriptDeletesAnyNumberOfKeysAndCountsEach() {
+        JsonNode answer = sql(IntStream.range(0, 2000)
+                .mapToObj(
+                        k -> "DELETE FROM owners WHERE k = " + k + "; INSERT INTO owners VALUES (" + (k + 2) + ", 0);")
+                .collect(Collectors.joining()));
+        assertThat(answer.at("/changes/0/deleted").asInt()).isEqualTo(1999);
+        assertThat(answer.at("/changes/0/deleted_by_each").toString()).startsWith("[0,1,1,");
+        assertThat(rowsAfter(0)).isEqualTo("2000=0 2001=0");
+    }
+
+    @Test
+    void aLostTableTakesNoInsertAndStatusNamesIt() {
+        List<NodeId> lost = cluster.topology.tableTrio().members().stream()
+                .filter(member -> !member.equals(sound))
+                .limit(2)
+                .toList();
+        for (NodeId member : lost) {
+            cluster.machine(member).losePower();
+            cluster.machine(member).disk().wipe();
+        }
+        lost.forEach(member -> cluster.machine(member).start());
+        world.runFor(Duration.ofSeconds(15));
+        Requests.ok(cluster, sound, "POST nodes/" + lost.getFirst() + "/accept-loss?force=true", "");
+        for (int tries = 0; tries < 2; tries++)
+            assertThat(Requests.send(cluster, sound, "POST sql", "INSERT INTO owners VALUES (2, 20)")
+                            .status())
+                    .isIn(409, 503);
+        world.runFor(Duration.ofSeconds(15));
+        assertThat(Requests.ok(cluster, sound, "GET status", "").findValuesAsText("code"))
+                .contains("table-lost");
+    }
+
+    private Runnable cutOff() {
+        Predicate<Machine> itself = cluster.machine(troubled)::equals;
+        return world.network().cut(itself, itself.negate());
+    }
+
+    private JsonNode sql(String script) {
+        return Requests.ok(cluster, sound, "POST sql", script);
+    }
+
+    private String rowsAfter(int seconds) {
+        world.runFor(Duration.ofSeconds(seconds));
+        return Requests.ok(cluster, sound, "GET tables/owners/rows", "")
+                .get("rows")
+                .valueStream()
+                .map(row -> row.get("k") + "=" + row.get("v"))
+                .sorted()
+                .collect(Collectors.joining(" "));
+    }
+}
