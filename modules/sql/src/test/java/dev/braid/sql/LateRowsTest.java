@@ -10,7 +10,11 @@ import dev.braid.operators.Engine;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.StageTable;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -97,6 +101,74 @@ class LateRowsTest {
         next(onTime(0, 1, "up"), onTime(0, 1, "up"));
         next(late("ams", 0, 1, "down"));
         assertThat(next()).isEqualTo("[]");
+    }
+
+    @Test
+    void aLateRowPassesASubqueryOnATable() {
+        start("""
+                SELECT ts, n, tag FROM r WHERE tag > (
+                  SELECT MAX(l.tag) FROM LATEST((SELECT ts, n, tag FROM r WHERE tag = 'limit'), DESCRIPTOR(ts), DESCRIPTOR(n)) l WHERE l.n = r.n)""", "");
+        next(onTime(0, 1, "limit"), onTime(0, 2, "limit"), onTime(0, 3, "limit"));
+        next(onTime(1.1, 3, "old"));
+        next();
+
+        next(late("ams", 1, 1, "over"), late("ams", 1, 2, "below"), late("ams", 1.5, 3, "new"));
+
+        assertThat(next()).isEqualTo("[[1, over], [3, new]]");
+    }
+
+    /** The manual's rule, written with none of the planner's or the engine's code. */
+    @ParameterizedTest
+    @CsvSource({"MAX(ts), false", "THIS_SECOND(), false", "MAX(ts), true"})
+    void drawnBacklogsLeaveWhatTheManualSays(String time, boolean hasVerdict) {
+        record Group(long second, long millis, String tag, int count) {
+            Group and(Group other) {
+                Group newer = other.millis > millis ? other : this;
+                return new Group(second, newer.millis, newer.tag, count + other.count);
+            }
+        }
+        start(
+                "SELECT " + time + " AS ts, n, ARG_MAX(tag, r.ts) AS kind, COUNT(*) AS c FROM r GROUP BY n"
+                        + (hasVerdict ? " HAVING COUNT(*) <> 2" : ""),
+                "kind || ' ' || CAST(c AS VARCHAR)",
+                "");
+        var random = new Random(1);
+        var table = new TreeMap<Long, Group>();
+        var times = new HashSet<Long>();
+        for (int now = 0; now < 400; now++) {
+            var inputs = new ArrayList<ReferenceRun.Input>();
+            var groups = new TreeMap<Long, Map<Long, Group>>();
+            for (int rows = random.nextInt(8); rows > 0; rows--) {
+                long second = now - (random.nextInt(3) == 0 ? 0 : random.nextLong(1, 4));
+                long millis = 1000 * second + random.nextInt(1000);
+                long key = now / 10 + random.nextLong(3);
+                if (!times.add(millis)) continue;
+                String tag = "t" + millis;
+                double at = (double) millis / 1000;
+                inputs.add(
+                        second == now
+                                ? onTime(at, key, tag)
+                                : late(random.nextBoolean() ? "ams" : "syd", at, key, tag));
+                groups.computeIfAbsent(second, _ -> new TreeMap<>())
+                        .merge(key, new Group(second, millis, tag, 1), Group::and);
+            }
+
+            assertThat(next(inputs.toArray(ReferenceRun.Input[]::new)))
+                    .as("second %d", now)
+                    .isEqualTo(table.entrySet().stream()
+                            .map(row -> List.of(row.getKey(), row.getValue().tag + " " + row.getValue().count))
+                            .toList()
+                            .toString());
+
+            long present = now;
+            groups.forEach((second, ofKeys) -> ofKeys.forEach((key, group) -> {
+                if (hasVerdict && (second < present || group.count == 2)) return;
+                Group held = table.get(key);
+                if (held == null || held.second < second) table.put(key, group);
+                else if (held.second == second && held.millis < group.millis && time.equals("MAX(ts)"))
+                    table.put(key, new Group(second, group.millis, group.tag, held.count));
+            }));
+        }
     }
 
     private void start(String view, String filter) {

@@ -1,6 +1,7 @@
 package dev.braid.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
@@ -116,6 +117,56 @@ class SequenceQueriesTest {
                 }
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"window_start", "window_end", "window_start - INTERVAL '1' HOUR"})
+    void aLagReachesJustTheWindowBeforeByAnyOfItsBounds(String time) throws SQLException {
+        try (var data = new TestData(1, 24)) {
+            agree(data, """
+                  SELECT site, LAG(COUNT(*)) OVER (PARTITION BY site ORDER BY %s RANGE INTERVAL '3' SECOND PRECEDING)
+                  FROM TUMBLE(TABLE m, DESCRIPTOR(ts), INTERVAL '3' SECOND) GROUP BY window_start, window_end, site""".formatted(time), """
+                  SELECT site, CASE WHEN lag(w) OVER (PARTITION BY site ORDER BY w) = w - 1 THEN lag(c) OVER (PARTITION BY site ORDER BY w) END
+                  FROM (SELECT site, ts // 3000 AS w, COUNT(*) AS c FROM m GROUP BY ALL) QUALIFY 3 * w + 2 = @""");
+        }
+    }
+
+    @Test
+    void aLagOfAnAggregateThatIsUsedNowhereElse() throws SQLException {
+        try (var data = new TestData(1)) {
+            String select = "SELECT n, LAG(COUNT(*), 1, MAX(n) + 1) OVER (ORDER BY n) FROM m ";
+            agree(data, select + "GROUP BY n", select + "WHERE ts // 1000 = @ GROUP BY n");
+        }
+    }
+
+    @Test
+    void anAsOfJoinFindsTheResultOfAnEarlierWindow() throws SQLException {
+        String text =
+                "SELECT m.ts, t.ts AS since, t.c FROM m ASOF LEFT JOIN (%s) t ON m.site = t.site AND m.ts >= t.ts";
+        try (var data = new TestData(1, 12)) {
+            agree(
+                    data,
+                    text.formatted(
+                            "SELECT THIS_SECOND() AS ts, site, COUNT(*) AS c FROM TUMBLE(TABLE r, DESCRIPTOR(ts), INTERVAL '3' SECOND) GROUP BY window_start, window_end, site"),
+                    text.formatted("SELECT ts // 3000 * 3000 + 2000 AS ts, site, COUNT(*) AS c FROM r GROUP BY ALL")
+                            + " WHERE m.ts // 1000 = @");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT window_end AS ts, n FROM TUMBLE(TABLE r, DESCRIPTOR(ts), INTERVAL '3' SECOND) GROUP BY window_start, window_end, n",
+                "SELECT window_end AS ts, n FROM TUMBLE(TABLE r, DESCRIPTOR(ts), INTERVAL '1' DAY) GROUP BY window_start, window_end, n",
+                "SELECT window_end AS ts, n FROM HOP(TABLE r, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '3' SECOND) GROUP BY window_start, window_end, n",
+                "SELECT MAX(ts) AS ts, n FROM TUMBLE(TABLE r, DESCRIPTOR(ts), INTERVAL '3' SECOND) GROUP BY n",
+                "SELECT ts, n FROM TUMBLE(TABLE r, DESCRIPTOR(ts), INTERVAL '3' SECOND)",
+                "SELECT window_end AS ts, n FROM SESSION(TABLE r, DESCRIPTOR(ts), DESCRIPTOR(n), INTERVAL '2' SECOND, INTERVAL '9' SECOND) GROUP BY window_end, n"
+            })
+    void orElseItIsRefused(String right) {
+        assertThatThrownBy(() -> Agreement.plan("CREATE QUERY q AS SELECT t.ts FROM m ASOF JOIN (" + right
+                        + ") t ON m.n = t.n AND m.ts >= t.ts"))
+                .hasMessageContaining("THIS_SECOND()");
     }
 
     @Test

@@ -132,12 +132,39 @@ class TimeBoundsTest {
                 "m WHERE THIS_SECOND() >= '2027-01-01 00:00:00'",
                 "m WHERE EPOCH_MS(ts) - EPOCH_MS(THIS_SECOND()) < 500 AND EXTRACT(HOUR FROM ts) < 9",
                 "m WHERE MOD(EPOCH_MS(ts), 2) = 0",
+                "m ASOF JOIN (VALUES (1, TIMESTAMP '2020-01-01 00:00:00')) AS p (k, valid_from) ON m.n = p.k AND m.ts >= p.valid_from",
+                "m JOIN (VALUES (1, TIMESTAMP '2020-01-01 00:00:00'), (2, TIMESTAMP '2030-01-01 00:00:00')) AS p (k, valid_from) ON m.n = p.k AND m.ts >= p.valid_from",
                 "hop5 WHERE ts > '2027-01-15 07:59:57'",
                 "m LEFT JOIN lag5 l ON m.n = l.n WHERE COALESCE(l.ts, TIMESTAMP '1970-01-01 00:00:00') <= m.ts",
                 "LATEST(TABLE r, DESCRIPTOR(ts), DESCRIPTOR(prefix)) WHERE ts > '2001-01-01 00:00:00'"
             })
     void aClusterAcceptsAFixedTimeThatItsRowsCanHave(String from) {
         assertThat(planAtEight(from)).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "JOIN s b ON a.n = b.n AND b.ended BETWEEN a.began - INTERVAL '5' SECOND AND a.began",
+                "JOIN s b ON a.n = b.n AND b.ended = a.began",
+                "JOIN s b ON a.n = b.n AND a.began - b.ended < 5000",
+                "JOIN s b ON a.n = b.n AND a.began > b.began",
+                "WHERE NOT EXISTS (SELECT * FROM s b WHERE a.n = b.n AND b.ended = a.began)"
+            })
+    void aSessionIsComparedWithOthersOnlyIfFromGivesThose(String join) {
+        String start = """
+                CREATE QUERY q AS WITH s AS (
+                  SELECT THIS_SECOND() AS ts, n, window_start AS began, window_end AS ended
+                  FROM SESSION(TABLE m, DESCRIPTOR(ts), DESCRIPTOR(n), INTERVAL '2' SECOND, INTERVAL '9' SECOND) GROUP BY n, window_start, window_end)
+                SELECT a.n FROM s a
+                """;
+
+        assertThatThrownBy(() -> Agreement.plan(start + join)).hasMessageContaining("sessions that end in this second");
+        for (String earlier : List.of(
+                "LATEST(TABLE s, DESCRIPTOR(ts), DESCRIPTOR(n)) b",
+                "LAGGED(TABLE s, DESCRIPTOR(ts), INTERVAL '30' SECOND) b"))
+            assertThat(Agreement.plan(start + join.replace("s b", earlier)).stages())
+                    .isNotEmpty();
     }
 
     private static List<Planner.Declaration> planAtEight(String from) {

@@ -173,6 +173,7 @@ public final class LatePaths {
             when join.kind() == Operator.JoinKind.LEFT && !isTable(stage, join.right()) ->
                 traceUnpaired(stage, join.left(), use, path);
             case Operator.Join join -> traceJoin(stage, join, use, path);
+            case Operator.JoinAggregate join when isTable(stage, join.right()) -> traceLookUp(stage, join, use, path);
             case Operator.JoinAggregate join -> traceUnpaired(stage, join.left(), use, path);
             case Operator.Union(List<Integer> inputs) -> traceBranches(stage, inputs, use, path);
             case Operator.Sequence sequence ->
@@ -256,19 +257,35 @@ public final class LatePaths {
                 && trace(stage, top.input(), unranked.testing(groups), path);
     }
 
-    private boolean traceJoin(int stage, Operator.Join join, Use use, Path path) {
-        Match match = join.match();
-        if (join.kind() == Operator.JoinKind.FULL) return false;
+    /** What a subquery finds in a table depends on no other row of the stream. */
+    private boolean traceLookUp(int stage, Operator.JoinAggregate join, Use use, Path path) {
         int width = width(stage, join.left());
-        BitSet tested = columnsOf(match.condition());
+        if (use.tested().length() <= width) return traceUnpaired(stage, join.left(), use, path);
+        BitSet read = columnsOf(join.match(), width);
+        for (AggregateCall call : join.calls()) {
+            read.or(columnsOf(call.filter()));
+            call.args().forEach(arg -> read.or(columnsOf(arg)));
+        }
+        return use.time() < width && trace(stage, join.left(), use.testing(read).within(0, width), path);
+    }
+
+    private static BitSet columnsOf(Match match, int leftWidth) {
+        BitSet columns = columnsOf(match.condition());
         for (Match.Key key : match.keys()) {
-            tested.set(key.left());
-            tested.set(width + key.right());
+            columns.set(key.left());
+            columns.set(leftWidth + key.right());
         }
         if (match.containment() instanceof Match.Containment(int left, int right, var _)) {
-            tested.set(left);
-            tested.set(width + right);
+            columns.set(left);
+            columns.set(leftWidth + right);
         }
+        return columns;
+    }
+
+    private boolean traceJoin(int stage, Operator.Join join, Use use, Path path) {
+        if (join.kind() == Operator.JoinKind.FULL) return false;
+        int width = width(stage, join.left());
+        BitSet tested = columnsOf(join.match(), width);
         if (use.time() < width)
             return isTable(stage, join.right())
                     && trace(stage, join.left(), use.testing(tested).within(0, width), path);

@@ -96,6 +96,10 @@ record PossibleTimes(List<RelativeTime> cases) {
         return new PossibleTimes(Lists.map(cases, time -> time.map(change)));
     }
 
+    boolean isFixed() {
+        return cases.stream().allMatch(time -> time.factors().isEmpty());
+    }
+
     PossibleTimes minus(PossibleTimes other) {
         return with(other, RelativeTime::minus);
     }

@@ -40,6 +40,16 @@ public final class RelLineage {
         };
     }
 
+    /** Whether its rows are those of a window, and not of a table. With {@code withGaps}, only one that doesn't give them in every second counts. */
+    public static boolean isWindowed(Rel rel, boolean withGaps) {
+        return switch (rel) {
+            case Rel.Latest _ -> false;
+            case Rel.Span span -> !withGaps || span.bounds().slideWindows() > 1;
+            case Rel.Sequence sequence when sequence.holdsRowsBack() -> true;
+            default -> rel.inputs().stream().anyMatch(input -> isWindowed(input, withGaps));
+        };
+    }
+
     /** Whether it is a time that lies a fixed number of windows from its row's, as a row's own time and a window's bounds do. */
     public static boolean movesWithWindows(Rel rel, Expr expr) {
         return expr.type().equals(Type.TIMESTAMP)

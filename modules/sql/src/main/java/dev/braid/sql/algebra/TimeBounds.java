@@ -1,5 +1,6 @@
 package dev.braid.sql.algebra;
 
+import dev.braid.frame.Type;
 import dev.braid.operators.plan.AggregateCall;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Op;
@@ -25,6 +26,9 @@ public final class TimeBounds {
     /** For a query that may be run over any time, such as that of a file. */
     public static final long ANY_START = Long.MIN_VALUE / 2;
 
+    /** Stands for the rows of one SESSION, whose bounds lie at most so many windows back. Each is equal only to itself. */
+    private record EndingSessions(Object source, int historyWindows) {}
+
     private final Position query;
     private final long startMillis;
 
@@ -44,11 +48,7 @@ public final class TimeBounds {
         List<PossibleTimes> input = inputs.stream().flatMap(List::stream).toList();
         List<PossibleTimes> known = switch (rel) {
             case Rel.Scan _ -> List.of(PossibleTimes.of(RelativeTime.of(Moment.ofRows(new Object()))));
-            case Rel.Values values ->
-                Lists.map(
-                        Lists.upTo(rel.width()),
-                        c -> PossibleTimes.anyOf(
-                                Lists.map(values.rows(), row -> PossibleTimes.of(row.get(c), List.of()))));
+            case Rel.Values values -> Lists.map(Lists.upTo(rel.width()), column -> inFixedTable(values, column));
             case Rel.Calc calc -> {
                 check(Lists.concat(calc.filters(), calc.columns()), input, isJoin(calc.input()));
                 // Once it is a column, THIS_SECOND() is the time of these rows and of no others.
@@ -83,9 +83,19 @@ public final class TimeBounds {
         return all;
     }
 
+    /** A table's times are data, such as since when each row holds. Only those of a single row stand for a condition's own. */
+    private static PossibleTimes inFixedTable(Rel.Values table, int column) {
+        if (table.rows().size() > 1 && table.types().get(column).equals(Type.TIMESTAMP)) return PossibleTimes.UNKNOWN;
+        return PossibleTimes.anyOf(Lists.map(table.rows(), row -> PossibleTimes.of(row.get(column), List.of())));
+    }
+
     private static List<PossibleTimes> inSequence(Rel.Sequence sequence, List<PossibleTimes> input) {
         int history = sequence.succession().historyWindows();
         return switch (sequence.succession()) {
+            // An ASOF JOIN has a table's rows pass here, which hold from their fixed times on.
+            case Succession.Lag lag
+            when input.get(lag.column()).isFixed() ->
+                Lists.map(Lists.upTo(input.size()), c -> c == lag.column() ? PossibleTimes.UNKNOWN : input.get(c));
             case Succession.Lag lag ->
                 Lists.concat(
                         input,
@@ -97,13 +107,12 @@ public final class TimeBounds {
                 Lists.concat(
                         input,
                         each(input.subList(carry.from(), carry.to()), moment -> moment.earlier(Integer.MAX_VALUE, 0)));
-            case Succession.Sessions _ ->
-                Lists.concat(
+            case Succession.Sessions _ -> {
+                Moment bound = Moment.ofRows(new EndingSessions(new Object(), history));
+                yield Lists.concat(
                         each(input, moment -> moment.earlier(history, 0)),
-                        Lists.map(
-                                Lists.upTo(2),
-                                _ -> PossibleTimes.of(RelativeTime.of(
-                                        Moment.ofRows(new Object()).earlier(history, 0)))));
+                        Lists.map(Lists.upTo(2), _ -> PossibleTimes.of(RelativeTime.of(bound.earlier(history, 0)))));
+            }
         };
     }
 
@@ -165,6 +174,11 @@ public final class TimeBounds {
         if (gap == null) return;
         Moment first = gap.first();
         Moment second = gap.second();
+        if (first.rows != second.rows && boundsAnEndingSession(first) && boundsAnEndingSession(second))
+            throw query.refuse(
+                            "a condition here compares the bounds of two sessions, but SESSION gives only the sessions that end in this second. "
+                                    + "Give them THIS_SECOND() AS ts, and read the earlier ones FROM LATEST or LAGGED")
+                    .askingForEarlierRows();
         if (gap.least() != gap.most() && (first.windowed || second.windowed)) {
             // A rounded time reaches both ways. A window must hold all of its reach, and other rows the least of it.
             long back = second.windowed ? gap.most() : gap.least();
@@ -189,6 +203,11 @@ public final class TimeBounds {
                                 + "for this second alone; read them FROM LAGGED(TABLE t, DESCRIPTOR(ts), size)")
                         .askingForEarlierRows();
         }
+    }
+
+    private static boolean boundsAnEndingSession(Moment time) {
+        return time.rows instanceof EndingSessions sessions
+                && time.earliest == -Windows.startMillis(sessions.historyWindows());
     }
 
     private static boolean asksForOtherSeconds(Op op, Moment first, Moment second) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -80,7 +81,7 @@ final class AggregateBinder {
     Expr column(SqlNode node) {
         if (isAggregate(node)) {
             AggregateCall call = bind((SqlCall) node);
-            return new Expr.Ref(keys.size() + calls.indexOf(call), call.type());
+            return new Expr.Ref(keys.size() + Objects.checkIndex(calls.indexOf(call), calls.size()), call.type());
         }
         if (!isPlain(node)) return null;
         Expr value = ungrouped.bind(node);
@@ -106,10 +107,10 @@ final class AggregateBinder {
     static List<SqlCall> aggregatesIn(SqlNode node) {
         if (isAggregate(node)) return List.of((SqlCall) node);
         if (SqlNodes.isQuery(node)) return List.of();
-        List<SqlNode> parts = SqlNodes.parts(node);
-        return parts.subList(SqlNodes.is(node, SqlKind.OVER) ? 1 : 0, parts.size()).stream()
-                .flatMap(part -> aggregatesIn(part).stream())
-                .toList();
+        var parts = new ArrayList<>(SqlNodes.parts(node));
+        // The function before OVER is no aggregate of the groups, but its arguments may be.
+        if (SqlNodes.is(node, SqlKind.OVER)) parts.addAll(SqlNodes.parts(parts.removeFirst()));
+        return parts.stream().flatMap(part -> aggregatesIn(part).stream()).toList();
     }
 
     private AggregateCall bind(SqlCall call) {

@@ -117,19 +117,28 @@ final class AsOfBinder {
     /** The left's columns, then the right's. */
     Rel bind(JoinKind kind) {
         boolean looksBack = time.op() == Op.GREATER || time.op() == Op.GREATER_OR_EQUAL;
-        if (!RelLineage.readsThisSecondAlone(right)) return nearest(kind, looksBack);
+        if (!givesEachRowOnce()) return nearest(kind, looksBack);
         boolean byRowTimes = time.right().type().equals(Type.TIMESTAMP)
                 && RelLineage.isRowTime(left, time.left())
                 && RelLineage.isRowTime(right, time.right());
         if (!looksBack || !byRowTimes)
             throw at.refuse(
-                    "a stream is joined as of a row's own time, so write a.ts >= b.ts or a.ts > b.ts, where each is a stream's ts or holds THIS_SECOND()");
+                    "a stream, or a window's results, are joined as of a row's own time, so write a.ts >= b.ts or a.ts > b.ts, where each is a stream's ts or holds THIS_SECOND()");
         if (keys.isEmpty()
                 || keys.stream()
                         .anyMatch(key -> !key.left().type().equals(key.right().type())))
             throw at.refuse("an ASOF JOIN with a stream needs a key, of one type on both sides");
         Rel matched = orLatest(inThisSecond());
         return kind == JoinKind.LEFT ? matched : Calc.filter(matched, List.of(isMatched()));
+    }
+
+    /** Whether the nearest row may be one that an earlier second gave. A table has all its rows at hand, and a sliding window all that were asked for. */
+    private boolean givesEachRowOnce() {
+        if (RelLineage.readsThisSecondAlone(right)) return true;
+        if (!time.right().type().equals(Type.TIMESTAMP)) return false;
+        if (RelLineage.offsetMillis(right, time.right()).isPresent()) return RelLineage.isWindowed(right, false);
+        return RelLineage.isWindowed(right, true)
+                && (RelLineage.readsThisSecondAlone(left) || RelLineage.ordersWindows(right, time.right()));
     }
 
     /** Among the rows that the right side gives in this window. Of those with one time, the least counts, as in a LATEST. */
