@@ -91,6 +91,11 @@ final class ResultsContext {
         messenger.send(to, Messenger.Channel.RESULTS, priority, message.encode(), released);
     }
 
+    boolean isSiteMate(NodeId peer) {
+        return dataflow().catalog().topology().siteOf(self).nodes().stream()
+                .anyMatch(node -> node.id().equals(peer));
+    }
+
     boolean jammed(NodeId peer) {
         return messenger.jammed(peer);
     }

@@ -11,8 +11,10 @@ import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.protocol.ReplicaMessage;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,11 @@ final class VersionResults implements FrameReceiver.Listener {
     private static final long SILENT_NANOS = 2_500_000_000L;
     private static final long LOCATING_NANOS = 2_000_000_000;
 
+    /** Messages go ahead of live frames, so a larger answer to another site takes only the bandwidth that those leave. */
+    private static final long LIVE_ANSWER_BYTES = 16 << 10;
+
+    private record Asker(NodeId node, boolean urgent) {}
+
     private final ResultsContext context;
     private final QueryCode code;
     private final ResultStore results;
@@ -42,6 +49,10 @@ final class VersionResults implements FrameReceiver.Listener {
     private final long startNanos;
     private final ArrayDeque<Long> recentNexts = new ArrayDeque<>();
     private final Map<NodeId, PeerMessage.Fetch> passedOver = new HashMap<>();
+
+    /** A peer asks again whether or not an answer is coming, so it gets one large answer at a time. */
+    private final Set<Asker> beingAnswered = new HashSet<>();
+
     private Query query;
     private @Nullable FrameReceiver receiver;
     private @Nullable String failure;
@@ -339,17 +350,23 @@ final class VersionResults implements FrameReceiver.Listener {
 
     private void answer(NodeId to, PeerMessage.Fetch fetch) {
         long from = fetch.from();
-        Messenger.Priority priority =
-                fetch.urgent() && !context.jammed(to) ? Messenger.Priority.LIVE : Messenger.Priority.CATCH_UP;
         long end = Math.min(next, from + fetch.most());
-        Runnable room = context.answers.take(to, priority, results.storedBytes(from, end));
+        long bytes = results.storedBytes(from, end);
+        boolean isCheap = bytes <= LIVE_ANSWER_BYTES || context.isSiteMate(to);
+        Messenger.Priority priority = fetch.urgent() && isCheap && !context.jammed(to)
+                ? Messenger.Priority.LIVE
+                : Messenger.Priority.CATCH_UP;
+        var asker = new Asker(to, fetch.urgent());
+        Runnable room = isCheap || !beingAnswered.contains(asker) ? context.answers.take(to, priority, bytes) : null;
         if (room == null) {
             passedOver.put(to, fetch);
             return;
         }
         passedOver.remove(to);
+        if (!isCheap) beingAnswered.add(asker);
         Runnable release = () -> {
             room.run();
+            if (!isCheap) beingAnswered.remove(asker);
             // A peer asks for the next windows before its acknowledgement frees the room, and would wait seconds to ask
             // again.
             if (passedOver.remove(to) instanceof PeerMessage.Fetch later && later.from() != from)
