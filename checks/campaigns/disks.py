@@ -18,8 +18,9 @@ members = lambda: c.api("trios", at=running())[1]["trios"][0]["members"]
 
 def write(count):
     values = list(range(len(rows), len(rows) + count))
-    status, reply = c.send(c.names("ams"), {"source": "once", "rows": [{"v": v, "pad": noise(4000)} for v in values]}, 120,
-                           headers={"Idempotency-Key": str(values[0])})
+    batch, status = {"source": "once", "rows": [{"v": v, "pad": noise(4000)} for v in values]}, 421
+    while status == 421:  # A seat has just moved.
+        status, reply = c.send(members(), batch, 120, headers={"Idempotency-Key": str(values[0])})
     inserted = c.api("sql", f"INSERT INTO notes VALUES ({values[0]})", seconds=120, at=running())
     if status != 200 or inserted[0] != 200:
         bug(f"writes get {status} {reply} and {inserted}; {c.problems(running())}")

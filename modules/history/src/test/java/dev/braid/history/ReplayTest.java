@@ -42,7 +42,8 @@ class ReplayTest {
             for (long from : List.of(START + 490, START + HOUR - 20))
                 for (long lateness : List.of(0L, LATENESS - 1, LATENESS, LATENESS + 10))
                     for (long window = from; window < from + 20; window++) check(history, window, lateness);
-            assertThat(read(history, START - 1, 0)).isEmpty();
+            // Nothing can have arrived before the trio began.
+            assertThat(read(history, START - 1, 0).orElseThrow().batches()).isEmpty();
 
             cluster.stop("a");
             cluster.readableFrom = START + HOUR;
@@ -55,6 +56,26 @@ class ReplayTest {
                 }
             }
             assertThat(read(cluster.start("a").expiredWindows(), START, 0)).isEmpty();
+        }
+    }
+
+    @Test
+    void aFileThatWasCutOnItsWayFromAPeerIsReplayedLikeTheWhole() throws Exception {
+        try (var cluster = new TestCluster(directory)) {
+            cluster.stream(
+                    StreamDefinition.withDefaultGraces("s", TestLog.SCHEMA).withRetention(MONTH, 0));
+            cluster.next = START + HOUR;
+            cluster.start("b");
+            TestCluster.await(() -> cluster.logOf("b", "a").neededFrom.applyAsLong(Long.MAX_VALUE) == START + HOUR);
+            cluster.readableFrom = START + 505;
+            History refilled = cluster.start("a");
+            TestCluster.await(() -> cluster.logOf("a", "a").neededFrom.applyAsLong(Long.MAX_VALUE) == START + HOUR
+                    && refilled.gaps() != null
+                    && refilled.gaps().ofRows("a", "s").edges().isEmpty());
+            for (long window = START + 498; window < START + 512; window++) {
+                check(refilled.expiredWindows(), window, 0);
+                check(refilled.expiredWindows(), window - LATENESS, LATENESS);
+            }
         }
     }
 

@@ -687,6 +687,7 @@ final class TrioMember implements TrioPeer.Handler {
         store.liveFrom(ledger.sealedBefore() - CACHED_SEALED_WINDOWS);
         roster.tidy();
         arrivalIndex.tidy();
+        if (recovery.isReady()) exports.announceFormerLateBatches();
         if (recovery.isReady()) stamper.noteFrontier();
         disputes.tidy(ledger.sealedBefore(), ledger.storedFrom());
         scrubber.step(ledger.sealedBefore() - sealed.oldestKept());

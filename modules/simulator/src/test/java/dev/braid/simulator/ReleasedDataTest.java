@@ -43,6 +43,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -220,6 +221,39 @@ class ReleasedDataTest {
         assertThat(JSON.readTree(rows(node, "recent", next - 1)).at("/0/n").asLong())
                 .as("the pings of five minutes, of which the last 10 s had 30")
                 .isGreaterThanOrEqualTo(30);
+    }
+
+    @Test
+    void eachLateBatchOfAReleaseWithoutNoticesArrivesOnce() throws IOException {
+        Map<String, byte[]> files = unpack("38dce010");
+        long last = JSON.readTree(
+                        Files.readAllLines(directory.resolve("windows.jsonl")).getLast())
+                .get("window")
+                .asLong();
+        NodeId node = start(files, Windows.endMillis(last)).getFirst();
+        long next = feed(node, last + 1, 20);
+        cluster.machine(node).kill();
+        cluster.machine(node).start();
+        world.runFor(Duration.ofSeconds(10));
+        next = feed(node, next, 20);
+
+        var arrived = new ArrayList<LateRows>();
+        for (long window : LongStream.range(last, next - 2).toArray())
+            arrived.addAll(this.<List<LateRows>>ask(
+                    node,
+                    (member, reply) -> member.ingest()
+                            .sealedLog("ams")
+                            .readArrivals(window, "measurements", reply, () -> fail("gone"))));
+        assertThat(arrived)
+                .map(late -> late.batch().source())
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(
+                        Files.readAllLines(directory.resolve("measurements.jsonl")).stream()
+                                .filter(line -> !line.contains("\"late_windows\":[]"))
+                                .map(line -> parse("measurements", line))
+                                .filter(batch -> batch.rowCount() > 0)
+                                .map(Batch::source)
+                                .toList());
     }
 
     /** Returns the window after those that it has sent. */

@@ -94,6 +94,14 @@ final class StopCheck {
         private void checkTrio(Trio trio, NodeId node) {
             List<NodeId> retired = retiredMembers(trio);
             if (retired.size() > 1) return;
+            List<NodeId> left = trio.members().stream()
+                    .filter(member -> inventory.staying(member) != null)
+                    .toList();
+            if (state.catalog().spansMachines()
+                    && left.size() > 1
+                    && context.view().machinesOf(left) == 1
+                    && context.view().machinesOf(trio.members()) > 1)
+                objections.add("the trio " + trio.name() + " would be left on one machine, and could save nothing");
             for (NodeId member : trio.members()) {
                 if (member.equals(node) || retired.contains(member)) continue;
                 NodeReport report = inventory.staying(member);

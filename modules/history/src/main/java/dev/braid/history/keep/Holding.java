@@ -4,6 +4,8 @@ import dev.braid.history.job.Job;
 import dev.braid.history.store.Piece;
 import dev.braid.history.store.Shelf;
 import dev.braid.history.store.Span;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 
 /** What one archive should hold. */
@@ -20,6 +22,11 @@ public interface Holding {
     long firstVersion();
 
     Span validPart(Piece piece);
+
+    /** Writes the part of a piece that lies in a span. False if an engine must do that. */
+    default boolean cut(Piece piece, Path whole, Span span, Path part) throws IOException {
+        return false;
+    }
 
     Job.Kind kind();
 

@@ -42,15 +42,14 @@ public record Packing(Archives archives, Engines engines) {
         List<String> files =
                 run.stream().map(piece -> scratch.file(piece.name()).toString()).toList();
         Path target = scratch.file("packed");
-        try (Engines.Turn turn = engines.take()) {
-            long spill = Math.max(archives.spareBytes() / 2, 0);
-            turn.engine.run(
-                    new Job.Pack(holding.kind(), files, span, holding.keys(), target.toString(), spill),
-                    MOST_TIME,
-                    _ -> {});
-        } catch (Unanswered failure) {
-            throw new IOException("packing failed: " + failure.reason(), failure);
-        }
+        if (run.size() > 1 || !holding.cut(run.getFirst(), Path.of(files.getFirst()), span, target))
+            run(new Job.Pack(
+                    holding.kind(),
+                    files,
+                    span,
+                    holding.keys(),
+                    target.toString(),
+                    Math.max(archives.spareBytes() / 2, 0)));
         Piece last = run.getLast();
         var packed = new Piece(
                 span,
@@ -60,6 +59,14 @@ public record Packing(Archives archives, Engines engines) {
                 Piece.Format.PARQUET,
                 holding.kind() == Job.Kind.RAW_ROWS ? last.earliest() : span.from());
         archives.of(holding.shelf()).install(target, packed, replaced);
+    }
+
+    private void run(Job.Pack job) throws IOException, InterruptedException {
+        try (Engines.Turn turn = engines.take()) {
+            turn.engine.run(job, MOST_TIME, _ -> {});
+        } catch (Unanswered failure) {
+            throw new IOException("packing failed: " + failure.reason(), failure);
+        }
     }
 
     private void replace(Past past, List<Piece> run, Span span) throws IOException, InterruptedException {

@@ -12,6 +12,15 @@ import java.util.function.Consumer;
 public final class OnLoop {
     private static final long WAIT_SECONDS = 15;
 
+    /** The loop is busy, which says nothing about what was asked. */
+    public static final class BusyException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        public BusyException() {
+            super("the node gave no reply in " + WAIT_SECONDS + " s");
+        }
+    }
+
     private OnLoop() {}
 
     public static <T> T await(Executor loop, Consumer<CompletableFuture<T>> task)
@@ -24,8 +33,10 @@ public final class OnLoop {
     public static <T> T await(CompletableFuture<T> reply) throws IOException, InterruptedException {
         try {
             return reply.get(WAIT_SECONDS, TimeUnit.SECONDS);
-        } catch (ExecutionException | TimeoutException e) {
-            throw new IOException("the node gave no reply in " + WAIT_SECONDS + " s", e);
+        } catch (ExecutionException e) {
+            throw new IOException(e.getCause());
+        } catch (TimeoutException _) {
+            throw new BusyException();
         }
     }
 }

@@ -46,9 +46,13 @@ public final class ParquetReader {
         return footer.getSchemaSize() - 1;
     }
 
+    public boolean hasNotes() {
+        return footer.getKey_value_metadataSize() > 0;
+    }
+
     /** See {@link ParquetWriter#note}. */
     public byte[] notes() {
-        if (footer.getKey_value_metadataSize() == 0) throw new MalformedException(path + " has no notes");
+        if (!hasNotes()) throw new MalformedException(path + " has no notes");
         return Base64.getDecoder()
                 .decode(footer.getKey_value_metadata().getFirst().getValue());
     }

@@ -41,7 +41,7 @@ final class OpenPiece implements AutoCloseable {
         this.from = from;
         schema = past.stream().schema();
         path = scratch.file("open");
-        place = Map.of("site", past.site().name(), "region", past.site().region());
+        place = past.place();
         file = new ParquetWriter(path, RawColumns.of(schema), place);
         buffer = new RowBuffer(schema);
         blockEnd = past.blockStart(from) + past.blockWindows();

@@ -1,9 +1,9 @@
 package dev.braid.history.rows;
 
 import dev.braid.catalog.Catalog;
-import dev.braid.catalog.TrioInput;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.history.link.OnLoop;
 import dev.braid.history.store.Archive;
 import dev.braid.history.store.Archives;
 import dev.braid.history.store.Piece;
@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
 /** Reads raw history back as sealed windows. Its thread, and all that it holds, lasts only while somebody reads. */
 public final class Replays implements ExpiredWindows, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Replays.class);
+    private static final int MOST_FAILURES = 3;
     private static final long IDLE_SECONDS = 30;
     private static final Duration PAUSE = Duration.ofMillis(200);
 
@@ -64,7 +65,7 @@ public final class Replays implements ExpiredWindows, AutoCloseable {
         }
         thread.execute(() -> {
             try {
-                SealedLog.SealedWindow window = find(read, stream.schema(), firstWindowOf(catalog, read.trio()));
+                SealedLog.SealedWindow window = findPatiently(read, stream.schema(), firstWindowOf(catalog, read));
                 logs.loop().execute(window == null ? lacking : () -> reply.accept(window));
             } catch (IOException | MalformedException e) {
                 LOG.warn(
@@ -81,12 +82,24 @@ public final class Replays implements ExpiredWindows, AutoCloseable {
         thread.shutdownNow();
     }
 
+    /** A window that is called lacking is skipped for good, so neither a busy node nor one bad read may pass for that. */
+    private SealedLog.@Nullable SealedWindow findPatiently(Read read, Schema schema, long firstWindow)
+            throws IOException, InterruptedException {
+        for (int failures = 0; ; Thread.sleep(PAUSE))
+            try {
+                return find(read, schema, firstWindow);
+            } catch (IOException | MalformedException e) {
+                if (!(e instanceof OnLoop.BusyException) && ++failures == MOST_FAILURES) throw e;
+            }
+    }
+
     private SealedLog.@Nullable SealedWindow find(Read read, Schema schema, long firstWindow)
             throws IOException, InterruptedException {
         var shelf = new Shelf(read.stream(), read.trio());
         Archive archive = archives.of(shelf);
         // A query that waits reads windows from before the trio began, since their rows can arrive afterwards.
         var arrivals = new Span(Math.max(read.window(), firstWindow), read.window() + read.latenessWindows() + 1);
+        if (!arrivals.hasWindows()) return new SealedLog.SealedWindow(read.window(), List.of(), List.of(), 0);
         List<Span> lacking = without(arrivals, archive.piecesIn(arrivals));
         if (!lacking.isEmpty() && lacking.getFirst().from() > arrivals.from()) writeFromLog(shelf, arrivals);
         List<Piece> pieces = archive.piecesIn(arrivals);
@@ -98,17 +111,17 @@ public final class Replays implements ExpiredWindows, AutoCloseable {
             try {
                 if (!(cache.open(archive, piece, schema) instanceof PieceCache.Opened opened)) return null;
                 window.add(opened);
-            } catch (MalformedException e) {
+            } catch (IOException | MalformedException e) {
                 archive.verify(piece);
                 throw e;
             }
         return window.sealed();
     }
 
-    private static long firstWindowOf(Catalog catalog, String trio) {
+    private static long firstWindowOf(Catalog catalog, Read read) {
         return catalog.inputs().stream()
-                .filter(input -> input.trio().equals(trio))
-                .mapToLong(TrioInput::firstWindow)
+                .filter(input -> input.trio().equals(read.trio()))
+                .mapToLong(input -> input.firstWindowOf(read.stream()))
                 .min()
                 .orElse(0);
     }

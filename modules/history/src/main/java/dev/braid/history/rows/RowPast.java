@@ -12,8 +12,11 @@ import dev.braid.history.store.Shelf;
 import dev.braid.history.store.Span;
 import dev.braid.ingest.SealedLog;
 import dev.braid.wire.Windows;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What a member of a trio should hold of a stream at a moment. Spans are of the windows in which rows arrived, which are
@@ -98,6 +101,16 @@ public record RowPast(StreamDefinition stream, Trio trio, Site site, Span kept, 
     @Override
     public Span validPart(Piece piece) {
         return piece.span();
+    }
+
+    @Override
+    public boolean cut(Piece piece, Path whole, Span span, Path part) throws IOException {
+        return PieceCutter.cut(this, piece, whole, span, part);
+    }
+
+    /** The columns that have one value in all its rows. */
+    Map<String, String> place() {
+        return Map.of("site", site.name(), "region", site.region());
     }
 
     @Override

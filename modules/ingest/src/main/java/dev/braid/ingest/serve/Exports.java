@@ -51,6 +51,7 @@ public final class Exports {
     private final SealedWindows sealed;
     private final Arrivals arrivals;
     private final Announcer announcer;
+    private final FormerLateBatches formerLateBatches;
 
     public Exports(
             Loop loop,
@@ -67,6 +68,7 @@ public final class Exports {
             Announcer announcer) {
         this.announcer = announcer;
         this.arrivals = arrivals;
+        formerLateBatches = new FormerLateBatches(store, ledger, receipts, lateness, arrivals);
         this.sealed = sealed;
         this.disputes = disputes;
         this.loop = loop;
@@ -114,6 +116,11 @@ public final class Exports {
                     batches.put(late.key(), Windows.of(late.from()));
         }
         return batches;
+    }
+
+    /** Call at each upkeep, once the member is ready. */
+    public void announceFormerLateBatches() {
+        formerLateBatches.step();
     }
 
     /** A notice that led to a receipt is on two members, so it is here after a comparison with one. */
