@@ -397,6 +397,7 @@ paths:
       summary: Reopens a trio that has lost its disks, and gives up all its earlier batches
       x-role: admin
       parameters:
+        - {name: trio, in: query, description: "By default, the one of a site that waits. The tables' is `_tables`.", schema: {type: string}}
         - $ref: "#/components/parameters/force"
       responses:
         "200": {$ref: "#/components/responses/Page"}
@@ -429,6 +430,17 @@ paths:
       - $ref: "#/components/parameters/name"
     post:
       summary: Leaves a site out of the results
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/force"
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sites/{name}:
+    parameters:
+      - $ref: "#/components/parameters/name"
+    delete:
+      summary: Gives up the raw rows of a site that is suspended and switched off
       x-role: admin
       parameters:
         - $ref: "#/components/parameters/force"

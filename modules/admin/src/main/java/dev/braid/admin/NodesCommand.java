@@ -9,6 +9,7 @@ import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -122,9 +123,16 @@ public final class NodesCommand extends CommandGroup {
     int acceptLoss(
             @Mixin Connection cluster,
             @Parameters(paramLabel = "NODE") String name,
+            @Option(names = "--trio", description = "By default, the one of a site that waits. The tables' is _tables.")
+                    @Nullable
+                    String trio,
             @Option(names = "--force", description = "Confirms that.") boolean force)
             throws IOException {
-        return cluster.change("POST", address(name) + "/accept-loss?force=" + force, "");
+        return cluster.change(
+                "POST",
+                address(name) + "/accept-loss?force=" + force
+                        + (trio == null ? "" : "&trio=" + Connection.escape(trio)),
+                "");
     }
 
     static ObjectNode describe(Node node) {

@@ -106,4 +106,15 @@ public final class SiteCommand extends CommandGroup {
     int release(@Mixin Connection cluster, @Parameters(paramLabel = "SITE") String name) throws IOException {
         return cluster.change("POST", "sites/" + Connection.escape(name) + "/release", "");
     }
+
+    @Command(
+            description =
+                    "Gives up the raw rows of a site that is suspended and switched off, so that questions no longer wait for them.")
+    int remove(
+            @Mixin Connection cluster,
+            @Parameters(paramLabel = "SITE") String name,
+            @Option(names = "--force", description = "Confirms that.") boolean force)
+            throws IOException {
+        return cluster.change("DELETE", "sites/" + Connection.escape(name) + "?force=" + force, "");
+    }
 }

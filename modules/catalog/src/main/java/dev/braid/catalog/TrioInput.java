@@ -16,6 +16,7 @@ import java.util.TreeMap;
  * @param heldFromWindow a query that waits for suspended sites alone, or a table that its region is to return to, needs its batches from this window on, or {@link Query#OPEN}
  * @param gainedAt for each stream that its site has gained, a window before which it has no rows of it
  * @param founders the lives of the members' processes that ran when the trio opened. No earlier life of theirs can have had a part in it.
+ * @param removed an operator has given up its site's rows, so questions do without them
  */
 public record TrioInput(
         String trio,
@@ -24,13 +25,14 @@ public record TrioInput(
         long sealedBefore,
         long heldFromWindow,
         SortedMap<String, Long> gainedAt,
-        List<Long> founders) {
+        List<Long> founders,
+        boolean removed) {
     public TrioInput {
         founders = Objects.requireNonNullElse(founders, List.of());
     }
 
     public TrioInput(String trio, long firstWindow, long endWindow, long sealedBefore) {
-        this(trio, firstWindow, endWindow, sealedBefore, Query.OPEN, Collections.emptySortedMap(), List.of());
+        this(trio, firstWindow, endWindow, sealedBefore, Query.OPEN, Collections.emptySortedMap(), List.of(), false);
     }
 
     public TrioInput(String trio, long firstWindow, long endWindow) {
@@ -38,21 +40,25 @@ public record TrioInput(
     }
 
     public TrioInput withSealedBefore(long window) {
-        return new TrioInput(trio, firstWindow, endWindow, window, heldFromWindow, gainedAt, founders);
+        return new TrioInput(trio, firstWindow, endWindow, window, heldFromWindow, gainedAt, founders, removed);
     }
 
     public TrioInput heldFrom(long window) {
-        return new TrioInput(trio, firstWindow, endWindow, sealedBefore, window, gainedAt, founders);
+        return new TrioInput(trio, firstWindow, endWindow, sealedBefore, window, gainedAt, founders, removed);
     }
 
     public TrioInput gaining(String stream, long window) {
         var gained = new TreeMap<>(gainedAt);
         gained.put(stream, window);
-        return new TrioInput(trio, firstWindow, endWindow, sealedBefore, heldFromWindow, gained, founders);
+        return new TrioInput(trio, firstWindow, endWindow, sealedBefore, heldFromWindow, gained, founders, removed);
     }
 
     public TrioInput foundedBy(List<Long> lives) {
-        return new TrioInput(trio, firstWindow, endWindow, sealedBefore, heldFromWindow, gainedAt, lives);
+        return new TrioInput(trio, firstWindow, endWindow, sealedBefore, heldFromWindow, gainedAt, lives, removed);
+    }
+
+    public TrioInput withRemoved(boolean now) {
+        return new TrioInput(trio, firstWindow, endWindow, sealedBefore, heldFromWindow, gainedAt, founders, now);
     }
 
     /** The first window that can have rows of a stream. */

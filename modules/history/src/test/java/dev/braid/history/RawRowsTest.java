@@ -192,6 +192,17 @@ class RawRowsTest {
         }
     }
 
+    @Test
+    void aRemovedSiteIsNotAsked() {
+        try (var cluster = new TestCluster(directory)) {
+            cluster.stream(withRetention(0));
+            cluster.next = START + 9;
+            cluster.remove("b");
+            cluster.start("a");
+            assertThat(cluster.ask("a", "SELECT DISTINCT site FROM s")).containsExactly("a");
+        }
+    }
+
     private static StreamDefinition withRetention(long windows) {
         return StreamDefinition.withDefaultGraces("s", TestLog.SCHEMA).withRetention(windows, 0);
     }

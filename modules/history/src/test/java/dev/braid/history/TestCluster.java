@@ -2,6 +2,7 @@ package dev.braid.history;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
@@ -118,6 +119,14 @@ final class TestCluster implements AutoCloseable {
         catalog =
                 Catalog.first(TOPOLOGY.with(site(trio, members)).with(site("d")), streams, List.of(), List.of(), START);
         nodes.values().forEach(node -> node.catalog(clusterId, catalog));
+    }
+
+    void remove(String trio) {
+        List<TrioInput> inputs = catalog.inputs().stream()
+                .map(input -> input.withRemoved(input.trio().equals(trio)))
+                .toList();
+        catalog = new Catalog(
+                2, TOPOLOGY, List.of(), streams, List.of(), inputs, List.of(), catalog.keepWindows(), START);
     }
 
     TestLog logOf(String node, String trio) {

@@ -70,8 +70,13 @@ final class Alarms {
                     "ingest-history-lost",
                     trio,
                     "Two or three disks of " + trio + " are empty or old, so what it last saved may be on none.",
-                    "The site saves and exports nothing, and results are stale.",
-                    "Start the members on their own disks. If those are gone, suspend the site and run `braid nodes accept-loss`,"
+                    member.trio().keepsTables()
+                            ? "Tables with a primary key can't be read or changed."
+                            : "The site saves and exports nothing, and results are stale.",
+                    "Start the members on their own disks. If those are gone, "
+                            + (member.trio().keepsTables()
+                                    ? "`braid nodes accept-loss --trio _tables` gives up all their rows,"
+                                    : "suspend the site and run `braid nodes accept-loss`,")
                             + " or see the runbook for how to go on from the one that is left.");
             return;
         }

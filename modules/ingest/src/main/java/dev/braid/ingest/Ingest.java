@@ -145,7 +145,7 @@ public interface Ingest extends IngestCondition {
     }
 
     /** An operator's command: the trios here whose disks lack sealed windows give up their past. Replies with their names. */
-    default void acceptLoss(Consumer<List<String>> reply) {
+    default void acceptLoss(List<String> trios, Consumer<List<String>> reply) {
         reply.accept(List.of());
     }
 

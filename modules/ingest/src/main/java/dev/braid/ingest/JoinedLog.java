@@ -21,6 +21,7 @@ import java.util.function.LongUnaryOperator;
 final class JoinedLog {
     private final SealedWindows first;
     private final BooleanSupplier hasMerged;
+    private final BooleanSupplier awaitsFormerLateBatches;
     private final CatalogFence fence;
     private final int shardsOnDisk;
     private final List<LocalShard> further;
@@ -33,6 +34,7 @@ final class JoinedLog {
     JoinedLog(TrioMember first, List<LocalShard> further) {
         this.first = first.sealed;
         hasMerged = first.recovery::isReady;
+        awaitsFormerLateBatches = first.exports::awaitsFormerLateBatches;
         shardsOnDisk = first.store.shardsOnDisk();
         this.further = further;
         fence = first.catalogFence;
@@ -180,6 +182,11 @@ final class JoinedLog {
                     new SealedWindows.Wish(window, stream, lateness, SealedWindows.Wanted.ARRIVALS),
                     read -> reply.accept(read.arrivals()),
                     gone);
+        }
+
+        @Override
+        public boolean awaitsFormerLateBatches() {
+            return log.awaitsFormerLateBatches.getAsBoolean();
         }
 
         @Override

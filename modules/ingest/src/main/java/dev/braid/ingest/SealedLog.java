@@ -42,6 +42,11 @@ public interface SealedLog {
     /** The same with the window's arrivals, which {@link #read} leaves out: a backlog can be many times a window's size. */
     void readWithArrivals(long window, String stream, Consumer<SealedWindow> reply, Runnable gone);
 
+    /** Whether late batches that a release before 0.5 saved may have yet to arrive. */
+    default boolean awaitsFormerLateBatches() {
+        return false;
+    }
+
     /** Only the arrivals. */
     default void readArrivals(long window, String stream, Consumer<List<LateRows>> reply, Runnable gone) {
         readWithArrivals(window, stream, read -> reply.accept(read.arrivals()), gone);

@@ -396,10 +396,11 @@ public final class TrioIngest implements Ingest {
     }
 
     @Override
-    public void acceptLoss(Consumer<List<String>> reply) {
+    public void acceptLoss(List<String> trios, Consumer<List<String>> reply) {
         orderAll(
-                member ->
-                        member.recovery.acceptLoss() ? Optional.of(member.trio().name()) : Optional.empty(),
+                member -> trios.contains(Shard.trioOf(member.trio().name())) && member.recovery.acceptLoss()
+                        ? Optional.of(member.trio().name())
+                        : Optional.empty(),
                 reply);
     }
 

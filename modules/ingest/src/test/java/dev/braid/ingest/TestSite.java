@@ -265,7 +265,8 @@ final class TestSite {
     }
 
     List<String> acceptLoss(int node) {
-        return await(ingest(node)::acceptLoss);
+        return await(reply -> ingest(node)
+                .acceptLoss(ingest(node).trios().stream().map(TrioState::trio).toList(), reply));
     }
 
     /** The operator's word at one of two members that have started on empty disks. */

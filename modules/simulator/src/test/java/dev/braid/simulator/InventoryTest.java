@@ -128,6 +128,27 @@ class InventoryTest extends TableScenario {
         assertThat(line(node).toString()).contains("keeps the tables", "\"handing_over\":true");
     }
 
+    @Test
+    void theLossOfASitesTrioIsAcceptedWithoutThatOfTheTables() {
+        Requests.ok(
+                cluster, operatorsNode, "POST sql", "CREATE TABLE t (k BIGINT PRIMARY KEY); INSERT INTO t VALUES (1)");
+        world.runFor(Duration.ofSeconds(20));
+        List<NodeId> lost = cluster.catalog().topology().tableTrio().members().stream()
+                .filter(cluster.topology.trio("s0").members()::contains)
+                .toList();
+        assertThat(lost).hasSize(2);
+        for (NodeId node : lost) {
+            cluster.machine(node).kill();
+            cluster.machine(node).disk().wipe();
+            cluster.machine(node).start();
+        }
+        world.runFor(Duration.ofSeconds(30));
+        String order = "POST nodes/" + lost.getFirst().name() + "/accept-loss";
+        assertThat(answer(order + "?force=true", "")).contains("trio s0 has given up");
+        assertThat(answer(order + "?force=true", "")).contains("does not show");
+        assertThat(answer(order + "?trio=_tables", "")).contains("would lose all its rows");
+    }
+
     private void reportHistory(String name) {
         cluster.running(new NodeId(name)).member().control().reportHistory(List::of, _ -> false, () -> {
             if (!(gaps.get(name) instanceof Gaps own)) return HistoryGaps.NO_HISTORY;
@@ -136,8 +157,7 @@ class InventoryTest extends TableScenario {
                     : new HistoryGaps(
                             null,
                             new TreeMap<>(Map.of(
-                                    cluster.topology.trios().getFirst().name(),
-                                    new TreeMap<>(Map.of("measurements", own)))));
+                                    cluster.topology.trio("s0").name(), new TreeMap<>(Map.of("measurements", own)))));
         });
     }
 

@@ -25,6 +25,15 @@ class MachinesTest extends TrioScenario {
     }
 
     @Test
+    void aMemberMayNotStopIfTheOtherTwoShareAMachine() {
+        startWith(1);
+        moveTo("s0-1", "s0-2", "s0-4", "s0-5", "s0-6");
+        assertThat(Requests.ok(cluster, operatorsNode, "GET ok-to-stop?nodes=s0-3", "")
+                        .toString())
+                .contains("left on one machine");
+    }
+
+    @Test
     void noSeatIsLentToANodeOnAMembersMachine() {
         startWith(1);
         moveTo("s0-1", "s0-4", "s0-5", "s0-6");

@@ -112,6 +112,12 @@ class ReleasedDataTest {
                             .findValuesAsText("customer"))
                     .containsExactlyInAnyOrder("Aurora", "Cirrus");
         if (release.startsWith("38dce010") || release.equals("a19d894f")) {
+            assertThat(cluster.catalog().queries().stream()
+                            .filter(query -> query.name().equals("replaced"))
+                            .map(query -> query.lineage().firstVersion())
+                            .toList())
+                    .hasSizeGreaterThan(1)
+                    .satisfies(firsts -> assertThat(Set.copyOf(firsts)).hasSize(1));
             assertThat(delivered.toString()).contains("{\"old_name\":8}", "{\"new_name\":8}");
             assertThat(rows(nodes.getFirst(), "replaced", last + WINDOWS_AFTER)).isEqualTo("[{\"new_name\":8}]");
             assertThat(Files.readString(directory.resolve("measurements.jsonl")))

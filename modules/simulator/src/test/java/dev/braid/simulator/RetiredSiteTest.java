@@ -3,6 +3,7 @@ package dev.braid.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Query;
+import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.Location;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
@@ -51,6 +52,21 @@ class RetiredSiteTest extends TableScenario {
         Requests.ok(cluster, ASKED, "POST nodes/s0-1/replace?force=true", "{\"with\": \"s0-4\"}");
         keysAfter(10);
         assertThat(cluster.running(new NodeId("s0-4")).member().ready()).isTrue();
+    }
+
+    @Test
+    void itsRowsAreGivenUpOnlyByForceAndUntilItIsResumed() {
+        retire(3, COUNT);
+        assertThat(ask("DELETE sites/s0?force=true", "").status()).isEqualTo(409);
+        assertThat(ask("DELETE sites/s2", "").status()).isEqualTo(409);
+        Requests.ok(cluster, ASKED, "DELETE sites/s2?force=true", "");
+        keysAfter(5);
+        assertThat(cluster.catalog().inputs())
+                .filteredOn(TrioInput::removed)
+                .map(TrioInput::trio)
+                .containsExactly("s2");
+        Requests.ok(cluster, ASKED, "POST sites/s2/resume", "");
+        assertThat(cluster.catalog().inputs()).noneMatch(TrioInput::removed);
     }
 
     @Test

@@ -233,13 +233,14 @@ public final class Api {
         var sites = new SiteChanges(context);
         add("POST sites?force", Where.PLACER, sites::add);
         add("POST sites/*/suspend?force", Where.PLACER, sites::suspend);
+        add("DELETE sites/*?force", Where.PLACER, sites::remove);
         add("POST sites/*/resume", Where.PLACER, sites::resume);
 
         var ingest = new IngestOrders(context, forwarder);
         add("POST sites/*/release", Where.HERE, ingest::releaseSite);
         add("POST nodes/*/release?site", Where.NAMED_NODE, ingest::releaseHere);
         add("POST nodes/*/stop-waiting?force", Where.NAMED_NODE, ingest::stopWaiting);
-        add("POST nodes/*/accept-loss?force", Where.NAMED_NODE, ingest::acceptLoss);
+        add("POST nodes/*/accept-loss?force&trio", Where.NAMED_NODE, ingest::acceptLoss);
 
         var catalog = new CatalogChanges(context);
         add("POST revocations", Where.PLACER, catalog::revoke);

@@ -2,6 +2,7 @@ package dev.braid.control.api;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.control.Control;
 import dev.braid.control.catalog.Refusal;
@@ -55,17 +56,40 @@ final class IngestOrders {
     }
 
     void acceptLoss(Call call) {
+        List<String> meant = triosToGiveUp(call);
         if (!call.isForced())
             throw new Refusal(
                     409,
-                    "the trio of " + call.name()
-                            + " would give up all its batches until now, even on disks that come back later. Force it if you are sure");
+                    (meant.contains(Topology.TABLES)
+                                    ? "every table with a primary key would lose all its rows"
+                                    : "the trio of " + call.name() + " would give up all its batches until now")
+                            + ", even on disks that come back later. Force it if you are sure");
         context.ingest()
-                .acceptLoss(trios -> call.attempt(() -> {
-                    if (trios.isEmpty()) throw new Refusal(409, call.name() + " does not show ingest-history-lost");
-                    call.confirm("trio " + String.join(", ", trios)
-                            + " has given up its earlier windows, and takes batches again");
-                }));
+                .acceptLoss(
+                        meant,
+                        trios -> call.attempt(() -> {
+                            if (trios.isEmpty())
+                                throw new Refusal(
+                                        409,
+                                        call.name() + " does not show ingest-history-lost for "
+                                                + Objects.requireNonNullElse(call.parameter("trio"), "a site's trio"));
+                            call.confirm("trio " + String.join(", ", trios)
+                                    + " has given up its earlier windows, and takes batches again");
+                        }));
+    }
+
+    /** Unless a trio is named, the order reaches one site's at most, and never the tables. */
+    private List<String> triosToGiveUp(Call call) {
+        if (call.parameter("trio") instanceof String named) return List.of(named);
+        List<Trio> waiting = context.state().triosOf(context.channel().self()).stream()
+                .filter(trio -> !trio.keepsTables())
+                .filter(trio -> context.ingest().trios().stream()
+                        .noneMatch(state -> state.trio().equals(trio.name()) && state.ready()))
+                .toList();
+        List<String> names = waiting.stream().map(Trio::name).toList();
+        if (waiting.stream().map(Trio::site).distinct().count() > 1)
+            throw new Refusal(409, call.name() + " waits in the trios " + names + "; name one with --trio");
+        return names;
     }
 
     /** Trio by trio. One that is down doesn't keep the order from the rest. */

@@ -206,10 +206,40 @@ final class SiteChanges {
                 draft -> {
                     draft.suspendedSites.removeAll(sites);
                     draft.forcedSites.removeAll(sites);
+                    setRemoved(draft, sites, false);
                 },
                 () -> call.confirm("Resumed " + String.join(", ", sites)
                         + "; each query counts it again once it seals on time and the query has gathered its history"
                         + lacking(sites)));
+    }
+
+    /** A suspended site may be saving behind a cut, so only the operator can say that its rows are no longer owed. */
+    void remove(Call call) {
+        Site site = Call.site(context.state().topology(), call.name());
+        context.change(
+                call,
+                draft -> {
+                    if (site.trios().isEmpty())
+                        throw new Refusal(
+                                409,
+                                site.name()
+                                        + " ingests nothing, and goes with its last node; use `braid nodes remove`");
+                    if (!new Inventory(context, _ -> true).isSwitchedOff(site))
+                        throw new Refusal(
+                                409, "suspend " + site.name() + ", drain its nodes and switch them off first");
+                    if (!call.isForced())
+                        throw new Refusal(
+                                409,
+                                "questions would lack all raw rows of " + site.name()
+                                        + ", with no mark. Force it if you are sure");
+                    setRemoved(draft, List.of(site.name()), true);
+                },
+                () -> call.confirm("Questions do without the raw rows of " + site.name() + ", unless it is resumed"));
+    }
+
+    private static void setRemoved(Draft draft, List<String> sites, boolean removed) {
+        draft.inputs.replaceAll(
+                input -> sites.contains(draft.topology.trio(input.trio()).site()) ? input.withRemoved(removed) : input);
     }
 
     /** Such a query goes back to its baselines from before the suspension, and can't once that input has expired. */

@@ -60,6 +60,14 @@ public record LiveLogs(
                         past.trio().name(), past.stream().name(), reply::complete));
     }
 
+    /** See {@link SealedLog#awaitsFormerLateBatches}. */
+    public boolean awaitsFormerLateBatches(RowPast past) throws IOException, InterruptedException {
+        return OnLoop.<Boolean>await(
+                loop,
+                reply -> reply.complete(
+                        log.apply(past.trio().name()) instanceof SealedLog sealed && sealed.awaitsFormerLateBatches()));
+    }
+
     /** Whether a window has ended and is not sealed, so that the loop may have more urgent work than old windows. */
     boolean isSealing(RowPast past) throws IOException, InterruptedException {
         return OnLoop.<Boolean>await(

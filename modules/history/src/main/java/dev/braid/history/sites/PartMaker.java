@@ -51,6 +51,11 @@ public record PartMaker(
     /** Waits until every batch that has a receipt by now is sealed, and returns the first window that is not. */
     private long awaitSeals(PartRequest order, Effort effort) throws IOException, InterruptedException {
         RowPast atFirst = pastOf(order);
+        for (long waited = 0; logs.awaitsFormerLateBatches(atFirst); waited += POLL_MILLIS) {
+            if (waited > caps.patience().toMillis())
+                throw new Unanswered(Cause.UNAVAILABLE, "it is still taking in the late rows of an earlier release");
+            Thread.sleep(POLL_MILLIS);
+        }
         long present = cluster.presentWindowAt(atFirst.trio().name());
         // Late rows arrive in the first window that is not sealed, which at a new trio lies ahead.
         if (atFirst.kept().to() > present && logs.mayAwaitArrivals(atFirst))

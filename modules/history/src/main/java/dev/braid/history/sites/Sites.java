@@ -68,9 +68,12 @@ public final class Sites {
         return cluster.confirmCatalog();
     }
 
-    /** A new trio takes no batch until it has a feed. */
+    /** A new trio takes no batch until it has a feed, and a removed site's rows have gone with it. */
     static List<String> openTriosOf(String site, Catalog catalog) {
-        Set<String> opened = catalog.inputs().stream().map(TrioInput::trio).collect(Collectors.toSet());
+        Set<String> opened = catalog.inputs().stream()
+                .filter(input -> !input.removed())
+                .map(TrioInput::trio)
+                .collect(Collectors.toSet());
         return catalog.topology().site(site).trios().stream()
                 .map(Trio::name)
                 .filter(opened::contains)

@@ -123,6 +123,10 @@ public final class Exports {
         formerLateBatches.step();
     }
 
+    public boolean awaitsFormerLateBatches() {
+        return !formerLateBatches.isDone();
+    }
+
     /** A notice that led to a receipt is on two members, so it is here after a comparison with one. */
     public void mayAwaitArrivals(String stream, Consumer<Boolean> reply) {
         history.vouch(
