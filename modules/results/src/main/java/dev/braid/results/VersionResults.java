@@ -82,7 +82,7 @@ final class VersionResults implements FrameReceiver.Listener {
                 context.dataflow().catalog().topology());
         expired = new ExpiryMark(context.platform.disk(), ResultStore.directory(query));
         backfill = new ResultBackfill(context, this, results, expired);
-        next = Math.max(query.firstWindow(), results.store.end());
+        next = Math.max(query.firstWindow(), results.store.soundEnd());
         startNanos = context.loop.nanos();
         arrivalNanos = startNanos - QUIET_NANOS;
         troubleMillis = context.loop.wallMillis();

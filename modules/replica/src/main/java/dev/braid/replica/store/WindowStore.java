@@ -30,6 +30,9 @@ public final class WindowStore {
     private static final int MOST_UNWRITTEN = 4;
     private static final long LEAST_ROOM_BYTES = 1 << 20;
 
+    /** Files are synced every ten seconds. */
+    private static final int UNSYNCED_WINDOWS = 16;
+
     private final Loop loop;
     private final Disk disk;
     private final String directory;
@@ -77,6 +80,15 @@ public final class WindowStore {
             for (long end = (segment + 1) * WindowSegment.WINDOWS; end > segment * WindowSegment.WINDOWS; end--)
                 if (has(end - 1)) return end;
         return 0;
+    }
+
+    /** The end, or the first of the newest windows that a power loss has torn. */
+    public long soundEnd() {
+        long end = end();
+        for (long window = Math.max(0, end - UNSYNCED_WINDOWS); window < end; window++)
+            if (slot(window) instanceof WindowSegment.Slot slot
+                    && segment(numberOf(window)).read(slot) == null) return window;
+        return end;
     }
 
     /** Replies later with up to {@code most} consecutive values, or with none if the first is not held after all. */

@@ -46,6 +46,24 @@ class WindowStoreTest {
     }
 
     @Test
+    void aWindowThatAPowerLossHasTornIsNotCountedAsGiven() {
+        int torn = 0;
+        for (long first = 256; first < 200 * 256; first += 256) {
+            store.put(first, value(first));
+            sync();
+            for (long window = first + 1; window < first + 10; window++) store.put(window, value(window));
+            store.flush();
+            machine.losePower();
+            machine.start();
+            long end = store.soundEnd();
+            if (end < store.end()) torn++;
+            for (long window = first; window < end; window++)
+                if (store.has(window)) assertThat(read(window, 1)).containsExactly(value(window));
+        }
+        assertThat(torn).isPositive();
+    }
+
+    @Test
     void aWindowThatWasLostStaysLostAsItsFileGrows() {
         for (int round = 0; round < 200; round++) {
             long lost = 256L * round;
