@@ -213,7 +213,7 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
                 moves.put(trio.trio(), Seating.Step.PREPARED);
             for (NodeId node : trio.fenced()) fenced.put(trio.trio(), node);
         }
-        return new Seating(0, moves, fenced);
+        return new Seating(0, moves, fenced, new TreeMap<>(), List.of());
     }
 
     @Override

@@ -143,6 +143,20 @@ final class Seat {
         return isStalled ? Seating.Step.STALLED : null;
     }
 
+    /** See {@link Seating#lostMates}. */
+    @Nullable
+    NodeId lostMate() {
+        NodeId mate = first.state().lostMate();
+        return usedShards().stream()
+                        .allMatch(shard -> Objects.equals(mate, shard.state().lostMate()))
+                ? mate
+                : null;
+    }
+
+    boolean hasNewDisk() {
+        return usedShards().stream().anyMatch(shard -> !shard.state().isFilled());
+    }
+
     boolean isBeingHedged() {
         for (int i = 0; i < further.size(); i++) if (further.get(i).state().isBeingHedged()) return true;
         return first.intake.isBeingHedged();

@@ -2,6 +2,7 @@ package dev.braid.ingest;
 
 import dev.braid.cluster.NodeId;
 import java.util.Collections;
+import java.util.List;
 import java.util.SortedMap;
 
 /**
@@ -9,10 +10,18 @@ import java.util.SortedMap;
  *
  * @param life drawn at its start
  * @param moves its part in each trio in which a seat is moving, if it has something to say
+ * @param lostMates for each trio whose fence it can't lift although the third is back, the other fencer. It holds all that the two saved.
+ * @param newDisks the trios in which it has yet to get back what an earlier disk held
  * @param fenced for each of its trios that has a standing fence, the member that is shut out
  */
-public record Seating(long life, SortedMap<String, Step> moves, SortedMap<String, NodeId> fenced) {
-    public static final Seating NONE = new Seating(0, Collections.emptySortedMap(), Collections.emptySortedMap());
+public record Seating(
+        long life,
+        SortedMap<String, Step> moves,
+        SortedMap<String, NodeId> fenced,
+        SortedMap<String, NodeId> lostMates,
+        List<String> newDisks) {
+    public static final Seating NONE = new Seating(
+            0, Collections.emptySortedMap(), Collections.emptySortedMap(), Collections.emptySortedMap(), List.of());
 
     public enum Step {
         /** It has given its seat up, and could go on in it with no merge. */

@@ -2,6 +2,7 @@ package dev.braid.ingest;
 
 import dev.braid.cluster.NodeId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a member of one shard stands.
@@ -10,6 +11,7 @@ import java.util.List;
  * @param oldestKept it has let earlier windows go, or 0
  * @param isPrepared it has merged, and lacks at most the catalog's word that the seat is its own
  * @param isRefusing its disk is full or stuck
+ * @param lostMate see {@link Seating#lostMates}
  */
 record ShardState(
         List<NodeId> members,
@@ -19,7 +21,9 @@ record ShardState(
         boolean hasLostHistory,
         boolean isPrepared,
         boolean isRefusing,
-        boolean isBeingHedged) {
+        boolean isBeingHedged,
+        boolean isFilled,
+        @Nullable NodeId lostMate) {
     /** Of one that is still opening its log. */
     static final ShardState UNHEARD = new ShardState(
             List.of(),
@@ -29,5 +33,7 @@ record ShardState(
             false,
             false,
             false,
-            false);
+            false,
+            false,
+            null);
 }

@@ -419,12 +419,16 @@ public final class TrioIngest implements Ingest {
     public Seating seating() {
         var moves = new TreeMap<String, Seating.Step>();
         var fenced = new TreeMap<String, NodeId>();
+        var lostMates = new TreeMap<String, NodeId>();
+        var newDisks = new ArrayList<String>();
         for (String trio : standingBy.keySet()) moves.put(trio, Seating.Step.STANDING_BY);
         seats.forEach((trio, seat) -> {
             if (seat.step() instanceof Seating.Step step) moves.put(trio, step);
             for (NodeId node : seat.state().fenced()) fenced.put(trio, node);
+            if (seat.lostMate() instanceof NodeId mate) lostMates.put(trio, mate);
+            if (seat.hasNewDisk()) newDisks.add(trio);
         });
-        return new Seating(life, moves, fenced);
+        return new Seating(life, moves, fenced, lostMates, newDisks);
     }
 
     private void noticeStall() {

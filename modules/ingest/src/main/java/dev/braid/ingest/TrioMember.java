@@ -500,7 +500,9 @@ final class TrioMember implements TrioPeer.Handler {
                 recovery.hasLostHistory(),
                 recovery.isPrepared(),
                 admission.isRefusing(),
-                intake.isBeingHedged());
+                intake.isBeingHedged(),
+                refill.isFilled(),
+                recovery.isReady() && isWhole() ? fencing.lostMate() : null);
     }
 
     List<Warning> warnings() {

@@ -3,8 +3,10 @@ package dev.braid.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.frame.Batch;
+import dev.braid.ingest.store.Page;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** What a trio has promised its sources outlives restarts and lost disks. */
@@ -86,5 +88,33 @@ class ClosingAcrossRestartsTest {
     @Test
     void aMemberThatIsBehindRemembersWhichWindowANewSourceWasPromised() {
         RandomFaultsTest.run(204_449);
+    }
+
+    /** The last batch is in a page that a start merges, and too old for its roster. */
+    @Test
+    void aStrayResendAtARestartedMemberMakesNoPeerAwaitASourceThatHasFinished() {
+        var site = new TestSite(1).start();
+        site.addProbes(6, false);
+        long page = Windows.startMillis((Page.of(site.window()) + 1) * Page.WINDOWS);
+        site.run(page - 2000 - site.world.millis()).machine(2).kill();
+        Batch first = TestSite.batch("brief", page - 100, page, false, 1);
+        site.run(2100).save(0, first);
+        site.save(0, TestSite.batch("brief", page, page + 100, true, 1));
+        site.run(4000).machine(1).kill();
+        site.machine(1).start();
+        // A reader would fetch the batch first.
+        site.follows = false;
+        site.run(1500).machine(2).start();
+        site.world.runUntil(
+                () -> site.ingest(2).ready()
+                        && site.ingest(1).trios().getFirst().notStoring().isEmpty(),
+                Duration.ofSeconds(5));
+        site.probes.getFirst().die();
+        site.save(1, first);
+        site.run(100).machine(0).kill();
+        assertThat(site.run(25_000).windows().values().stream()
+                        .mapToInt(TestSite.Sealed::missing)
+                        .sum())
+                .isOne();
     }
 }

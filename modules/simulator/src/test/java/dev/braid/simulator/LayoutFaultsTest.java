@@ -7,9 +7,11 @@ import dev.braid.simulator.check.ExportCheck;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -37,12 +39,13 @@ class LayoutFaultsTest extends TrioScenario {
     @ParameterizedTest
     @MethodSource("faults")
     void asASeatMoves(Fault fault, int node, int millis) {
+        cores = millis == 8 ? 4 : 1;
         long from = startProbed();
         whenCatalog(() -> cluster.topology.trio("s0").members().contains(new NodeId("s0-4")), fault, node, millis);
         send("POST nodes/s0-1/replace", "{\"with\": \"s0-4\"}");
         assertGoesOn(from);
-        await(() -> site("s0").isAsFounded());
-        assertThat(cluster.topology.trio("s0").members()).contains(new NodeId("s0-4"));
+        await(() -> cluster.topology.trio("s0").members().contains(new NodeId("s0-4"))
+                && cluster.topology.trio("s0").heir() == null);
     }
 
     @ParameterizedTest
@@ -90,10 +93,47 @@ class LayoutFaultsTest extends TrioScenario {
         await(() -> ingestList().size() == 1);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void asShardsAreAdded(Fault fault) {
+        long from = startProbed();
+        cluster.cores = 4;
+        whenCatalog(() -> site("s0").shards().size() > 1, fault, 3, 0);
+        for (NodeId member : cluster.topology.trio("s0").members()) {
+            world.runFor(Duration.ofSeconds(3));
+            cluster.machine(member).kill();
+            cluster.machine(member).start();
+        }
+        assertGoesOn(from);
+        await(() -> bucketsOf("s0/3") > 0);
+    }
+
+    @Test
+    void aMoveToADiskThatFillsIsNotTriedAgainAtOnce() {
+        long from = startProbed();
+        world.runFor(Duration.ofSeconds(10));
+        var moves = new AtomicInteger();
+        cluster.onChange((before, _) -> {
+            if (before.topology().trio("s0").heir() == null
+                    && cluster.topology.trio("s0").heir() != null) moves.incrementAndGet();
+        });
+        cluster.onChange((_, _) -> world.machine("s0-4").disk().capacityBytes = cluster.topology
+                                .trio("s0")
+                                .heir()
+                        == null
+                ? 1L << 30
+                : world.machine("s0-4").disk().usedBytes());
+        list("[\"s0-1\", \"s0-2\", \"s0-4\"]");
+        keysAfter(30);
+        assertThat(moves.get()).isBetween(1, 2);
+        assertThat(deliveries.lateFrom(from + 5)).isEmpty();
+    }
+
     private long startProbed() {
         startWith(1);
         IntStream.range(0, 4).forEach(this::probe);
         world.runFor(Duration.ofSeconds(3));
+        if (cores > 1) await(() -> bucketsOf("s0/3") > 0);
         return Windows.of(world.millis()) - 3;
     }
 

@@ -272,4 +272,27 @@ class TriosTest extends TrioScenario {
         world.machine("s0-2").kill();
         keysAfter(15);
     }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeadFencersSeatIsLentOnceTheThirdIsBackOnItsOwnDisk(boolean isWiped) {
+        startWith(1, 4);
+        IntStream.range(0, 6).forEach(this::probe);
+        long from = Windows.of(world.millis());
+        Machine third = world.machine("s0-3"), fencer = world.machine("s0-2");
+        keysAfter(10);
+        third.kill();
+        keysAfter(15);
+        fencer.kill();
+        if (isWiped) third.disk().wipe();
+        third.start();
+        if (isWiped) {
+            world.runFor(Duration.ofSeconds(50));
+            assertThat(site("s0").isAsFounded()).isTrue();
+        } else keysAfter(50);
+        fencer.start();
+        keysAfter(30);
+        await(() -> site("s0").isAsFounded());
+        new ExportCheck(cluster, from, Windows.of(world.millis()) - 3).run(sources);
+    }
 }

@@ -147,16 +147,18 @@ final class ReportCodec {
                 .list(
                         seating.moves().entrySet(),
                         (_, move) -> out.text(move.getKey()).u8(move.getValue().ordinal()));
-        out.list(
-                seating.fenced().entrySet(),
-                (_, fence) -> Fields.writeNode(out.text(fence.getKey()), fence.getValue()));
+        for (SortedMap<String, NodeId> nodes : List.of(seating.fenced(), seating.lostMates()))
+            out.list(nodes.entrySet(), (_, trio) -> Fields.writeNode(out.text(trio.getKey()), trio.getValue()));
+        out.list(seating.newDisks(), WireWriter::text);
     }
 
     private static Seating readSeating(WireReader in) {
         return new Seating(
                 in.i64(),
                 readMap(in, WireReader::text, _ -> in.oneOf(Seating.Step.values())),
-                readMap(in, WireReader::text, Fields::readNode));
+                readMap(in, WireReader::text, Fields::readNode),
+                readMap(in, WireReader::text, Fields::readNode),
+                in.list(WireReader::text));
     }
 
     private static void writeBuckets(WireWriter out, NodeReport.BucketNews news) {

@@ -46,13 +46,14 @@ public final class Placer {
         final Sizing sizing = new Sizing(loop, view, store.state());
         final Reconciler reconciler =
                 new Reconciler(loop, faults, view, fitness, incidents, sizing, Placer.this::workSoon);
+        final Reseating reseating = new Reseating(view);
         final Retirement retirement = new Retirement(loop, view);
         final Passes passes = new Passes(loop.random());
 
         /** These finish what has begun, and run as soon as a report or a plan may let them. */
         final List<Pass> prompt = List.of(
                 new Pass("ending versions", handovers::advance),
-                new Pass("finishing moves of seats", new Reseating(view)::finish),
+                new Pass("finishing moves of seats", reseating::finish),
                 new Pass("stopping failed queries", new Stops(view, sharing)::advance),
                 new Pass("beginning moves", reconciler::apply),
                 new Pass(
@@ -73,7 +74,7 @@ public final class Placer {
                 new Pass("sizing stages", sizing::review),
                 new Pass("renewing the catalog's members", new MemberRenewal(view, fitness, election)::advance),
                 new Pass("repairing trios", (state, draft) -> TrioRepairs.advance(state, draft, view, fitness)),
-                new Pass("moving seats", new Reseating(view)::advance),
+                new Pass("moving seats", reseating::advance),
                 new Pass("noting machines", (state, draft) -> MachineCensus.advance(state, draft, view)),
                 new Pass("sharding trios", (state, draft) -> Sharding.advance(state, draft, view)),
                 new Pass("moving buckets", new BucketMover(view)::advance),

@@ -12,7 +12,9 @@ import dev.braid.control.health.NodeReport;
 import dev.braid.control.table.TableSeats;
 import dev.braid.ingest.Seating;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,9 @@ final class Reseating {
 
     private final ClusterView view;
 
+    /** When each trio last had a seat go back. Every try breaks its sessions, so the next one waits. */
+    private final Map<String, Long> undoneMillis = new HashMap<>();
+
     Reseating(ClusterView view) {
         this.view = view;
     }
@@ -41,12 +46,11 @@ final class Reseating {
     }
 
     void advance(ClusterState state, Draft draft) {
-        if (state.topology().tableTrio() instanceof Trio tables
-                && tables.before().isEmpty()) advanceTables(state, draft, tables);
+        if (state.topology().tableTrio() instanceof Trio tables && mayMove(tables)) advanceTables(state, draft, tables);
         for (Site site : state.topology().sites())
             for (Trio trio : site.trios())
                 for (NodeId leaver : site.leavers(trio)) {
-                    if (!trio.before().isEmpty()) continue;
+                    if (!mayMove(trio)) continue;
                     if (!trio.retired() && trio.listed().stream().anyMatch(node -> isGivenUp(state, trio, node))) {
                         draft.topology = draft.topology.with(trio.listing(trio.members()));
                         return;
@@ -59,6 +63,10 @@ final class Reseating {
                     begin(draft, trio, leaver, heir);
                     return;
                 }
+    }
+
+    private boolean mayMove(Trio trio) {
+        return trio.before().isEmpty() && view.millis() - undoneMillis.getOrDefault(trio.name(), 0L) >= STEADY_MILLIS;
     }
 
     private void advanceTables(ClusterState state, Draft draft, Trio trio) {
@@ -89,6 +97,7 @@ final class Reseating {
                 trio.name(),
                 heir,
                 trio.before());
+        undoneMillis.put(trio.name(), view.millis());
         return trio.keepsTables() ? trio.asBefore().listing(trio.before()) : trio.asBefore();
     }
 

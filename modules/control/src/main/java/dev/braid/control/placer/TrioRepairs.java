@@ -10,8 +10,10 @@ import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.table.TableSeats;
+import dev.braid.ingest.Seating;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,7 +49,7 @@ final class TrioRepairs {
             for (NodeId member : trio.members()) {
                 if (trio.heir() != null
                         || view.silentNanos(member) < (trio.keepsTables() ? TABLE_DEAD_NANOS : DEAD_NANOS)
-                        || !isFencedOff(trio, member, view)) continue;
+                        || !(isFencedOff(trio, member, view) || isLostFencer(trio, member, view))) continue;
                 List<NodeId> staying = trio.members().stream()
                         .filter(other -> !other.equals(member))
                         .toList();
@@ -82,6 +84,21 @@ final class TrioRepairs {
                             || !dead.equals(report.seating().fenced().get(trio.name())))) return false;
         }
         return true;
+    }
+
+    /** Its mate has everything, and lets the third in once the seat has moved. A third on a new disk would make two blank ones. */
+    private static boolean isLostFencer(Trio trio, NodeId dead, ClusterView view) {
+        List<Seating> others = trio.members().stream()
+                .filter(member -> !member.equals(dead))
+                .map(view::report)
+                .filter(Objects::nonNull)
+                .filter(report -> report.holdsASeatIn(trio.name()))
+                .map(NodeReport::seating)
+                .filter(seating -> !seating.newDisks().contains(trio.name()))
+                .toList();
+        return others.size() == 2
+                && others.stream()
+                        .anyMatch(seating -> dead.equals(seating.lostMates().get(trio.name())));
     }
 
     static boolean mayTakeASeat(NodeId node, Trio trio, ClusterView view) {

@@ -197,7 +197,8 @@ public final class Roster {
     /** The label to copy a resent batch under. Its old mark would make a peer that lacks it await a source that is gone. */
     public Label resent(Label held) {
         Source source = sources.get(held.source());
-        if (source != null && (source.awaited || source.mayBeAnnounced())) return held;
+        if (source != null && (source.awaited || (source.mayBeAnnounced() && held.until() == source.newestUntil)))
+            return held;
         return held.with(
                 held.source(), new Marks(held.marks().countsFrom(), held.marks().ownFrom(), Marks.NEVER));
     }

@@ -133,6 +133,12 @@ public final class Fencing {
         return shutsOut(peer) && thirdIsBack;
     }
 
+    /** The other fencer of a standing fence, if only its absence keeps the third out. */
+    public @Nullable NodeId lostMate() {
+        boolean isAway = mate != null && peers.find(mate) instanceof TrioPeer peer && !peer.isOpen();
+        return fence.phase() == Phase.STANDING && thirdIsBack && isAway ? mate : null;
+    }
+
     /** Notes any message from a peer. */
     public void heardFrom(TrioPeer peer) {
         heardAtNanos[peer.slot()] = loop.nanos();
