@@ -461,7 +461,7 @@ final class TrioMember implements TrioPeer.Handler {
 
     void servePeer(NodeId from, Calls.Request request, WireReader in, Consumer<WireWriter> reply) {
         switch (request) {
-            case COMPARE -> reply.accept(pages.compare(in, history.isWhole()));
+            case COMPARE -> reply.accept(pages.compare(in, history.canVouch()));
             case LIST -> reply.accept(pages.list(in));
             case PULL -> pages.pull(in, reply);
             case FENCE -> fencing.answer(from, reply);

@@ -62,4 +62,24 @@ class HeirTest {
         }
         Promises.check(site);
     }
+
+    @Test
+    void anHeirGetsTheWholeHistoryFromOnePeerIfTheOtherDiesAfterTheSwitch() {
+        for (int dead = 0; dead < 2; dead++) {
+            var site = new TestSite(dead, 4).start();
+            site.addProbes(6, false);
+            Trio trio = site.run(100_000).trios.getFirst();
+            site.trios.set(0, trio.withSeat(site.ids.get(2), site.ids.get(3)).remembering(trio.members()));
+            site.publish();
+            switchOncePrepared(site);
+            site.world.runUntil(
+                    () -> site.ingest(3).trios().stream().anyMatch(TrioState::ready), Duration.ofSeconds(5));
+            site.machine(dead).kill();
+            long window = TestSite.FIRST_WINDOW + 20;
+            for (int node : new int[] {1 - dead, 3})
+                assertThat(site.tryExport(node, window, window)).hasValue(24);
+            assertThat(site.run(15_000).ingest(3).trios().getFirst().fenced()).containsExactly(site.ids.get(dead));
+            Promises.check(site);
+        }
+    }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.world.Machine;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Some nodes share a machine. */
@@ -80,5 +81,16 @@ class MachinesTest extends TrioScenario {
             moved.start();
         }
         world.runFor(Duration.ofSeconds(12));
+    }
+
+    @Test
+    void aTrioOnOneMachineMovesToItsListThoughItCannotSeal() {
+        startWith(1);
+        IntStream.range(0, 4).forEach(this::probe);
+        keysAfter(3);
+        moveTo("s0-1", "s0-2", "s0-3");
+        list("[\"s0-1\", \"s0-4\", \"s0-5\"]");
+        keysAfter(15);
+        await(() -> site("s0").isAsFounded());
     }
 }

@@ -121,7 +121,8 @@ final class Reseating {
     private static boolean canDoWithout(ClusterState state, Trio trio, NodeId leaver, ClusterView view) {
         boolean isFenced = TrioRepairs.isFencedOff(trio, leaver, view);
         // A new member begins every wait for a source again.
-        if (!isFenced && !Lag.sealsWithinGrace(view, state.catalog(), trio)) return false;
+        if (!isFenced && !isOnOneMachine(state, trio, view) && !Lag.sealsWithinGrace(view, state.catalog(), trio))
+            return false;
         return trio.members().stream()
                 .filter(member -> !isFenced || !member.equals(leaver))
                 .allMatch(member -> view.report(member) instanceof NodeReport report
@@ -153,7 +154,7 @@ final class Reseating {
     /** With an older catalog it might still hold what it merged in an earlier attempt. */
     private static boolean mayInherit(ClusterState state, Trio trio, NodeId node, ClusterView view) {
         return view.report(node) instanceof NodeReport report
-                && report.upMillis() >= STEADY_MILLIS
+                && (report.upMillis() >= STEADY_MILLIS || isOnOneMachine(state, trio, view))
                 && report.version() >= state.catalog().version()
                 && TrioRepairs.mayTakeASeat(node, trio, view);
     }
@@ -169,5 +170,11 @@ final class Reseating {
                         && site.activeTrios().stream()
                                 .map(Trio::listed)
                                 .anyMatch(list -> list.contains(heir) && list.containsAll(beside)));
+    }
+
+    /** It then saves nothing, and its windows wait, until a seat has moved. */
+    private static boolean isOnOneMachine(ClusterState state, Trio trio, ClusterView view) {
+        return state.catalog().spansMachines()
+                && trio.members().stream().mapToLong(view::machineOf).distinct().count() == 1;
     }
 }

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,10 @@ public final class HistoryMerge {
     private final Refill refill;
     private final boolean[] due = {true, true};
     private final boolean[] mergedOnce = new boolean[2];
+
+    /** For each peer that has copied all that the other held, a token of the session in which it said so. */
+    private final @Nullable Object[] recopiedIn = new Object[2];
+
     private boolean running;
     private int turn;
     private long restUntilNanos;
@@ -61,6 +66,11 @@ public final class HistoryMerge {
     /** Whether everything that this member may have lost with its disk is back. */
     public boolean isWhole() {
         return mergedOnce[0] && mergedOnce[1];
+    }
+
+    /** Whether each batch that this seat has acknowledged is here, or else on both peers. */
+    public boolean canVouch() {
+        return isWhole() || refill.areBothCopied();
     }
 
     /** Whether all that this member may have lost of a window with its disk is back. */
@@ -106,6 +116,23 @@ public final class HistoryMerge {
         refill.doWithout(peer);
     }
 
+    /** A merge from this peer now serves for the other too, which may die before its turn. */
+    void recopiedBy(TrioPeer peer) {
+        recopiedIn[peer.slot()] = new Object();
+        if (!isWhole()) due(peer);
+    }
+
+    /** A session has ended, and the peer may have lost its disk. */
+    void forget(TrioPeer peer) {
+        recopiedIn[peer.slot()] = null;
+    }
+
+    /** Says, when a comparison that begins now has ended, whether it has served for both peers. */
+    private BooleanSupplier servesForBoth(TrioPeer peer) {
+        Object session = recopiedIn[peer.slot()];
+        return () -> session != null && session.equals(recopiedIn[peer.slot()]);
+    }
+
     boolean isMerging(TrioPeer peer) {
         return running && turn == peer.slot();
     }
@@ -145,6 +172,7 @@ public final class HistoryMerge {
         due[peer.slot()] = false;
         long doubted = doubtBefore;
         Runnable filled = refill.merging(peer);
+        BooleanSupplier servesForBoth = servesForBoth(peer);
         long first = ledger.oldestKept() - Ledger.MARGIN_WINDOWS;
         reconciler.compare(
                 peer,
@@ -156,6 +184,7 @@ public final class HistoryMerge {
                     if (result == CopyReconciler.Result.FAILED) due(peer);
                     else {
                         mergedOnce[peer.slot()] = true;
+                        mergedOnce[peers.other(peer).slot()] |= servesForBoth.getAsBoolean();
                         filled.run();
                     }
                     if (result != CopyReconciler.Result.FAILED && isWhole() && doubted == doubtBefore)
@@ -166,7 +195,7 @@ public final class HistoryMerge {
 
     private final class Vouching {
         private final Pages pages;
-        private final boolean whole = isWhole();
+        private final boolean whole = canVouch();
         private final List<Consumer<Boolean>> callers = new ArrayList<>();
         private final Loop.Timer timer = loop.schedule(VOUCH_NANOS, () -> end(false));
         private int asked;
@@ -193,12 +222,14 @@ public final class HistoryMerge {
 
         private void ask(TrioPeer peer) {
             asked++;
+            BooleanSupplier servesForBoth = servesForBoth(peer);
             long first = pages.first * Page.WINDOWS, last = pages.last * Page.WINDOWS;
             reconciler.compare(peer, CopyReconciler.Purpose.LIVE, first, last, result -> {
                 answered++;
                 if (result != CopyReconciler.Result.FAILED) compared++;
                 if (result != CopyReconciler.Result.FAILED
-                        && (compared == 2 || mergedOnce[peers.other(peer).slot()])) noteMerged();
+                        && (compared == 2 || mergedOnce[peers.other(peer).slot()] || servesForBoth.getAsBoolean()))
+                    noteMerged();
                 if (compared == 2 || (whole && result == CopyReconciler.Result.DONE_WITH_WHOLE_PEER)) end(true);
                 else if (answered == 2 || ended) end(false);
                 else if (asked == 1) ask(peers.other(peer));

@@ -77,10 +77,12 @@ public final class Recopying {
 
     public void receiveAnswer(TrioPeer copier) {
         refill.doWithout(peers.other(copier));
+        history.recopiedBy(copier);
     }
 
     void forget(TrioPeer peer) {
         sides[peer.slot()] = new Side();
+        history.forget(peer);
     }
 
     /** Only a member that has merged with its peers may call this. */

@@ -33,9 +33,11 @@ final class Segment {
         PIECE,
         /** An entry whose {@link Content} lies in earlier records, perhaps of earlier segments. */
         PIECED_ENTRY,
-        /** A footer that begins with what its segment has {@link #borrowed}, and its {@link #catalogMark}. */
+        /** A footer that begins with what its segment has {@link #borrowed}. */
         BORROWERS_FOOTER,
-        CATALOG_MARK
+        CATALOG_MARK,
+        /** One that has the {@link #catalogMark} after that. */
+        MARKED_FOOTER
     }
 
     /** The index of the entries that touch one page. */
@@ -214,7 +216,7 @@ final class Segment {
     /** Writes the index, or throws {@link DiskFullException}. The records must be synced already, or it could outlast them. */
     void finish() {
         var out = new WireWriter(indexBytes + 64);
-        var footer = new WireWriter().u8(RecordType.BORROWERS_FOOTER.ordinal());
+        var footer = new WireWriter().u8(RecordType.MARKED_FOOTER.ordinal());
         footer.list(borrowed.entrySet(), (_, loan) -> footer.i64(loan.getKey()).varint(loan.getValue()));
         catalogMark.write(footer);
         progress.write(footer);
@@ -248,9 +250,9 @@ final class Segment {
         WireReader in = trailer == null ? null : records().read(trailer.i32());
         if (in == null) return false;
         RecordType type = in.oneOf(TYPES);
-        if (type == RecordType.BORROWERS_FOOTER) {
+        if (type == RecordType.BORROWERS_FOOTER || type == RecordType.MARKED_FOOTER) {
             for (long left = in.varint(); left > 0; left--) borrowed.put(in.i64(), in.varint());
-            catalogMark = CatalogMark.read(in);
+            if (type == RecordType.MARKED_FOOTER) catalogMark = CatalogMark.read(in);
         } else if (type != RecordType.FOOTER) return false;
         end = (int) records().file().size();
         progress = Frontiers.read(in);
@@ -301,7 +303,7 @@ final class Segment {
                     found.add(new Found(position, () -> indexFound(label, position)));
                 }
                 case PIECE -> {}
-                case INDEX, FOOTER, BORROWERS_FOOTER -> syncedEnd[0] = position;
+                case INDEX, FOOTER, BORROWERS_FOOTER, MARKED_FOOTER -> syncedEnd[0] = position;
             }
         });
         while (damagedSpans < gaps.size() && gaps.get(damagedSpans) < syncedEnd[0]) damagedSpans++;
