@@ -23,12 +23,12 @@ import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -46,7 +46,7 @@ import picocli.CommandLine.Spec;
         exitCodeOnExecutionException = 2)
 public final class AgentCommand implements Tool {
     private static final String STANDARD_INPUT = "-";
-    private static final int COLUMNS_SECONDS = 3;
+    private static final Duration CHECK_PERIOD = Duration.ofMillis(250);
 
     @Spec
     CommandSpec spec;
@@ -109,6 +109,8 @@ public final class AgentCommand implements Tool {
     private volatile @Nullable RouteLog routes;
     private volatile @Nullable VouchedInput followedFeed;
     private volatile @Nullable TopicReader topic;
+    private volatile boolean isSignalled;
+    private volatile boolean hasSummedUp;
 
     /** Exits with 1 if some rows were skipped, rejected or late, and so count in no result. */
     @Override
@@ -150,48 +152,82 @@ public final class AgentCommand implements Tool {
     private void send() throws IOException, InterruptedException {
         String name = source != null ? source : InetAddress.getLocalHost().getHostName() + "-" + input.format;
         Nodes reached = nodes();
-        Schema schema = input.schema();
-        Schema sent = schema;
+        Schema own = input.schema();
         Path directory = SpoolDirectories.find(spool, input.stream(), name, site, nodes, this::log);
-        if (schema.equals(RouteChanges.SCHEMA)) {
-            sent = RouteChanges.upToPeer(columns(reached, name, directory));
-            if (sent.equals(RouteChanges.WITHOUT_PEER)) schema = sent;
-        }
-        var layout = new RowLayout(schema, sent, input.key);
-        try (var writer = new StreamWriter(
-                sender(reached, sent), name, sent, directory, progress.listener(sent, this::flushRoutes))) {
-            // Opened only now, when the writer has locked the directory.
-            try (var opened = input.isRouting() ? new RouteLog(directory.resolve("routes"), System::nanoTime) : null) {
-                routes = opened;
-                Runtime.getRuntime().addShutdownHook(new Thread(() -> closeOnSignal(writer)));
-                var changes = new RouteChanges(
-                        opened != null ? opened : new RouteTable(), schema.equals(RouteChanges.SCHEMA));
-                try {
-                    for (String each : inputs)
-                        send(each, input.newFormat(schema, changes, false), changes, layout, writer);
-                    finish(writer);
-                } finally {
-                    routes = null;
-                }
+        try (var columns = new StreamColumns(
+                () -> BatchSender.columnsOf(reached, site, input.stream(), name, progress::delayed),
+                StreamWriter.lastColumns(directory))) {
+            RowLayout layout = layout(own, columns);
+            Schema sent = layout.sentSchema();
+            var formats = new CopyOnWriteArrayList<Format>();
+            try (var writer = new StreamWriter(
+                    sender(reached, sent), name, sent, directory, progress.listener(sent, this::flushRoutes))) {
+                sendAll(writer, directory, layout, formats, () -> columns.checkNoneIsLeftOut(sent, formats));
+            } finally {
+                hasSummedUp = true;
+                log(progress.summary());
             }
-        } finally {
-            log(progress.summary());
+            if (input.takesStreamsColumns()) columns.checkNoneWasLeftOut(sent, formats);
         }
     }
 
-    /** A feed doesn't repeat what it sent during an outage, so a restarted agent soon goes on with its last run's columns. */
-    private String columns(Nodes reached, String name, Path directory) throws IOException, InterruptedException {
-        String last = StreamWriter.lastColumns(directory);
-        var question =
-                new FutureTask<>(() -> BatchSender.columnsOf(reached, site, input.stream(), name, progress::delayed));
-        Thread.startVirtualThread(question);
+    private RowLayout layout(Schema own, StreamColumns columns) throws IOException, InterruptedException {
+        boolean ofRoutes = own.equals(RouteChanges.SCHEMA);
+        if (input.takesStreamsColumns()) {
+            Schema sent = StreamColumns.extend(
+                    ofRoutes ? RouteChanges.WITHOUT_PEER : own, ofRoutes ? columns.ask() : columns.askBriefly());
+            return new RowLayout(ofRoutes ? RouteChanges.withUsualPeer(sent) : sent, sent, input.key);
+        }
+        Schema sent = ofRoutes ? RouteChanges.upToPeer(columns.ask()) : own;
+        return new RowLayout(sent.equals(RouteChanges.WITHOUT_PEER) ? sent : own, sent, input.key);
+    }
+
+    /** @param formats gets each input's reader, for {@code check} to look at */
+    private void sendAll(StreamWriter writer, Path directory, RowLayout layout, List<Format> formats, Runnable check)
+            throws IOException, InterruptedException {
+        // Opened only now, when the writer has locked the directory.
+        try (var opened = input.isRouting() ? new RouteLog(directory.resolve("routes"), System::nanoTime) : null) {
+            routes = opened;
+            if (opened != null) writer.flushBeforeEachBatch(opened::syncRoutes);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> closeOnSignal(writer)));
+            var changes = new RouteChanges(
+                    opened != null ? opened : new RouteTable(), layout.schema().equals(RouteChanges.SCHEMA));
+            try {
+                var reading = new FutureTask<@Nullable Void>(() -> {
+                    if (opened != null && opened.missedNews())
+                        vouched(layout, writer, changes).withdrawRoutes();
+                    for (String each : inputs) {
+                        formats.add(input.newFormat(layout.schema(), changes, false));
+                        send(each, formats.getLast(), changes, layout, writer);
+                    }
+                    return null;
+                });
+                supervise(reading, writer, check);
+                if (opened != null && !isSignalled) {
+                    writer.pause();
+                    opened.inputEnded();
+                }
+                finish(writer);
+            } finally {
+                routes = null;
+                followedFeed = null;
+            }
+        }
+    }
+
+    /** Reads on another thread, since a quiet input would keep this one from noticing that sending has stopped. */
+    private static void supervise(FutureTask<?> reading, StreamWriter writer, Runnable check)
+            throws IOException, InterruptedException {
+        Thread reader = Thread.ofPlatform().daemon().name("input").start(reading);
+        while (!reader.join(CHECK_PERIOD)) {
+            writer.throwAnyFailure();
+            check.run();
+        }
         try {
-            return last.isEmpty() ? question.get() : question.get(COLUMNS_SECONDS, TimeUnit.SECONDS);
-        } catch (TimeoutException _) {
-            question.cancel(true);
-            return last;
+            reading.get();
         } catch (ExecutionException e) {
             if (e.getCause() instanceof IOException cause) throw cause;
+            if (e.getCause() instanceof RuntimeException cause) throw cause;
             throw new IllegalStateException(e);
         }
     }
@@ -202,20 +238,18 @@ public final class AgentCommand implements Tool {
 
     private void send(String name, Format format, RouteChanges changes, RowLayout layout, StreamWriter writer)
             throws IOException, InterruptedException {
-        Format.Sink now = values -> {
-            writer.addRow(layout.sent(values), layout.source(values), layout.key(values));
-            progress.rowSent();
-        };
         // The input before this one may have ended in a gap.
         writer.resume();
         if (isLive(name)) {
-            VouchedInput.Claims claims = covering -> {
-                if (covering) writer.resume();
-                else writer.pause();
-            };
-            var coverage = new VouchedInput(now, claims, changes, this::log);
+            VouchedInput coverage = vouched(layout, writer, changes);
+            if (routes instanceof RouteLog open) open.inputBegins();
+            if (input.isRouting() || isSocket(name)) {
+                writer.coverNoFreezes();
+                followedFeed = coverage;
+            }
             if (kafka == null) follow(name, format, coverage);
             else follow(kafka, format, coverage, writer);
+            followedFeed = null;
             return;
         }
         var checked = new Rows(layout.schema());
@@ -223,9 +257,24 @@ public final class AgentCommand implements Tool {
             RowValues.append(checked, layout.columns(values));
             checked.truncate(0);
         };
-        var replay = new Replay(now, check, speed);
+        var replay = new Replay(sending(layout, writer), check, speed);
         read(name, format, replay);
         replay.finish();
+    }
+
+    private Format.Sink sending(RowLayout layout, StreamWriter writer) {
+        return values -> {
+            writer.addRow(layout.sent(values), layout.source(values), layout.key(values));
+            progress.rowSent();
+        };
+    }
+
+    private VouchedInput vouched(RowLayout layout, StreamWriter writer, RouteChanges changes) {
+        VouchedInput.Claims claims = covering -> {
+            if (covering) writer.resume();
+            else writer.pause();
+        };
+        return new VouchedInput(sending(layout, writer), claims, changes, this::log);
     }
 
     private void follow(String name, Format format, VouchedInput coverage) throws IOException, InterruptedException {
@@ -240,7 +289,6 @@ public final class AgentCommand implements Tool {
                 input.dialect(),
                 LiveSocket.Patience.USUAL,
                 this::log);
-        followedFeed = coverage;
         socket.follow(format, progress.reporting("a message", true, coverage), coverage);
     }
 
@@ -278,6 +326,8 @@ public final class AgentCommand implements Tool {
     }
 
     private void closeOnSignal(StreamWriter writer) {
+        isSignalled = true;
+        boolean owesSummary = !hasSummedUp;
         try (writer) {
             if (followedFeed instanceof VouchedInput feed) feed.end();
             finish(writer);
@@ -285,6 +335,7 @@ public final class AgentCommand implements Tool {
         } catch (IOException | InterruptedException e) {
             log(String.valueOf(e.getMessage()));
         }
+        if (owesSummary) log(progress.summary());
     }
 
     private static boolean isLive(String name) {

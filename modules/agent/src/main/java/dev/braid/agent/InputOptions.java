@@ -73,8 +73,7 @@ final class InputOptions {
     Schema schema() {
         if (isRouting() && columns != null && RouteChanges.WITHOUT_PEER.encodesLike(columns))
             return RouteChanges.WITHOUT_PEER;
-        if (!format.equals("jsonl") && !format.equals("csv"))
-            return isRouting() ? RouteChanges.SCHEMA : Measurements.SCHEMA;
+        if (!namesItsColumns()) return isRouting() ? RouteChanges.SCHEMA : Measurements.SCHEMA;
         if (columns == null && stream().equals(Measurements.STREAM)) return Measurements.SCHEMA;
         if (columns == null && stream().equals(RouteChanges.STREAM)) return RouteChanges.SCHEMA;
         if (columns == null) throw new MalformedException("give the columns of " + stream() + " with --columns");
@@ -110,6 +109,15 @@ final class InputOptions {
     /** Whether a record's rows don't depend on the records before it. */
     boolean hasSeparateRecords() {
         return format.equals("jsonl") || format.equals("atlas");
+    }
+
+    /** Whether the rows are to have whatever columns the stream has gained. */
+    boolean takesStreamsColumns() {
+        return namesItsColumns() && columns == null;
+    }
+
+    private boolean namesItsColumns() {
+        return format.equals("jsonl") || format.equals("csv");
     }
 
     boolean isRouting() {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds a row's columns, its own source, and the key whose rows must keep their order. */
 final class RowLayout {
     private final Schema schema;
+    private final Schema sentSchema;
     private final int unfilledColumns;
     private final List<Integer> keyColumns;
 
@@ -25,6 +26,7 @@ final class RowLayout {
     RowLayout(Schema schema, Schema sent, List<String> key) {
         unfilledColumns = sent.size() - schema.size();
         this.schema = schema;
+        sentSchema = sent;
         for (String name : key)
             if (schema.indexOf(name) < 1) throw new MalformedException("--key: the stream has no column " + name);
         Stream<String> names =
@@ -34,6 +36,10 @@ final class RowLayout {
 
     Schema schema() {
         return schema;
+    }
+
+    Schema sentSchema() {
+        return sentSchema;
     }
 
     List<@Nullable Object> columns(List<@Nullable Object> values) {

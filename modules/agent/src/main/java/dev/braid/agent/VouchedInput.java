@@ -73,10 +73,14 @@ final class VouchedInput implements Format.Sink {
 
     /** Some of the feed's messages will never arrive, and any route's withdrawal may be among them. */
     synchronized void lose() throws IOException {
+        withdrawRoutes();
+        pause();
+    }
+
+    synchronized void withdrawRoutes() throws IOException {
         if (state == State.ENDED) return;
         long withdrawn = routes.withdrawAll(System.currentTimeMillis(), this);
         if (withdrawn > 0) log.accept("withdrew " + withdrawn + " routes, whose news the agent can't have heard");
-        pause();
     }
 
     /** The agent is stopping, while its feed goes on. */

@@ -139,6 +139,14 @@ class AgentTest {
     }
 
     @Test
+    void aLineWithNoTimeMayHaveAFurtherFieldUnlessThatCouldBeItsTime() throws Exception {
+        String line = "{\"target\": \"::1\", \"rtt_us\": 7, %s}";
+        assertThat(printText("jsonl", line.formatted("\"ttl\": 57"))).contains("\"rtt_us\":7");
+        assertThatThrownBy(() -> printText("jsonl", line.formatted("\"time\": 1799145600")))
+                .hasMessageContaining("ts is missing");
+    }
+
+    @Test
     void aGzipFileThatIsCutAnywhereOrDamagedIsRefusedByName() throws Exception {
         for (String format : List.of("jsonl", "csv")) {
             var packed = new ByteArrayOutputStream();

@@ -104,12 +104,47 @@ class KafkaInputTest {
                     .all()
                     .get();
             produce(1, 3);
-            awaitSaved(agent("there"));
+            agent = agent("there");
+            awaitSaved(agent);
             assertThat(directory.resolve("there.log")).content().contains("expired unread");
+
+            remakeTopicWhilePaused(agent);
+            assertThat(agent.waitFor()).isEqualTo(2);
+            agent = agent("there");
+            awaitSaved(agent);
+            agent.destroy();
+            agent.waitFor();
+
+            try (Stream<Path> spools = Files.list(directory.resolve("there"))) {
+                Files.createFile(spools.filter(Files::isDirectory)
+                        .findAny()
+                        .orElseThrow()
+                        .resolve("1-2.batch.unsaved.refused"));
+            }
+            assertThat(agent("there").waitFor()).isEqualTo(2);
+            assertThat(directory.resolve("there.log")).content().contains("the site has refused records of pings");
 
             assertThat(savedSince(first))
                     .isEqualTo(IntStream.rangeClosed(1, rows).boxed().toList());
         }
+    }
+
+    /** The new topic has more records than the old one's offsets. */
+    private void remakeTopicWhilePaused(Process agent) throws Exception {
+        new ProcessBuilder("sh", "-c", "kill -STOP " + agent.pid()).start().waitFor();
+        long records = ends[0] + 5;
+        admin.deleteTopics(List.of("pings")).all().get();
+        while (!admin.listConsumerGroupOffsets("braid")
+                .partitionsToOffsetAndMetadata()
+                .get()
+                .isEmpty()) Thread.sleep(100);
+        admin.createTopics(List.of(new NewTopic("pings", 3, (short) 1))).all().get();
+        Arrays.fill(ends, 0);
+        try (var _ = producer = new KafkaProducer<>(
+                Map.of("bootstrap.servers", broker), new StringSerializer(), new StringSerializer())) {
+            while (ends[0] < records) produce(0, 1);
+        }
+        new ProcessBuilder("sh", "-c", "kill -CONT " + agent.pid()).start().waitFor();
     }
 
     private List<Integer> savedSince(long first) throws Exception {

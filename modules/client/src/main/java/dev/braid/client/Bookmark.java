@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * How far a spool's batches reach into an input that can be read again. A batch and its position are kept together or not
@@ -21,6 +22,9 @@ final class Bookmark {
     private static final String FILE = "bookmark";
 
     private static final String PREPARED = ".prepared";
+
+    /** A batch whose rows can never be saved. No position after it counts as saved until a person takes it away. */
+    private static final String HOLE = ".unsaved.refused";
 
     private record Step(List<Path> batches, String position) {}
 
@@ -38,7 +42,7 @@ final class Bookmark {
             Path batch = directory.resolve(parts[0]);
             if (Files.exists(prepared(batch))) Files.move(prepared(batch), batch, StandardCopyOption.ATOMIC_MOVE);
             spooled = parts[1];
-            Spool.syncNames(directory);
+            Directories.syncNames(directory);
         }
         try (DirectoryStream<Path> abandoned = Files.newDirectoryStream(directory, "*" + PREPARED)) {
             for (Path file : abandoned) Files.delete(file);
@@ -46,17 +50,27 @@ final class Bookmark {
     }
 
     /** The position that was found is saved only once these are. */
-    synchronized void await(List<Path> leftovers) {
-        unsaved.add(new Step(leftovers, spooled));
+    synchronized void await(List<Path> leftovers) throws IOException {
+        unsaved.add(new Step(Stream.concat(leftovers.stream(), holes().stream()).toList(), spooled));
+    }
+
+    List<Path> holes() throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(file -> file.toString().endsWith(HOLE)).sorted().toList();
+        }
+    }
+
+    static Path holeOf(Path batch) {
+        return Path.of(batch + HOLE);
     }
 
     synchronized void commit(Path batch, byte[] bytes, String position) throws IOException {
         Path file = directory.resolve(FILE);
         writeSynced(prepared(batch), bytes);
         writeSynced(prepared(file), (batch.getFileName() + "\n" + position).getBytes(StandardCharsets.UTF_8));
-        Spool.syncNames(directory);
+        Directories.syncNames(directory);
         Files.move(prepared(file), file, StandardCopyOption.ATOMIC_MOVE);
-        Spool.syncNames(directory);
+        Directories.syncNames(directory);
         Files.move(prepared(batch), batch, StandardCopyOption.ATOMIC_MOVE);
         spooled = position;
         unsaved.add(new Step(List.of(batch), position));
@@ -66,11 +80,15 @@ final class Bookmark {
         return spooled;
     }
 
-    /** A batch's file goes when it is settled. */
     synchronized String saved() {
-        while (unsaved.peek() instanceof Step step && step.batches().stream().noneMatch(Files::exists))
+        while (unsaved.peek() instanceof Step step && step.batches().stream().allMatch(Bookmark::isSaved))
             saved = unsaved.remove().position();
         return saved;
+    }
+
+    /** In this order, since the file may be renamed meanwhile. */
+    private static boolean isSaved(Path batch) {
+        return Files.notExists(batch) && Files.notExists(holeOf(batch));
     }
 
     private static Path prepared(Path file) {

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 /** The batches that have no receipt yet, oldest first. One writer at a time may use a directory. */
 class Spool implements AutoCloseable {
     private static final String COLUMNS = "columns";
+    private static final String DRAFT = "draft";
     private static final String SINGLE = ".batch";
 
     /** Relayed batches and then the writer's own, each after its length. They go in one request. */
@@ -131,7 +132,7 @@ class Spool implements AutoCloseable {
     /** Keeps the batches of one cut in one file. The writer's own is the last. */
     void add(List<Batch> batches) throws IOException {
         Batch own = batches.getLast();
-        Path draft = Files.write(directory.resolve("draft"), bytesOf(batches));
+        Path draft = Files.write(directory.resolve(DRAFT), bytesOf(batches));
         // Before the file can be sent, so that no later run covers the same time.
         noteCovered(own.until(), own.last());
         Path file = Files.move(draft, fileOf(batches), StandardCopyOption.ATOMIC_MOVE);
@@ -212,7 +213,7 @@ class Spool implements AutoCloseable {
                 // Its receipt came meanwhile.
             }
         }
-        syncNames(directory);
+        Directories.syncNames(directory);
         files.forEach(unsynced::remove);
     }
 
@@ -222,9 +223,21 @@ class Spool implements AutoCloseable {
     }
 
     /** Keeps a batch that can never be saved, for a person to look at. */
-    Path setAside(Path file) throws IOException {
+    Path setAside(Path file, boolean mayHaveRows) throws IOException {
         forget(file);
-        return Files.move(file, Path.of(file + ".refused"), StandardCopyOption.REPLACE_EXISTING);
+        boolean leavesHole = mayHaveRows && !bookmark.spooled().isEmpty();
+        Path aside = leavesHole ? Bookmark.holeOf(file) : Path.of(file + ".refused");
+        return Files.move(file, aside, StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    /** Whether the disk takes the few files that begin a run. */
+    boolean hasRoom() {
+        try {
+            Files.delete(Files.write(directory.resolve(DRAFT), new byte[8 * (int) BLOCK_BYTES]));
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     /** Zero exactly when every batch has been settled. */
@@ -238,14 +251,6 @@ class Spool implements AutoCloseable {
             sync();
         } finally {
             IN_USE.remove(directory);
-        }
-    }
-
-    /** Syncing a file doesn't sync its name. Windows can't open a directory, so there it is left to the file system. */
-    static void syncNames(Path directory) throws IOException {
-        if (!directory.getFileSystem().supportedFileAttributeViews().contains("posix")) return;
-        try (var channel = FileChannel.open(directory, StandardOpenOption.READ)) {
-            channel.force(true);
         }
     }
 

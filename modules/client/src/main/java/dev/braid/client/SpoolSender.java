@@ -19,6 +19,7 @@ final class SpoolSender implements AutoCloseable {
     private final StreamWriter.Listener listener;
     private final Runnable onChange;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private boolean started;
     private volatile boolean stopped;
     private volatile long awaitedUntil = Long.MIN_VALUE;
     private volatile @Nullable IOException failure;
@@ -31,7 +32,10 @@ final class SpoolSender implements AutoCloseable {
         this.onChange = onChange;
     }
 
+    /** It may be called again. */
     void start() {
+        if (started) return;
+        started = true;
         for (int i = 0; i < SendSchedule.MOST_IN_FLIGHT_ON_A_LONG_PATH + Backlog.MOST_LATE_IN_FLIGHT; i++)
             threads.execute(this::deliverAll);
     }
@@ -75,8 +79,10 @@ final class SpoolSender implements AutoCloseable {
     /** A batch that can never be saved is reported, and doesn't hold up the others. */
     private void deliver(Backlog.Turn turn) throws IOException, InterruptedException {
         Path file = turn.cut().file;
+        boolean mayHaveRows = true;
         try {
             List<Batch> batches = Spool.read(file);
+            mayHaveRows = batches.stream().anyMatch(batch -> batch.rowCount() > 0);
             boolean last = batches.getLast().last();
             if (!spool.backlog.mayLeave(turn, last)
                     || !(Spool.goesApart(file) ? sendApart(batches, turn) : send(batches, turn))) {
@@ -85,10 +91,11 @@ final class SpoolSender implements AutoCloseable {
             }
             spool.remove(file);
         } catch (MalformedException damaged) {
-            failure = new IOException("a spooled batch is damaged, and is now " + spool.setAside(file));
+            failure = new IOException("a spooled batch is damaged, and is now " + spool.setAside(file, mayHaveRows));
         } catch (RefusedException refusal) {
             if (!refusal.blamesContent()) throw refusal;
-            failure = new IOException(refusal.getMessage() + "; the batch is now " + spool.setAside(file), refusal);
+            failure = new IOException(
+                    refusal.getMessage() + "; the batch is now " + spool.setAside(file, mayHaveRows), refusal);
         }
         spool.backlog.settle(turn);
     }
@@ -166,7 +173,7 @@ final class SpoolSender implements AutoCloseable {
     private void tell(Runnable news) {
         try {
             news.run();
-        } catch (RuntimeException bug) {
+        } catch (RuntimeException | Error bug) {
             failure = new IOException("the listener failed: " + bug, bug);
         }
     }

@@ -3,6 +3,7 @@ package dev.braid.client;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Schema;
 import dev.braid.wire.MalformedException;
+import java.io.Flushable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
@@ -32,6 +33,9 @@ public final class StreamWriter implements AutoCloseable {
     /** Far beyond the default outage grace. A clock that is set after booting in 1970 must not fill the disk. */
     private static final long LONGEST_COVERED_GAP_MILLIS = 3_600_000;
 
+    /** As long as a feed may be silent before the agent stops vouching for it. */
+    private static final long LONGEST_UNNOTICED_FREEZE_MILLIS = 2000;
+
     private static final String SITE_FILE = "site";
 
     private static final Duration JOINING_PATIENCE = Duration.ofSeconds(5);
@@ -51,6 +55,8 @@ public final class StreamWriter implements AutoCloseable {
     private final OpenBatches open;
     private final ExecutorService cutter = Executors.newVirtualThreadPerTaskExecutor();
     private Supplier<String> position;
+    private Flushable prerequisite = () -> {};
+    private boolean coversFreezes = true;
     private boolean paused = true;
     private boolean closed;
     private volatile @Nullable IOException spoolFailure;
@@ -74,6 +80,7 @@ public final class StreamWriter implements AutoCloseable {
         spoolSender = new SpoolSender(spool, sender, listener, this::wake);
         try {
             sender.siteName.keepIn(spool.directory.resolve(SITE_FILE));
+            if (spool.bytes() > 0 && !spool.hasRoom()) makeRoom();
             long covered = spool.coveredUntil();
             if (covered - clock.millis() <= MOST_AHEAD_MILLIS) open.startAt(covered);
             // Ending the run that was killed frees the windows since, without claiming that they had no rows.
@@ -90,6 +97,12 @@ public final class StreamWriter implements AutoCloseable {
             spool.close();
             throw e;
         }
+    }
+
+    /** A backlog that has filled the disk must leave before a new run can begin. */
+    private void makeRoom() throws InterruptedIOException {
+        spoolSender.start();
+        await(() -> spool.hasRoom() || spool.bytes() == 0 || spoolSender.isStopped(), CLOSING_PATIENCE);
     }
 
     /** The site that the nodes told the last writer that used this directory and named none, or an empty text. */
@@ -126,7 +139,9 @@ public final class StreamWriter implements AutoCloseable {
         if (closed) throw new IOException("the writer is closed");
         if (paused) throw new IllegalStateException("the writer is paused");
         if (spool.bytes() > MAX_SPOOL_BYTES) throw new IOException("1 GiB of batches is waiting to be sent");
-        open.add(clock.millis(), values, source, key);
+        long now = clock.millis();
+        skipAnyFreeze(now);
+        open.add(now, values, source, key);
     }
 
     /**
@@ -145,7 +160,22 @@ public final class StreamWriter implements AutoCloseable {
         return spool.bookmark.spooled();
     }
 
-    /** The position before which every batch is settled, or an empty text. */
+    /** The files of refused batches with rows that the position has passed. {@link #savedPosition} stays before them. */
+    public List<Path> refusedBeforePosition() throws IOException {
+        return spool.bookmark.holes();
+    }
+
+    /** Flushes a record of the rows, under this writer's lock, before any batch with those rows is kept or sent. */
+    public synchronized void flushBeforeEachBatch(Flushable record) {
+        prerequisite = record;
+    }
+
+    /** From now on, time in which this program stands still is a gap, as it must be if the rows' origin doesn't wait. */
+    public synchronized void coverNoFreezes() {
+        coversFreezes = false;
+    }
+
+    /** The position before which every batch is saved, or an empty text. */
     public String savedPosition() {
         return spool.bookmark.saved();
     }
@@ -156,7 +186,8 @@ public final class StreamWriter implements AutoCloseable {
         return spool.bytes();
     }
 
-    private void throwAnyFailure() throws IOException {
+    /** Throws if a batch was refused, or the spool or the listener has failed. It is for a program that seldom adds a row. */
+    public void throwAnyFailure() throws IOException {
         if (failure() instanceof IOException known) {
             thrownByAdd = known;
             throw known;
@@ -195,8 +226,12 @@ public final class StreamWriter implements AutoCloseable {
         }
         try (spool;
                 spoolSender) {
-            pause();
-            await(() -> spool.bytes() == 0 || spoolSender.isStopped(), CLOSING_PATIENCE);
+            try {
+                pause();
+            } finally {
+                // Even if the disk is full, since only that frees it.
+                await(() -> spool.bytes() == 0 || spoolSender.isStopped(), CLOSING_PATIENCE);
+            }
         } finally {
             cutter.shutdownNow();
             cutter.close();
@@ -251,6 +286,7 @@ public final class StreamWriter implements AutoCloseable {
         synchronized (this) {
             // A sleep or a step forward is covered in spans that a site accepts. After a step back, rows still leave.
             long now = clock.millis();
+            skipAnyFreeze(now);
             while (!closed && !paused && (open.from() < now || !open.isEmpty())) {
                 if (open.isEmpty()) open.startAt(Math.max(open.from(), now - LONGEST_COVERED_GAP_MILLIS));
                 cut(Math.max(open.leastUntil(), Math.min(now, open.from() + 120_000)), false);
@@ -258,10 +294,17 @@ public final class StreamWriter implements AutoCloseable {
         }
     }
 
+    private void skipAnyFreeze(long nowMillis) throws IOException {
+        if (coversFreezes || closed || paused || nowMillis - open.from() <= LONGEST_UNNOTICED_FREEZE_MILLIS) return;
+        pause();
+        beginRun();
+    }
+
     private synchronized void cut(long until, boolean last) throws IOException {
         // A cut that failed has lost its rows, so the position must not pass them.
         if (spoolFailure instanceof IOException earlier) throw new IOException(earlier.getMessage(), earlier);
         try {
+            prerequisite.flush();
             String reached = position.get();
             if (reached.equals(spooledPosition())) spool.add(open.cut(until, last));
             else spool.add(open.cut(until, last), reached);

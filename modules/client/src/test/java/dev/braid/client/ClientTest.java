@@ -762,4 +762,92 @@ class ClientTest {
             assertThat(reader.trouble()).isNotNull();
         }
     }
+
+    @Test
+    void aListenersErrorIsReportedAndStrandsNoBatch() throws Exception {
+        try (var site = new MockSite()) {
+            var writer = site.writer(spool, (_, _) -> {
+                throw new AssertionError("a bug");
+            });
+            assertThatThrownBy(writer::close).hasRootCauseMessage("a bug");
+        }
+        assertThat(spool).isDirectoryNotContaining("glob:**.batch");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWriterThatVouchesForAFeedCoversNoFreeze(boolean aRowComesFirst) throws Exception {
+        long frozenAt;
+        try (var writer = writer(node(this::save))) {
+            writer.coverNoFreezes();
+            synchronized (writer) {
+                frozenAt = System.currentTimeMillis();
+                clockOffsetMillis.set(25_000);
+                if (aRowComesFirst) writer.add("192.0.2.7", 1);
+            }
+            awaitSaved(() -> saved.get(saved.lastKey()).until() > frozenAt + 25_000);
+        }
+        assertThat(saved.values())
+                .noneMatch(batch -> batch.from() < frozenAt + 24_000 && batch.until() > frozenAt + 1000);
+        assertThat(savedRows()).isEqualTo(aRowComesFirst ? 1 : 0);
+    }
+
+    @Test
+    void aSpoolThatHasFilledItsDiskIsSent() throws Exception {
+        spoolEmptyBatches(12);
+        var full = new Spool(spool, SCHEMA) {
+            @Override
+            boolean hasRoom() {
+                return Files.notExists(spool.resolve("%016d-%016d.batch".formatted(0, 1)));
+            }
+
+            @Override
+            void add(List<Batch> batches) throws IOException {
+                if (!hasRoom()) throw new IOException("No space left on device");
+                super.add(batches);
+            }
+        };
+        try (var writer = writer(full, node(this::save))) {
+            writer.add("192.0.2.7", 1);
+        }
+        assertThat(saved.headMap(12L)).hasSize(12);
+        assertThat(savedRows()).isOne();
+    }
+
+    @Test
+    void noRowLeavesUnlessItsRecordIsFlushed() throws Exception {
+        var writer = writer(node(this::save));
+        synchronized (writer) {
+            writer.add("192.0.2.7", 1);
+            writer.flushBeforeEachBatch(() -> {
+                throw new IOException("not synced");
+            });
+        }
+        assertThatThrownBy(writer::close).hasMessage("not synced");
+        writer(node(this::save)).close();
+        assertThat(savedRows()).isZero();
+    }
+
+    @Test
+    void noPositionPastRefusedRowsCountsAsSavedUntilTheyAreTakenAway() throws Exception {
+        try (var site = new MockSite()) {
+            site.refusalStatus = 400;
+            site.saves = batch -> batch.rowCount() == 0;
+            var first = site.writer(spool);
+            synchronized (first) {
+                first.keepPosition(() -> "before");
+                first.add("192.0.2.7", 1);
+                first.keepPosition(() -> "after");
+                first.keepPosition(() -> "later");
+            }
+            assertThatThrownBy(first::close).hasMessageContaining("400");
+            assertThat(first.savedPosition()).isEqualTo("before");
+            try (var second = site.writer(spool)) {
+                assertThat(second.savedPosition()).isEmpty();
+                assertThat(second.refusedBeforePosition()).hasSize(1);
+                Files.delete(second.refusedBeforePosition().getFirst());
+                assertThat(second.savedPosition()).isEqualTo("later");
+            }
+        }
+    }
 }

@@ -8,14 +8,10 @@ import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Appends JSON objects to rows. A column that an object leaves out is null. One thread at a time. */
 final class JsonRowReader {
-    /** The digits of seconds since 1970, or of a date or a time of day in any order. */
-    private static final Pattern TIME = Pattern.compile("\\d{9}|\\d[eE]|\\d:\\d\\d|\\d[-/]\\d+[-/]\\d");
-
     private final Rows rows;
     private final Schema schema;
     private final SerializedString[] names;
@@ -107,7 +103,7 @@ final class JsonRowReader {
     }
 
     private static boolean couldBeTime(JsonParser json, JsonToken token) throws IOException {
-        return token.isStructStart() || TIME.matcher(json.getText()).find();
+        return token.isStructStart() || UnknownFields.couldBeTime(json.getText());
     }
 
     /** A row with no {@code ts} may be given the present, so only a field that could be its time casts doubt on it. */

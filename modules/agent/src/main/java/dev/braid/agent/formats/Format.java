@@ -47,4 +47,9 @@ public interface Format {
     }
 
     void read(BufferedReader text, Sink sink) throws IOException;
+
+    /** Whether the input has had values for this column, which the format wasn't told of. Any thread may ask. */
+    default boolean hasPassedOver(String column) {
+        return false;
+    }
 }

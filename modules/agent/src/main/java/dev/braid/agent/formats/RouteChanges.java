@@ -70,6 +70,16 @@ public final class RouteChanges {
         return new Schema(List.copyOf(fields));
     }
 
+    /** The same columns, with {@code peer} spelt as inputs have it. */
+    public static Schema withUsualPeer(Schema columns) {
+        Field peer = SCHEMA.fields().getLast();
+        return new Schema(columns.fields().stream()
+                .map(field -> field.name().equalsIgnoreCase(peer.name())
+                        ? new Field(peer.name(), field.type(), field.nullable())
+                        : field)
+                .toList());
+    }
+
     /** A path that ends in a set or a confederation has no single origin. */
     void announce(long millis, String peer, BgpRoute route, String path, Format.Sink sink) throws IOException {
         String last = path.substring(path.lastIndexOf(' ') + 1);

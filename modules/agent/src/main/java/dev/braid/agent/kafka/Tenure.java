@@ -6,6 +6,7 @@ import dev.braid.agent.kafka.TopicPosition.Place;
 import dev.braid.client.StreamWriter;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,6 +36,15 @@ final class Tenure {
 
     /** Returns where to go on, which the writer keeps with its batches from now on. Change it only under the writer's lock. */
     TopicPosition begin() throws IOException, ExecutionException, InterruptedException {
+        List<Path> refused = writer.refusedBeforePosition();
+        // Some may have been saved before they expired, and later batches may have been, so no offset is right by
+        // itself.
+        if (!refused.isEmpty())
+            throw new MalformedException("the site has refused records of " + options.topic + ", which are in "
+                    + refused.size() + " files such as " + refused.getFirst()
+                    + ". Move those away to go on without them."
+                    + " To read them again, also run kafka-consumer-groups --reset-offsets --to-current for the group "
+                    + options.group + "; any later records that were saved then count twice");
         TopicDescription topic = describe();
         String id = topic.topicId().toString();
         Optional<TopicPosition> lastRun = TopicPosition.parse(writer.spooledPosition())

@@ -1,5 +1,6 @@
 package dev.braid.agent.sessions;
 
+import dev.braid.client.Directories;
 import dev.braid.frame.Net;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
@@ -42,6 +43,10 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
     private record Withdrawal(String peer, BgpRoute route) {}
 
     private final Path file;
+
+    /** Exists from when a run begins to follow a live input until that input has ended. */
+    private final Path following;
+
     private final LongSupplier nanoTime;
 
     /** What the file says. */
@@ -54,10 +59,12 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
     private long bytes;
     private long rewrittenBytes;
     private long syncedBytes;
+    private volatile boolean hasUnsyncedRoutes;
 
     /** The caller must be the file's only user. */
     public RouteLog(Path file, LongSupplier nanoTime) throws IOException {
         this.file = file;
+        following = Path.of(file + ".following");
         this.nanoTime = nanoTime;
         if (Files.exists(file)) load();
         out = rewrite();
@@ -71,6 +78,7 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
         table.add(peer, route);
         if (table.peers.size() > known) write(out, peerEntry(peer));
         log(Entry.ANNOUNCED, peer, route);
+        hasUnsyncedRoutes = true;
     }
 
     @Override
@@ -90,6 +98,36 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
         return table.peers();
     }
 
+    /** Whether a run stopped while its input went on, so that any route's withdrawal may have been missed. */
+    public boolean missedNews() {
+        return Files.exists(following);
+    }
+
+    public void inputBegins() throws IOException {
+        Files.write(following, new byte[0]);
+        syncNames();
+    }
+
+    /** For when the input has ended by itself, and all its rows are saved or spooled. */
+    public void inputEnded() throws IOException {
+        if (Files.deleteIfExists(following)) syncNames();
+    }
+
+    /** Comes before the rows of new routes are sent. Without any, it doesn't wait for a rewrite. */
+    public void syncRoutes() throws IOException {
+        if (hasUnsyncedRoutes) sync();
+    }
+
+    private synchronized void sync() throws IOException {
+        if (bytes > syncedBytes) out.getFD().sync();
+        syncedBytes = bytes;
+        hasUnsyncedRoutes = false;
+    }
+
+    private void syncNames() throws IOException {
+        Directories.syncNames(file.resolveSibling("."));
+    }
+
     /** Logs the withdrawals that are spooled by now, and syncs. Call it while the spool is known to work. */
     public synchronized void flush() throws IOException {
         flushOlderThan(SPOOLING_NANOS);
@@ -102,7 +140,9 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
 
     @Override
     public synchronized void close() throws IOException {
-        out.close();
+        try (var _ = out) {
+            sync();
+        }
     }
 
     private void flushOlderThan(long ageNanos) throws IOException {
@@ -113,11 +153,11 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
             table.remove(next.getKey().peer(), next.getKey().route());
             log(Entry.WITHDRAWN, next.getKey().peer(), next.getKey().route());
         }
+        sync();
         if (bytes > 2 * rewrittenBytes + SLACK_BYTES) {
             out.close();
             out = rewrite();
-        } else if (bytes > syncedBytes) out.getFD().sync();
-        syncedBytes = bytes;
+        }
     }
 
     private void log(Entry entry, String peer, BgpRoute route) throws IOException {
@@ -138,6 +178,7 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
             raw.getFD().sync();
         }
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        syncNames();
         rewrittenBytes = syncedBytes = bytes;
         return new FileOutputStream(file.toFile(), true);
     }

@@ -1,0 +1,185 @@
+package dev.braid.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.braid.agent.formats.Measurements;
+import dev.braid.agent.formats.RouteChanges;
+import dev.braid.frame.Batch;
+import dev.braid.frame.Field;
+import dev.braid.frame.JsonRows;
+import dev.braid.frame.Rows;
+import dev.braid.frame.Schema;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/** Agents as processes, whose pipes stay open, and one mock node. In the texts, a tilde ends a line. */
+@Timeout(180)
+class AgentProcessTest {
+    private static final String ANNOUNCEMENT = """
+            {"type":"ris_message","data":{"timestamp":1799145600,"peer":"::1","type":"UPDATE","path":[1],\
+            "announcements":[{"prefixes":["10.0.0.0/8"]}]}}""";
+
+    @TempDir
+    Path directory;
+
+    private final List<Process> started = new ArrayList<>();
+    private final Set<String> saved = ConcurrentHashMap.newKeySet();
+    private volatile Schema schema = RouteChanges.SCHEMA;
+    private volatile boolean tellsColumns = true;
+    private volatile boolean isRevoked;
+    private HttpServer node;
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new AgentCommand()).execute(arguments));
+    }
+
+    @BeforeEach
+    void listen() throws IOException {
+        node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::serve);
+        node.start();
+    }
+
+    @AfterEach
+    void stopAll() {
+        started.forEach(agent -> agent.destroyForcibly().onExit().join());
+        node.stop(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            jsonl | {"target":"::1","rtt_us":1,"ttl":57}~{"target":"::1","rtt_us":2,"other":1}
+            csv   | ts,target,rtt_us,TTL~,::1,1,57~,::1,2,
+            """)
+    void aGainedColumnGetsItsValuesOrTheAgentStops(String format, String text) throws Exception {
+        schema = gaining(Measurements.SCHEMA, "price DECIMAL(18, 2), ttl BIGINT");
+        tellsColumns = false;
+        Process unaware = agent(text, "--format=" + format);
+        awaitSaved("\"rtt_us\":1");
+        tellsColumns = true;
+        assertThat(unaware.waitFor()).isEqualTo(2);
+        assertThat(directory.resolve("log")).content().contains("column ttl");
+
+        // On a busy machine, the answer may come too late again.
+        int status = 2;
+        while (status == 2) status = endInput(agent(text, "--format=" + format));
+        assertThat(status).isZero();
+        assertThat(saved).anyMatch(row -> row.contains("\"ttl\":57"));
+    }
+
+    @Test
+    void soDoesOneThatRoutesGainedBeforeTheirPeer() throws Exception {
+        schema = gaining(RouteChanges.WITHOUT_PEER, "note VARCHAR, PEER VARCHAR");
+        String text = "{\"prefix\":\"10.0.0.0/8\",\"kind\":\"withdraw\",\"note\":\"n\",\"peer\":\"p\"}";
+        assertThat(endInput(agent(text, "--format=jsonl", "--stream=route_changes")))
+                .isZero();
+        assertThat(saved).singleElement().asString().contains("\"note\":\"n\",\"PEER\":\"p\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPipesRoutesAreWithdrawnIfTheAgentStopsFirst(boolean killed) throws Exception {
+        Process first = agent(ANNOUNCEMENT, "--format=ris-live");
+        awaitSaved("announce");
+        // Unlike the process, its handle leaves the pipe open.
+        if (killed) first.toHandle().destroyForcibly();
+        else first.toHandle().destroy();
+        first.waitFor();
+        if (killed) assertThat(endInput(agent("", "--format=ris-live"))).isZero();
+        assertThat(saved).anyMatch(row -> row.contains("withdraw"));
+    }
+
+    @Test
+    void butNotIfThePipeEndsFirst() throws Exception {
+        assertThat(endInput(agent(ANNOUNCEMENT, "--format=ris-live"))).isZero();
+        assertThat(endInput(agent("", "--format=ris-live"))).isZero();
+        assertThat(saved).singleElement().asString().contains("announce");
+    }
+
+    @Test
+    void anAgentWithAQuietInputExitsOnceItsTokenIsRefused() throws Exception {
+        Process agent = agent(ANNOUNCEMENT, "--format=ris-live");
+        awaitSaved("announce");
+        isRevoked = true;
+        assertThat(agent.waitFor()).isEqualTo(2);
+        assertThat(directory.resolve("log")).content().contains("401");
+    }
+
+    private static Schema gaining(Schema first, String columns) {
+        var fields = new ArrayList<>(first.fields());
+        for (Field gained : Schema.parse(columns).fields())
+            fields.add(new Field(gained.name(), gained.type(), true, true));
+        return new Schema(fields);
+    }
+
+    private Process agent(String text, String... options) throws IOException {
+        var command = new ArrayList<>(List.of(
+                System.getProperty("java.home") + "/bin/java",
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                AgentProcessTest.class.getName(),
+                "--source=probe",
+                "--to=http://127.0.0.1:" + node.getAddress().getPort(),
+                "--spool=" + directory,
+                "--token-file=" + Files.writeString(directory.resolve("token"), "t")));
+        command.addAll(List.of(options));
+        Process agent = new ProcessBuilder(command)
+                .redirectError(directory.resolve("log").toFile())
+                .start();
+        started.add(agent);
+        agent.outputWriter().append(text.replace('~', '\n')).append('\n').flush();
+        return agent;
+    }
+
+    private static int endInput(Process agent) throws IOException, InterruptedException {
+        agent.outputWriter().close();
+        return agent.waitFor();
+    }
+
+    private void awaitSaved(String text) throws InterruptedException {
+        while (saved.stream().noneMatch(row -> row.contains(text))) Thread.sleep(10);
+    }
+
+    private void serve(HttpExchange exchange) throws IOException {
+        String declared = exchange.getRequestHeaders().getFirst("Braid-Columns");
+        byte[] body = exchange.getRequestBody().readAllBytes();
+        if (isRevoked) reply(exchange, 401, "{}");
+        else if (schema.encodesLike(declared)) {
+            var rows = new Rows(Schema.parse(declared));
+            Batch.decode(body).appendTo(rows);
+            for (int row = 0; row < rows.size(); row++)
+                saved.add(new String(JsonRows.object(rows, row), StandardCharsets.UTF_8));
+            reply(exchange, 200, "{\"saved\": " + rows.size() + ", \"open_from\": 0}");
+        } else if (tellsColumns)
+            reply(
+                    exchange,
+                    400,
+                    "{\"error\": \"Braid-Columns doesn't match the columns of s: " + schema.describe() + "\"}");
+        else reply(exchange, 503, "{}");
+    }
+
+    private static void reply(HttpExchange exchange, int status, String body) throws IOException {
+        exchange.sendResponseHeaders(status, 0);
+        exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+        exchange.close();
+    }
+}
