@@ -25,3 +25,16 @@ and a quiet run between a report and its total. What no reader can settle: after
 | An event at each change of version | The reader takes windows from two connections, and would keep a state for each. |
 | Types in every event | More bytes for every console, and another value in Kafka's records. |
 | Types in every event of a reader that asks | Chosen. |
+
+## A hole in a topic
+
+| After the site has refused a Kafka agent's batch | Verdict |
+| --- | --- |
+| Go back to the last saved offsets | Batches are in flight together, so later ones may be saved, and would count twice. |
+| Keep each batch's offsets, and read only the hole again | A batch that has expired may have been saved, with its receipt lost. Its rows would count twice too. |
+| Keep the offsets before the hole, and refuse to start | Chosen. Only the operator knows which is worse. |
+
+## Not solved: where a run ended in a power loss
+
+The spool doesn't sync the end of its newest batch, so the next run ends the old one at too early a time, and the site waits out 10 s. Neither way out was built. A sync for each batch costs an idle probe four a second.
+A 409 gives the end of the newest batch, but the old run's `last` must follow the new run's first batch, which is then the newest.

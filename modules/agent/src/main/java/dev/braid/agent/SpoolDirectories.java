@@ -49,8 +49,12 @@ final class SpoolDirectories {
         nodes.forEach(node -> run.add(encode(node.getAuthority())));
         Path found = root.resolve(prefix + run.get(1));
         Path ofSite = Path.of(found + "@" + run.getFirst());
-        if (site != null
-                && (Files.exists(ofSite) || !List.of("", run.getFirst()).contains(siteOf(found)))) found = ofSite;
+        boolean mayBeOwn = List.of("", run.getFirst()).contains(siteOf(found));
+        if (site != null && (Files.exists(ofSite) || !mayBeOwn)) {
+            if (mayBeOwn && StreamWriter.hasUnsentBatches(found))
+                remark.accept(found + " holds batches of a run that named no site. To send them, run without --site");
+            found = ofSite;
+        }
         if (!Files.exists(found))
             for (Path earlier : sharingAnAddress(root, prefix, run.subList(1, run.size()))) {
                 String named = siteOf(earlier);

@@ -325,8 +325,9 @@ class FeedsTest {
     void norAfterARunThatNamedNoSite() throws Exception {
         Path ams = spool("p", "ams", 1);
         Path rtm = spool("p", "rtm", 1);
-        spool("p", null, 1);
+        Files.createFile(spool("p", null, 1).resolve("1-2.batch"));
         assertThat(spool("p", "rtm", 1)).isEqualTo(rtm);
+        assertThat(remarks).singleElement().asString().contains(ams + " holds batches");
         assertThat(spool("p", "ams", 1)).isEqualTo(ams);
     }
 

@@ -79,10 +79,7 @@ class Spool implements AutoCloseable {
 
     private void enqueueLeftovers() throws IOException {
         try (Stream<Path> files = Files.list(directory)) {
-            List<Path> leftovers = files.filter(
-                            file -> Stream.of(SINGLE, JOINED, APART).anyMatch(file.toString()::endsWith))
-                    .sorted()
-                    .toList();
+            List<Path> leftovers = files.filter(Spool::isUnsent).sorted().toList();
             bookmark.await(leftovers);
             for (Path file : leftovers) {
                 if (isUnwritten(file)) {
@@ -96,6 +93,10 @@ class Spool implements AutoCloseable {
                 if (until > coveredUntil()) noteCovered(until, false);
             }
         }
+    }
+
+    static boolean isUnsent(Path file) {
+        return Stream.of(SINGLE, JOINED, APART).anyMatch(file.toString()::endsWith);
     }
 
     /** A power loss before a file's sync can leave its name, with no bytes or with zeros. */

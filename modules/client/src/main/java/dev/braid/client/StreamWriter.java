@@ -6,6 +6,7 @@ import dev.braid.wire.MalformedException;
 import java.io.Flushable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -15,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,6 +113,14 @@ public final class StreamWriter implements AutoCloseable {
                 .lines()
                 .findFirst()
                 .orElse("");
+    }
+
+    /** Whether this directory has batches that a writer would send. */
+    public static boolean hasUnsentBatches(Path spoolDirectory) throws IOException {
+        if (!Files.isDirectory(spoolDirectory)) return false;
+        try (Stream<Path> files = Files.list(spoolDirectory)) {
+            return files.anyMatch(Spool::isUnsent);
+        }
     }
 
     /** The columns of the last writer that used this directory, or an empty text. */

@@ -52,8 +52,16 @@ final class KafkaTopic implements Destination {
 
     /** What outlasts a sink's connections. */
     static final class Tenure {
-        private final long startedMillis = System.currentTimeMillis();
+        private long startedMillis;
         private boolean begun;
+
+        Tenure() {
+            this(System.currentTimeMillis());
+        }
+
+        Tenure(long startedMillis) {
+            this.startedMillis = startedMillis;
+        }
     }
 
     private final Tenure tenure;
@@ -87,8 +95,12 @@ final class KafkaTopic implements Destination {
     public OptionalLong resume() throws IOException {
         try {
             createTopicIfAbsent();
-            if (tenure.begun) yieldToSuccessor();
+            // A fenced producer gets the same error as one whose transaction timed out, and a new one would fence the
+            // successor.
+            if (tenure.begun && lastOwnersStart() > tenure.startedMillis) throw takenOver();
             startTransactions();
+            // The last owner's clock may be ahead of this one.
+            if (!tenure.begun) tenure.startedMillis = Math.max(tenure.startedMillis, lastOwnersStart() + 1);
             tenure.begun = true;
             return lastWindow();
         } catch (KafkaException | ExecutionException e) {
@@ -157,14 +169,11 @@ final class KafkaTopic implements Destination {
         }
     }
 
-    /** A producer that was fenced gets the same error as one whose transaction timed out, and a new one would fence the successor. */
-    private void yieldToSuccessor() {
+    private long lastOwnersStart() {
         Header owner = lastRecord("read_uncommitted")
                 .map(found -> found.headers().lastHeader(OWNER_HEADER))
                 .orElse(null);
-        if (owner != null
-                && Long.parseLong(new String(owner.value(), StandardCharsets.US_ASCII)) > tenure.startedMillis)
-            throw takenOver();
+        return owner == null ? 0 : Long.parseLong(new String(owner.value(), StandardCharsets.US_ASCII));
     }
 
     private static MalformedException takenOver() {

@@ -35,7 +35,7 @@ final class PostgresTable implements Destination {
 
     /** A restore makes the table, then fills it, and adds the key last. Until then, the table doesn't show its newest window. */
     private static final String HAS_KEY =
-            "EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass(?) AND indisunique)";
+            "EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass(?) AND indisunique AND indisvalid)";
 
     private static final String KEY_TAKEN = "23505";
     private static final String NOT_IN_ENCODING = "22P05";

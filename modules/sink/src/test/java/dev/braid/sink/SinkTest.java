@@ -169,6 +169,13 @@ class SinkTest {
             admin.execute("INSERT INTO restored TABLE dump");
             assertThatThrownBy(() -> table.write(window(5))).as("a gap").isInstanceOf(IOException.class);
         }
+        admin.execute("""
+                CREATE TABLE parted (LIKE braid_windows) PARTITION BY RANGE (window_number);
+                CREATE TABLE part PARTITION OF parted DEFAULT;
+                ALTER TABLE ONLY parted ADD PRIMARY KEY (query, window_number)""");
+        try (var table = new PostgresTable(url, null, "parted", "q")) {
+            assertThatThrownBy(table::resume).as("its partition has no key yet").hasMessageContaining("primary key");
+        }
     }
 
     private static void assertTypedColumnsKeepEveryValueAndFollowTheQuery(String url, Statement admin)
@@ -301,6 +308,19 @@ class SinkTest {
                 .isInstanceOf(MalformedException.class);
         assertThat(failures.of(new SQLException("FATAL: no more connections allowed", "08P01")))
                 .hasMessageContaining("no more");
+    }
+
+    private static void assertTheLaterSinkWinsWhateverItsClock(String broker) throws Exception {
+        var settings = new Properties();
+        settings.setProperty("bootstrap.servers", broker);
+        var fast = new KafkaTopic.Tenure(2000);
+        for (KafkaTopic.Tenure tenure : List.of(fast, new KafkaTopic.Tenure(1000)))
+            try (var topic = new KafkaTopic(settings, "skewed", "q", false, tenure)) {
+                topic.write(window(topic.resume().orElse(0) + 1));
+            }
+        try (var topic = new KafkaTopic(settings, "skewed", "q", false, fast)) {
+            assertThatThrownBy(topic::resume).hasMessageContaining("taken the topic over");
+        }
     }
 
     private static void assertAGroupInTheSettingsKeepsItsOffsets(String broker) throws Exception {
@@ -445,6 +465,7 @@ class SinkTest {
             assertAnAddressThatIsLostLaterIsAReasonToWait(broker);
             assertTheUsersTransactionalIdIsKeptAndRepeatsNoWindow(broker);
             assertAGroupInTheSettingsKeepsItsOffsets(broker);
+            assertTheLaterSinkWinsWhateverItsClock(broker);
             assertALostTailLeavesNoGap(broker);
         }
         assertThat(values)
