@@ -20,7 +20,10 @@ public final class RevokeCommand implements Tool {
     @Mixin
     Connection cluster;
 
-    @Parameters(arity = "0..1", paramLabel = "TOKEN", description = "A token, its id, or the name of one or more.")
+    @Parameters(
+            arity = "0..1",
+            paramLabel = "TOKEN",
+            description = "A token, its id, the name of one or more, or a tenant.")
     @Nullable
     String token;
 
@@ -30,7 +33,7 @@ public final class RevokeCommand implements Tool {
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (token != null) {
-            String name = TokenNames.withoutSecret(token);
+            String name = TokenNames.entryFor(token);
             if (!TokenNames.isName(name)) throw new MalformedException("give a token, its id or its name");
             if (undo) return cluster.change("DELETE", "revocations/" + Connection.escape(name), "");
             cluster.change("POST", "revocations", Connection.object().put("token", name));

@@ -8,7 +8,6 @@ import dev.braid.gateway.access.Tokens;
 import dev.braid.platform.Tool;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -16,7 +15,6 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -89,6 +87,8 @@ public final class TokenCommand implements Tool {
                 .limitedTo(streams, tenant);
         System.out.println(new Tokens(cluster.secrets()).sign(token));
         if (name != null) System.err.println("The token's id is " + token.id() + ".");
+        else if (tenant != null && !TokenNames.entryFor(tenant).equals(token.name()))
+            System.err.println("To revoke it, use the name " + token.name() + ".");
         return 0;
     }
 
@@ -104,8 +104,11 @@ public final class TokenCommand implements Tool {
     /** So that one revocation ends all of a tenant's tokens, and nobody else's. */
     private String defaultName() {
         if (tenant == null) return role.toString();
-        if (TokenNames.isName(tenant) && !tenant.equals(TokenNames.COMMAND_LINE)) return tenant;
-        return "tenant-" + UUID.nameUUIDFromBytes(tenant.getBytes(StandardCharsets.UTF_8));
+        for (Role staffs : Role.values())
+            if (staffs.toString().equals(tenant))
+                throw new MalformedException(
+                        "give this tenant's tokens a --name, or revoking " + tenant + " would end the staff's too");
+        return TokenNames.ofTenant(tenant);
     }
 
     static Instant parseExpiry(String text, Instant now) {

@@ -560,6 +560,15 @@ class OperationsTest {
     }
 
     @Test
+    void aTenantIsRevokedByItsOwnName() {
+        for (String tenant : List.of("Acme Networks", "Télécom")) {
+            rig.ok("POST", "revocations", "{\"token\": \"" + tenant + "\"}");
+            assertThat(rig.catalog().revokedTokens()).containsExactly(TokenNames.ofTenant(tenant));
+            rig.ok("DELETE", "revocations/" + tenant, "");
+        }
+    }
+
+    @Test
     void aTokensTextIsRevokedByItsIdAndKeptNowhere() {
         byte[] claims = new WireWriter()
                 .text("0123456789abcdef")

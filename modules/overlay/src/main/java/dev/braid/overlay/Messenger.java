@@ -29,7 +29,9 @@ public interface Messenger {
         /** Uses only the bandwidth that is left over. */
         CATCH_UP,
         /** As control, between nodes that both send some every second. A loss is mended about a second later. */
-        ROUTINE
+        ROUTINE,
+        /** Paced like live traffic, since a user waits for it, but after every live frame. */
+        AFTER_FRAMES
     }
 
     /** Gets a channel's messages. If it throws {@code MalformedException}, the message is counted and dropped. */

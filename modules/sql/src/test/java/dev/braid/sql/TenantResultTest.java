@@ -9,11 +9,13 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.operators.Result;
+import dev.braid.wire.Digest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -83,6 +85,35 @@ class TenantResultTest {
     }
 
     @Test
+    void aSiteCutsLargeTenantsSoThatItsFrameFits() throws IOException {
+        for (String tenant : List.of("a", "b", "c", "d", "e")) addDistinct(tenant, 400, 60_000, 0);
+        add("small", 2, "");
+        Result result = run("SELECT n, customer, note FROM s");
+        assertPart(result, "a", 42, 400);
+        assertPart(result, "small", 2, 2);
+    }
+
+    @Test
+    void theResultIsTheSameWhicheverSitesHaveTheRows() {
+        var random = new Random(1);
+        for (int round = 0; round < 8; round++) {
+            rows.truncate(0);
+            for (int tenant = 0; tenant <= round; tenant++)
+                if (random.nextInt(3) == 0) addDistinct("t" + tenant, random.nextInt(30_000), 1, random.nextInt(100));
+                else addDistinct("t" + tenant, random.nextInt(200), 60_000, random.nextInt(100));
+            List<Rows> shares = List.of(new Rows(rows.schema()), new Rows(rows.schema()));
+            for (int row = 0; row < rows.size(); row++)
+                shares.get(random.nextInt(4) / 3).addFrom(rows, row);
+            String select = round % 2 == 0
+                    ? "SELECT n, customer FROM s ORDER BY note"
+                    : "SELECT n, customer, note FROM s ORDER BY n DESC";
+            Result together = run(select), apart = run(select, shares);
+            assertThat(Digest.of(apart.rowsJson())).isEqualTo(Digest.of(together.rowsJson()));
+            assertThat(apart.tenants().moreRows()).isEqualTo(together.tenants().moreRows());
+        }
+    }
+
+    @Test
     void theColumnMustBeSelectedText() {
         assertThatThrownBy(() -> run("SELECT n FROM s ORDER BY customer")).hasMessageContaining("no column Customer");
         assertThatThrownBy(() -> run("SELECT n AS customer FROM s")).hasMessageContaining("must be text");
@@ -109,10 +140,27 @@ class TenantResultTest {
         }
     }
 
+    /** A frame holds equal texts once. */
+    private void addDistinct(String tenant, int count, int length, int first) {
+        for (int n = first; n < first + count; n++) {
+            rows.longs(0).add(0);
+            rows.texts(1).add(tenant);
+            rows.longs(2).add(n);
+            rows.texts(3).add(tenant + n + "x".repeat(length));
+        }
+    }
+
     private Result run(String select) {
-        var input = new ReferenceRun.Input("ams", "europe", "s", List.of(Batch.of("probe", 0, 1000, false, rows)));
+        return run(select, List.of(rows));
+    }
+
+    private static Result run(String select, List<Rows> ofSites) {
+        var inputs = new ArrayList<ReferenceRun.Input>();
+        for (Rows own : ofSites)
+            inputs.add(new ReferenceRun.Input(
+                    "site" + inputs.size(), "europe", "s", List.of(Batch.of("probe", 0, 1000, false, own))));
         return ReferenceRun.asInCluster(
                         Agreement.declare(STREAM, QUERY + select).plan(), List.of("europe"), 0)
-                .nextDelivered(List.of(input));
+                .nextDelivered(inputs);
     }
 }

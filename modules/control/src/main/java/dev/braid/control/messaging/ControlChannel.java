@@ -72,10 +72,20 @@ public final class ControlChannel {
         send(mate, Messenger.Priority.ROUTINE, message);
     }
 
-    private void send(NodeId to, Messenger.Priority priority, WireWriter message) {
+    /** The same, behind live frames. {@code released} runs once it has arrived, or was given up. */
+    public void sendBulk(NodeId to, WireWriter message, Runnable released) {
+        if (isKnown(to))
+            messenger.send(to, Messenger.Channel.CONTROL, Messenger.Priority.AFTER_FRAMES, message.toBytes(), released);
+        else released.run();
+    }
+
+    private boolean isKnown(NodeId node) {
         EncodedCatalog encoded = store.encoded();
-        if (encoded == null || encoded.state().topology().contains(to))
-            messenger.send(to, Messenger.Channel.CONTROL, priority, message.toBytes());
+        return encoded == null || encoded.state().topology().contains(node);
+    }
+
+    private void send(NodeId to, Messenger.Priority priority, WireWriter message) {
+        if (isKnown(to)) messenger.send(to, Messenger.Channel.CONTROL, priority, message.toBytes());
     }
 
     public void send(NodeId to, MessageKind kind) {

@@ -16,12 +16,12 @@ import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -39,12 +39,22 @@ final class TenantPartServer {
     /** Those who wait have asked the other members by then. */
     private static final long PATIENCE_NANOS = Seconds.nanos(5);
 
-    private record Request(NodeId from, long id, KeyedTable table, String tenant, long arrivedNanos) {}
+    /** A larger part is sent only if it is wanted, and once, behind live traffic. */
+    private static final int SMALL_BYTES = 4 << 10;
+
+    /** Requests that come so soon after a part has arrived were sent before that. */
+    private static final long CROSSING_NANOS = Seconds.nanos(1);
+
+    private record Request(
+            NodeId from, long id, KeyedTable table, String tenant, long arrivedNanos, boolean wantsLarge) {}
 
     private final TableAccess.Parts node;
     private final SequencedMap<Long, Request> waiting = new LinkedHashMap<>();
     private final TableCuts cuts;
     private final List<Round> running = new ArrayList<>();
+
+    /** The requests whose large parts are on their way. */
+    private final Set<Long> sending = new HashSet<>();
 
     private TenantPartServer(TableAccess.Parts node) {
         this.node = node;
@@ -59,6 +69,10 @@ final class TenantPartServer {
         WireReader in = message.body();
         long id = in.i64();
         String stream = in.text();
+        if (sending.contains(id)) {
+            node.channel().send(message.from(), begin(id, TenantReads.Answer.OFFER));
+            return;
+        }
         if (waiting.size() == MOST_WAITING || !(node.catalog().get() instanceof Catalog catalog)) return;
         for (KeyedTable table : catalog.keyedTables())
             if (table.stream().equals(stream))
@@ -69,7 +83,8 @@ final class TenantPartServer {
                                 id,
                                 table,
                                 in.text(),
-                                node.loop().nanos() - in.varint()));
+                                node.loop().nanos() - in.varint(),
+                                in.bool()));
         next();
     }
 
@@ -91,7 +106,7 @@ final class TenantPartServer {
 
         Round(KeyedTable table, List<Request> requests) {
             this.table = table;
-            this.requests = requests;
+            this.requests = new ArrayList<>(requests);
             long firstNanos =
                     requests.stream().mapToLong(Request::arrivedNanos).min().orElseThrow();
             reading = new OpenChanges(node, table, firstNanos - REACH_NANOS, _ -> {}, this::findRows);
@@ -114,7 +129,10 @@ final class TenantPartServer {
 
         private void refuse(String reason) {
             for (Request request : requests)
-                send(request, out -> out.bool(false).text(reason));
+                node.channel()
+                        .send(
+                                request.from(),
+                                begin(request.id(), TenantReads.Answer.REFUSAL).text(reason));
         }
 
         private void divide(OpenChanges.Found changes, TableCuts.Cut cut) {
@@ -139,7 +157,7 @@ final class TenantPartServer {
 
         private void answer(OpenChanges.Found all, TableCuts.Cut cut, Map<String, List<Batch>> saved) {
 
-            for (Request request : requests) {
+            for (Request request : List.copyOf(requests)) {
                 var own = new OpenChanges.Found(
                         all.window(),
                         all.readFrom(),
@@ -147,7 +165,7 @@ final class TenantPartServer {
                         saved.getOrDefault(request.tenant(), List.of()));
                 List<byte[]> frames =
                         Stream.ofNullable(cut.frames().get(request.tenant())).toList();
-                send(request, out -> new TenantReads.Part(reading.trioMillis(), own, frames).write(out.bool(true)));
+                send(request, new TenantReads.Part(reading.trioMillis(), own, frames));
             }
         }
 
@@ -160,9 +178,21 @@ final class TenantPartServer {
         }
     }
 
-    private void send(Request request, Consumer<WireWriter> body) {
-        WireWriter answer = node.channel().start(MessageKind.TENANT_PART).i64(request.id());
-        body.accept(answer);
-        node.channel().send(request.from(), answer);
+    private void send(Request request, TenantReads.Part part) {
+        long id = request.id();
+        WireWriter answer = begin(id, TenantReads.Answer.PART);
+        part.write(answer);
+        boolean isSmall = answer.size() <= SMALL_BYTES;
+        node.channel().send(request.from(), isSmall ? answer : begin(id, TenantReads.Answer.OFFER));
+        if (isSmall || !request.wantsLarge()) return;
+        sending.add(id);
+        waiting.remove(id);
+        for (Round round : running) round.requests.removeIf(repeat -> repeat.id() == id);
+        node.channel()
+                .sendBulk(request.from(), answer, () -> node.loop().schedule(CROSSING_NANOS, () -> sending.remove(id)));
+    }
+
+    private WireWriter begin(long id, TenantReads.Answer answer) {
+        return node.channel().start(MessageKind.TENANT_PART).i64(id).varint(answer.ordinal());
     }
 }

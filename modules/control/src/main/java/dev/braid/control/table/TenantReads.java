@@ -11,19 +11,29 @@ import dev.braid.platform.Requests;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gets one tenant's part of a table from a member of the table trio, in one round trip. A read changes nothing, so all are asked,
- * and the first answer counts. See journal/rules-as-rows.md.
+ * and the first answer counts. Only one member sends a large part, and the others offer theirs. See journal/rules-as-rows.md.
  */
 final class TenantReads {
     private static final long ASK_AGAIN_NANOS = Seconds.nanos(0.5);
+
+    /** How an answer begins. An offer also says that the part is on its way, if it was wanted. */
+    enum Answer {
+        PART,
+        OFFER,
+        REFUSAL
+    }
 
     /** A member's answer, with its clock as it left. */
     record Part(long trioMillis, OpenChanges.Found changes, List<byte[]> frames) {
@@ -43,8 +53,43 @@ final class TenantReads {
     private record Read(
             KeyedTable table,
             long arrivedNanos,
+            Sender sender,
             BiConsumer<OpenChanges.Found, List<byte[]>> reply,
             Consumer<String> refused) {}
+
+    /** The member that is to send a large part: the nearest, until it is silent while another has the part. */
+    private final class Sender {
+        private final List<NodeId> members;
+        private NodeId chosen;
+        private @Nullable NodeId offerer;
+        private long trustedUntilNanos = node.loop().nanos();
+
+        Sender(List<NodeId> members) {
+            this.members = members;
+            chosen = Collections.min(members, Comparator.comparingLong(node.channel()::roundTripNanos));
+        }
+
+        void offeredBy(NodeId member) {
+            if (member.equals(chosen)) trust(member);
+            else if (offerer == null) offerer = member;
+        }
+
+        List<NodeId> whomToAsk() {
+            if (!isTrusted() && offerer != null) trust(offerer);
+            return isTrusted() ? List.of(chosen) : members;
+        }
+
+        private boolean isTrusted() {
+            return trustedUntilNanos - node.loop().nanos() > 0;
+        }
+
+        private void trust(NodeId member) {
+            chosen = member;
+            offerer = null;
+            trustedUntilNanos =
+                    node.loop().nanos() + 2 * ASK_AGAIN_NANOS + node.channel().roundTripNanos(member);
+        }
+    }
 
     private final TableAccess.Parts node;
     private final Requests<Read> open;
@@ -68,14 +113,22 @@ final class TenantReads {
                 .trio(Topology.TABLES)
                 .members();
         var asked = new AtomicLong();
+        var sender = new Sender(members);
         LongConsumer ask = id -> {
             asked.set(id);
-            WireWriter request =
-                    node.channel().start(MessageKind.TENANT_PART_REQUEST).i64(id);
-            request.text(table.stream()).text(tenant).varint(node.loop().nanos() - arrivedNanos);
-            for (NodeId member : members) node.channel().send(member, request);
+            for (NodeId member : sender.whomToAsk()) {
+                WireWriter request =
+                        node.channel().start(MessageKind.TENANT_PART_REQUEST).i64(id);
+                request.text(table.stream()).text(tenant).varint(node.loop().nanos() - arrivedNanos);
+                node.channel().send(member, request.bool(member.equals(sender.chosen)));
+            }
         };
-        open.start(new Read(table, arrivedNanos, reply, refused), Integer.MAX_VALUE, ASK_AGAIN_NANOS, ask, () -> {});
+        open.start(
+                new Read(table, arrivedNanos, sender, reply, refused),
+                Integer.MAX_VALUE,
+                ASK_AGAIN_NANOS,
+                ask,
+                () -> {});
         return () -> open.finish(asked.get());
     }
 
@@ -83,11 +136,14 @@ final class TenantReads {
         WireReader in = message.body();
         long id = in.i64();
         if (!(open.peek(id) instanceof Read read)) return;
-        if (!in.bool()) {
-            read.refused().accept(in.text());
-            return;
+        switch (in.oneOf(Answer.values())) {
+            case PART -> take(id, read, Part.read(in));
+            case OFFER -> read.sender().offeredBy(message.from());
+            case REFUSAL -> read.refused().accept(in.text());
         }
-        Part part = Part.read(in);
+    }
+
+    private void take(long id, Read read, Part part) {
         OpenChanges.Found changes = part.changes();
         long arrivedMillis = Math.min(
                 OpenChanges.arrival(read.table(), part.trioMillis(), node.loop().nanos() - read.arrivedNanos()),

@@ -83,8 +83,11 @@ public final class Quotas {
                 metrics.counter("braid_tenant_refusals_total", "Requests over a tenant's quota of connections or work");
     }
 
-    /** Places that are taken stay so. */
+    /** Places that are taken stay so, and the work that a tenant has had is earned at the new rate. */
     public void use(TenantQuotas changed) {
+        for (Account account : accounts.values())
+            account.earnedAtNanos =
+                    loop.nanos() + (long) (account.owedNanos() * limits.workSeconds() / changed.workSeconds());
         limits = changed;
     }
 

@@ -51,6 +51,15 @@ class QuotasTest {
     }
 
     @Test
+    void aChangedQuotaOfWorkHoldsForWhatHasBeenUsed() {
+        quotas.charge(tenant(1), ofSeconds(30).toNanos());
+        quotas.use(new TenantQuotas(TenantQuotas.DEFAULT.rows(), TenantQuotas.DEFAULT.connections(), 60));
+        quotas.request(tenant(1));
+        quotas.use(TenantQuotas.DEFAULT);
+        assertThatThrownBy(() -> quotas.request(tenant(1))).hasMessageEndingWith("try again in 120 s");
+    }
+
+    @Test
     void aPlaceIsGivenBackOnce() {
         List<Quotas.Hold> places =
                 Stream.generate(() -> quotas.request(tenant(1))).limit(8).toList();

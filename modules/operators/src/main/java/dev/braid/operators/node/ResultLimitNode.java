@@ -23,9 +23,13 @@ public final class ResultLimitNode extends OperatorNode implements ResultLimit {
     }
 
     /** Counts rows of the result, whether or not they come this far. */
-    @Override
     public void count(long rows) {
         total += rows;
+    }
+
+    @Override
+    public void leaveOut(List<Long> moreRows) {
+        moreRows.forEach(this::count);
     }
 
     @Override

@@ -9,16 +9,22 @@ import dev.braid.operators.vector.RowStore;
 import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Sorter;
 import dev.braid.operators.vector.Vector;
+import dev.braid.wire.Digest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Sorts a result, and limits each tenant's rows as a {@link ResultLimitNode} does all. If together they still wouldn't fit in a frame,
- * the largest tenants give way. Each keeps its first row, and {@link #moreRows} lists them in the order of those.
+ * the largest tenants give way. Each keeps its first row. A producer does the same, so that its frame fits.
  */
 public final class TenantLimitNode extends OperatorNode implements ResultLimit {
+    /** In a producer's counts, stands for the size to which it cut the largest tenants. */
+    private static final long SHARE_KEY = 0;
+
     private static final class Tenant {
         long moreRows;
         long weight;
@@ -33,9 +39,17 @@ public final class TenantLimitNode extends OperatorNode implements ResultLimit {
     private final Selector selector = new Selector();
     private final Map<String, Tenant> tenants = new HashMap<>();
     private final List<Tenant> inOrder = new ArrayList<>();
+    private final Map<Long, Long> cutByProducers = new HashMap<>();
+    private final boolean inFinalStage;
+
+    /** A tenant that got more than a producer gave it could have a gap in its rows. */
+    private long producersShare = Long.MAX_VALUE;
+
+    private long share;
 
     /** See {@link dev.braid.operators.plan.Program#shownColumns}. */
-    public TenantLimitNode(Shape shape, List<SortKey> order, int shownColumns, int tenantColumn) {
+    public TenantLimitNode(Shape shape, List<SortKey> order, int shownColumns, int tenantColumn, boolean inFinalStage) {
+        this.inFinalStage = inFinalStage;
         this.tenantColumn = tenantColumn;
         this.shownColumns = shownColumns == 0 ? shape.types().size() : shownColumns;
         this.order = Order.total(order, shape.types().size());
@@ -48,14 +62,35 @@ public final class TenantLimitNode extends OperatorNode implements ResultLimit {
     }
 
     @Override
-    public void count(long cutOff) {
-        if (cutOff > 0) throw new IllegalStateException("a producer cut off rows without saying whose they are");
+    public void leaveOut(List<Long> moreRows) {
+        for (int i = 0; i + 1 < moreRows.size(); i += 2)
+            if (moreRows.get(i) == SHARE_KEY) producersShare = Math.min(producersShare, moreRows.get(i + 1));
+            else cutByProducers.merge(moreRows.get(i), moreRows.get(i + 1), Long::sum);
     }
 
+    /** The final stage lists the tenants in the order of their first rows. A producer's frame may be merged with others, so it puts a key before each count. */
     @Override
     public List<Long> moreRows() {
         if (inOrder.stream().allMatch(tenant -> tenant.moreRows == 0)) return List.of();
-        return inOrder.stream().map(tenant -> tenant.moreRows).toList();
+        if (inFinalStage) return inOrder.stream().map(tenant -> tenant.moreRows).toList();
+        var counts = new TreeMap<>(Map.of(SHARE_KEY, share));
+        tenants.forEach((name, tenant) -> {
+            if (tenant.moreRows > 0) counts.put(keyOf(name), tenant.moreRows);
+        });
+        return counts.entrySet().stream()
+                .flatMap(count -> Stream.of(count.getKey(), count.getValue()))
+                .toList();
+    }
+
+    private static long keyOf(String tenant) {
+        return (Digest.of(tenant).low() >>> 1) | 1;
+    }
+
+    @Override
+    public void absorb(OperatorNode same) {
+        ((TenantLimitNode) same)
+                .tenants.forEach(
+                        (name, other) -> tenants.computeIfAbsent(name, _ -> new Tenant()).moreRows += other.moreRows);
     }
 
     @Override
@@ -70,6 +105,8 @@ public final class TenantLimitNode extends OperatorNode implements ResultLimit {
 
     @Override
     public void finish() {
+        if (!cutByProducers.isEmpty())
+            tenants.forEach((name, tenant) -> tenant.moreRows += cutByProducers.getOrDefault(keyOf(name), 0L));
         Chunk all = rows.rows();
         int[] sorted = Sorter.sort(all, order, all.size());
         int wanted = keepWithinOwnLimits(all, sorted);
@@ -81,6 +118,8 @@ public final class TenantLimitNode extends OperatorNode implements ResultLimit {
         rows.clear();
         tenants.clear();
         inOrder.clear();
+        cutByProducers.clear();
+        producersShare = Long.MAX_VALUE;
     }
 
     private int keepWithinOwnLimits(Chunk all, int[] sorted) {
@@ -99,7 +138,9 @@ public final class TenantLimitNode extends OperatorNode implements ResultLimit {
     }
 
     private int keepWithinShares(Chunk all, int[] sorted, int count) {
-        long share = FairShare.of(Limits.SORTED_RESULT_BYTES, inOrder.stream().mapToLong(tenant -> tenant.wantedBytes));
+        share = Math.min(
+                producersShare,
+                FairShare.of(Limits.SORTED_RESULT_BYTES, inOrder.stream().mapToLong(tenant -> tenant.wantedBytes)));
         int kept = 0;
         for (int next = 0; next < count; next++) {
             int row = sorted[next];

@@ -29,7 +29,8 @@ public final class TopNode extends OperatorNode {
     private final int[] chosen = new int[Chunk.ROWS];
     private RowStore rows;
     private int keptByPruning;
-    /** Rows that come after this much weight are of no use. */
+    private long weightKeptByPruning;
+    /** Rows that come after this much weight in their group are of no use. */
     private long usefulWeight = Long.MAX_VALUE;
 
     public TopNode(Shape shape, Operator.TopN top) {
@@ -54,9 +55,9 @@ public final class TopNode extends OperatorNode {
         return new TopNode(shape, new Operator.TopN(0, List.of(), order, 0, rows, Operator.Ranking.NONE));
     }
 
-    /** The rows that a {@link ResultLimitNode} may pass on, and perhaps some more. */
-    public static TopNode ofResult(Shape shape, List<SortKey> order, int shownColumns) {
-        TopNode top = first(Limits.RESULT_ROWS, shape, order);
+    /** The rows that a {@link ResultLimit} may pass on of each group, and perhaps some more. */
+    public static TopNode ofResult(Shape shape, List<Integer> groups, List<SortKey> order, int shownColumns) {
+        var top = new TopNode(shape, new Operator.TopN(0, groups, order, 0, Limits.RESULT_ROWS, Operator.Ranking.NONE));
         top.usefulWeight = shownColumns == 0 ? Limits.RESULT_BYTES : Limits.SORTED_RESULT_BYTES;
         return top;
     }
@@ -66,8 +67,8 @@ public final class TopNode extends OperatorNode {
         rows.append(groups.isEmpty() && lastRank > 0 && keptByPruning == lastRank ? contenders(chunk) : chunk);
         // How many tied rows survive pruning depends on their order, and whether a limit is reached must not.
         if (ranksCanTie || lastRank > Integer.MAX_VALUE) Limits.checkTable(rows.weight(), "the rows to sort");
-        else if (rows.size() >= Math.max(LEAST_ROWS_TO_PRUNE, 2 * keptByPruning) || rows.weight() / 2 > usefulWeight)
-            prune();
+        else if (rows.size() >= Math.max(LEAST_ROWS_TO_PRUNE, 2 * keptByPruning)
+                || rows.weight() / 2 > Math.max(usefulWeight, weightKeptByPruning)) prune();
     }
 
     @Override
@@ -106,6 +107,7 @@ public final class TopNode extends OperatorNode {
     public void advance() {
         rows.clear();
         keptByPruning = 0;
+        weightKeptByPruning = 0;
     }
 
     /** The rows that beat the last of a full ranking. Soon that is hardly any. */
@@ -143,6 +145,7 @@ public final class TopNode extends OperatorNode {
         selector.send(rows.rows(), ranked.rows(), useful(ranked), kept::append);
         rows = kept;
         keptByPruning = kept.size();
+        weightKeptByPruning = kept.weight();
     }
 
     /** Later input can only put more weight before a row, so the result doesn't depend on when rows are pruned. */
@@ -150,8 +153,14 @@ public final class TopNode extends OperatorNode {
         if (rows.weight() <= usefulWeight) return ranked.count();
         Chunk all = rows.rows();
         int count = 0;
-        for (long before = 0; count < ranked.count() && before <= usefulWeight; count++)
-            before += all.weight(ranked.rows()[count], ranked.rows()[count] + 1);
+        long before = 0;
+        for (int i = 0, previous = 0; i < ranked.count(); i++) {
+            int row = ranked.rows()[i];
+            if (Order.compareRows(groups, all, row, all, previous) != 0) before = 0;
+            if (before <= usefulWeight) ranked.rows()[count++] = row;
+            before += all.weight(row, row + 1);
+            previous = row;
+        }
         return count;
     }
 

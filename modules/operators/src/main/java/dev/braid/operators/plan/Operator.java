@@ -114,12 +114,16 @@ public sealed interface Operator {
      * @param sliceKeys as in {@link Program}
      * @param resultOrder if these are a result's rows, its order, by which they are cut short; otherwise null
      * @param shownColumns for a result's rows, as in {@link Program}
+     * @param tenantColumn for a result's rows, if its limits apply to each tenant
      */
     record Output(
             int input,
             List<Integer> sliceKeys,
             @Nullable List<SortKey> resultOrder,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int shownColumns) {}
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int shownColumns,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Integer tenantColumn) {}
 
     /** As {@link Input}, for one section of a producer's bundles. */
     record Section(int edge, int index) implements Operator {}
@@ -176,7 +180,11 @@ public sealed interface Operator {
             case Bundle(var sections) ->
                 new Bundle(sections.stream()
                         .map(it -> new Output(
-                                change.applyAsInt(it.input()), it.sliceKeys(), it.resultOrder(), it.shownColumns()))
+                                change.applyAsInt(it.input()),
+                                it.sliceKeys(),
+                                it.resultOrder(),
+                                it.shownColumns(),
+                                it.tenantColumn()))
                         .toList());
         };
     }

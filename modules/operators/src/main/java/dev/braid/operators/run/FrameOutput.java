@@ -35,8 +35,8 @@ final class FrameOutput {
     }
 
     /** Notes rows that a producer has already cut off. */
-    void leaveOut(long rows) {
-        if (limit != null) limit.count(rows);
+    void leaveOut(List<Long> moreRows) {
+        if (limit != null) limit.leaveOut(moreRows);
     }
 
     boolean isEmpty() {

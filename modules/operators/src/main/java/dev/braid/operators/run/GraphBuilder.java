@@ -47,7 +47,6 @@ import dev.braid.operators.table.DerivedTable;
 import dev.braid.operators.table.LatestNode;
 import dev.braid.operators.table.TableNode;
 import dev.braid.operators.vector.Chunk;
-import dev.braid.operators.vector.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -153,21 +152,22 @@ final class GraphBuilder {
         OperatorNode rows = shape.aggregation() != null && order.isEmpty() ? merged(index) : node(index);
         var limit = new ResultLimitNode(shownColumns);
         rows.feed(chunk -> limit.count(chunk.size()));
-        add(limit, add(TopNode.ofResult(shape, order, shownColumns), rows));
+        add(limit, add(TopNode.ofResult(shape, List.of(), order, shownColumns), rows));
         return new FrameOutput(
                 inFinalStage ? limit : add(TopNode.sorting(shape, List.of()), limit), limit, Coding.DENSE);
     }
 
-    /** The same in the final stage of a query whose limits apply to each tenant. */
-    FrameOutput tenantsResult(int index, List<SortKey> order, int shownColumns, int tenantColumn) {
+    /** The same for a query whose limits apply to each tenant. */
+    FrameOutput tenantsResult(
+            int index, List<SortKey> order, int shownColumns, int tenantColumn, boolean inFinalStage) {
         Shape shape = shapes.get(index);
+        if (shape.aggregation() != null && !inFinalStage) return output(index, List.of(), true, Coding.DENSE);
         OperatorNode rows = shape.aggregation() != null && order.isEmpty() ? merged(index) : node(index);
-        var limit = new TenantLimitNode(shape, order, shownColumns, tenantColumn);
+        var limit = new TenantLimitNode(shape, order, shownColumns, tenantColumn, inFinalStage);
         rows.feed(limit::count);
-        var firstOfEach =
-                new Operator.TopN(0, List.of(tenantColumn), order, 0, Limits.RESULT_ROWS, Operator.Ranking.NONE);
-        add(limit, add(new TopNode(shape, firstOfEach), rows));
-        return new FrameOutput(limit, limit, Coding.DENSE);
+        add(limit, add(TopNode.ofResult(shape, List.of(tenantColumn), order, shownColumns), rows));
+        return new FrameOutput(
+                inFinalStage ? limit : add(TopNode.sorting(shape, List.of()), limit), limit, Coding.DENSE);
     }
 
     /** Writes what an operator makes of late rows, if it passes them on. */

@@ -238,7 +238,7 @@ public final class InterpretedQuery implements CompiledQuery {
         if (coding != Coding.DENSE) return builder.output(index, program.order(), true, coding);
         if (tenantIndex().isEmpty()) return builder.result(index, program.order(), program.shownColumns(), true);
         return builder.tenantsResult(
-                index, program.order(), program.shownColumns(), tenantIndex().getAsInt());
+                index, program.order(), program.shownColumns(), tenantIndex().getAsInt(), true);
     }
 
     /** What a final stage reads must have the bytes that its query's own stage would send. */
@@ -253,9 +253,11 @@ public final class InterpretedQuery implements CompiledQuery {
 
     private FrameOutput output(GraphBuilder builder, Operator.Output output) {
         boolean dense = coding == Coding.DENSE;
-        return dense && output.resultOrder() != null
-                ? builder.result(output.input(), output.resultOrder(), output.shownColumns(), false)
-                : builder.output(output.input(), List.of(), dense, coding);
+        if (!dense || output.resultOrder() == null) return builder.output(output.input(), List.of(), dense, coding);
+        return output.tenantColumn() instanceof Integer tenantColumn
+                ? builder.tenantsResult(
+                        output.input(), output.resultOrder(), output.shownColumns(), tenantColumn, false)
+                : builder.result(output.input(), output.resultOrder(), output.shownColumns(), false);
     }
 
     private synchronized Prepared prepare(int stage) {

@@ -120,7 +120,7 @@ final class Pipeline implements StageRunner {
         List<InputNode> readers = inputs.getOrDefault(input, List.of());
         List<byte[]> sections = bundled ? Bundles.split(inputFrame) : List.of();
         for (InputNode node : readers) node.accept(bundled ? sections.get(node.section) : inputFrame);
-        if (!bundled) FrameReader.moreRows(inputFrame).forEach(outputs.getFirst()::leaveOut);
+        if (!bundled) outputs.getFirst().leaveOut(FrameReader.moreRows(inputFrame));
         if (inputFrame.length >= LARGE_FRAME_BYTES) measure();
     }
 

@@ -237,13 +237,17 @@ public final class SharedPlan {
             Operator.Output output = member.output(stage);
             sections.get(stage)
                     .add(new Operator.Output(
-                            own(output.input()), List.of(), output.resultOrder(), output.shownColumns()));
+                            own(output.input()),
+                            List.of(),
+                            output.resultOrder(),
+                            output.shownColumns(),
+                            output.tenantColumn()));
         }
 
         void sendOn() {
             Operator.Output output = member.output(stage);
             Value rows = trimmed(output.input(), output.sliceKeys());
-            var section = new Operator.Output(rows.index(), output.sliceKeys(), null, 0);
+            var section = new Operator.Output(rows.index(), output.sliceKeys(), null, 0, null);
             List<Operator.Output> all = sections.get(stage);
             if (!all.contains(section)) all.add(section);
             sent.put(stage, rows.at(all.indexOf(section)));

@@ -89,9 +89,10 @@ final class OutgoingMessage {
             return length <= SMALL_BYTES ? Lane.URGENT : Lane.BULK;
         }
 
-        /** Control first, then messages by the order of their size, and all before frames. */
+        /** Control first, then messages by the order of their size, and then frames. */
         @Override
         protected long rank() {
+            if (priority == Priority.AFTER_FRAMES) return Long.MAX_VALUE;
             return Long.MIN_VALUE + 64L * priority.ordinal() + (length >> 16 == 0 ? 0 : 1);
         }
 

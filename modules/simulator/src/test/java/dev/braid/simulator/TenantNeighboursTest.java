@@ -1,0 +1,80 @@
+package dev.braid.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.cluster.Node;
+import dev.braid.cluster.NodeId;
+import dev.braid.control.Caller;
+import dev.braid.control.Control;
+import dev.braid.simulator.cluster.DrawnGeography;
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.world.CappedLink;
+import dev.braid.world.Machine;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What one tenant does to its own rows, within its quotas, leaves the table and the links to the others. */
+class TenantNeighboursTest extends TableScenario {
+    private static final String RULES =
+            "CREATE TABLE rules (c VARCHAR, name VARCHAR, PRIMARY KEY (c, name)) WITH (tenant_column = 'c');"
+                    + query("n", "rules");
+
+    private int quota = 2000;
+    private int names;
+
+    @Test
+    void aLargePartCrossesANarrowLinkOnceAndComesFromAnyMember() {
+        startScript(RULES, PLANNER, DrawnGeography.draw(4, world.forkRandom()));
+        List<NodeId> members = cluster.catalog().topology().tableTrio().members();
+        assertThat(send("POST sql", insert("big", 1990))).isEqualTo(200);
+        operatorsNode = cluster.topology.nodes().stream()
+                .map(Node::id)
+                .filter(node ->
+                        members.stream().map(cluster.topology::siteOf).noneMatch(cluster.topology.siteOf(node)::equals))
+                .findFirst()
+                .orElseThrow();
+        Machine door = cluster.machine(operatorsNode);
+        var link = new CappedLink(5, Duration.ofMillis(100));
+        world.network().change(_ -> true, door::equals, path -> path.bottleneck = link);
+        world.runFor(Duration.ofSeconds(15));
+
+        long before = world.network().bytes(path -> path.to.equals(door));
+        for (int turn = 0; turn < 5; turn++)
+            assertThat(ask("big", insert("big", 1))).isEqualTo(200);
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(world.network().bytes(path -> path.to.equals(door)) - before).isLessThan(5 * 800_000);
+
+        for (NodeId member : members) {
+            world.after(Duration.ofMillis(700), cluster.machine(member)::kill);
+            for (int turn = 0; turn < 2; turn++)
+                assertThat(ask("big", "DELETE FROM rules WHERE name = ''")).isEqualTo(200);
+            cluster.machine(member).start();
+            world.runFor(Duration.ofSeconds(15));
+        }
+    }
+
+    private String insert(String tenant, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(_ -> "('" + tenant + "', '" + names++ + "x".repeat(180) + "')")
+                .collect(Collectors.joining(",", "INSERT INTO rules VALUES ", ""));
+    }
+
+    private int ask(String tenant, String sql) {
+        var caller = new Caller(tenant, false, new Caller.Tenant(tenant, quota, _ -> {}));
+        var request = new Control.Request(
+                "POST", List.of("sql"), Map.of(), sql.getBytes(StandardCharsets.UTF_8), caller, () -> true);
+        var statuses = new ArrayList<Integer>();
+        SimulatedCluster.Running node = cluster.running(operatorsNode);
+        node.loop()
+                .schedule(
+                        0, () -> node.member().control().handle(request, response -> statuses.add(response.status())));
+        world.runUntil(() -> !statuses.isEmpty(), Duration.ofSeconds(30));
+        return statuses.getFirst();
+    }
+}
