@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
+import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -12,12 +13,17 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -78,6 +84,98 @@ class TenantsTest {
         expect(403, derived, "POST sql", "DELETE FROM rules");
     }
 
+    /** The neighbour's result is cut, and it is served each window first. */
+    @Test
+    void allThatItGetsIsTheSameWhetherOrNotAnotherHasRows() throws Exception {
+        expect(200, admin, "POST sql", """
+                CREATE TABLE notes (customer VARCHAR, name VARCHAR, PRIMARY KEY (customer, name)) WITH (tenant_column = 'customer');
+                CREATE QUERY noted WITH (tenant_column = 'customer') AS SELECT name, customer FROM notes ORDER BY name;
+                INSERT INTO notes VALUES ('c1', '1'), ('c1', '2')""");
+        String own = cluster.tenantToken("analyst", "c1"), neighbour = cluster.tenantToken("read", "secret");
+        try {
+            while (!firstWindow(admin, "queries/noted/windows").contains("c1")) Thread.sleep(200);
+            List<String> alone = allThatIsTold(own, neighbour);
+            List<String> rows = IntStream.range(0, 10_500)
+                    .mapToObj(n -> "{\"customer\":\"secret\",\"name\":\"n" + n + "\"}")
+                    .toList();
+            expect(200, admin, "POST tables/notes/rows", rows.toString());
+            while (!firstWindow(admin, "queries/noted/windows").contains("more_rows")) Thread.sleep(200);
+            assertThat(allThatIsTold(own, neighbour)).containsExactlyElementsOf(alone);
+        } finally {
+            expect(200, admin, "DELETE queries/noted", "");
+            expect(200, admin, "POST sql", "DROP TABLE notes");
+        }
+    }
+
+    /** By every call of the manual and at PostgreSQL's port, without what tells the time or the nodes' load. */
+    private List<String> allThatIsTold(String token, String neighbour) throws Exception {
+        var told = new ArrayList<String>();
+        for (String path : List.of("queries/noted/windows?from=", "windows?queries=noted:")) {
+            long soon = System.currentTimeMillis() / 1000 + 1;
+            try (var _ = http.send(
+                            request(neighbour, "GET " + path + soon, ""), HttpResponse.BodyHandlers.ofInputStream())
+                    .body()) {
+                String event;
+                while ((event = firstWindow(token, path + soon)).isEmpty()) Thread.sleep(200);
+                told.add(event.replace("\"late\":true", "\"late\":false"));
+            }
+        }
+        String rows = "[{\"customer\":\"c1\",\"name\":\"1\"},{\"customer\":\"c1\",\"name\":\"2\"}]";
+        for (String address : calls("notes", "noted"))
+            if (!address.endsWith("noted/windows"))
+                told.add(finalAnswer(token, address, address.endsWith("rows") ? rows : ""));
+        List<String> changes = List.of(
+                "DELETE FROM notes WHERE name = 'n1'",
+                "DELETE FROM notes WHERE customer = 'secret' AND name = 'n1'",
+                "INSERT INTO notes VALUES ('secret', 'n1')",
+                "INSERT INTO notes VALUES ('c1', 'n1')",
+                "DELETE FROM notes WHERE name LIKE 'n%'");
+        List<String> questions = List.of(
+                "SELECT count(*) FROM notes",
+                "SELECT sum(CAST(name AS BIGINT)) FROM notes",
+                "SELECT count(DISTINCT customer) FROM noted");
+        for (String sql : changes) told.add(finalAnswer(token, "POST sql", sql));
+        for (String sql : questions) told.add(finalAnswer(token, "POST select", sql));
+        try (Connection session = DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:" + cluster.postgresPort + "/any", "anyone", token)) {
+            for (List<String> texts : List.of(changes, questions))
+                for (String sql : texts)
+                    try (Statement statement = session.createStatement()) {
+                        boolean hasRow = statement.execute(sql)
+                                && statement.getResultSet().next();
+                        told.add(sql + ": "
+                                + (hasRow ? statement.getResultSet().getString(1) : statement.getUpdateCount()));
+                    } catch (SQLException refusal) {
+                        told.add(sql + ": " + refusal.getMessage());
+                    }
+        }
+        told.replaceAll(text -> text.replaceAll("braid1_[\\w-]+|\\d{10,}|\"state\":\"\\w+", "#"));
+        return told;
+    }
+
+    private String finalAnswer(String token, String address, String body) throws Exception {
+        for (; ; Thread.sleep(200)) {
+            HttpResponse<String> response =
+                    http.send(request(token, address, body), HttpResponse.BodyHandlers.ofString());
+            if (response.statusCode() != 503)
+                return address + " " + body + ": " + response.statusCode() + " " + response.body();
+        }
+    }
+
+    /** Every call of the manual. */
+    private static List<String> calls(String table, String query) throws IOException {
+        var calls = new ArrayList<String>();
+        JsonNode paths = new ObjectMapper(new YAMLFactory())
+                .readTree(Installation.ROOT.resolve("docs/openapi.yaml").toFile())
+                .path("paths");
+        for (var path : paths.properties())
+            for (String method : List.of("GET", "POST", "PUT", "DELETE"))
+                if (path.getValue().has(method.toLowerCase(Locale.ROOT)))
+                    calls.add(method + " "
+                            + path.getKey().replaceAll("\\{\\w+}", path.getKey().contains("tables") ? table : query));
+        return calls;
+    }
+
     @Test
     void whatHasNoTenantColumnSeemsNotToExist() throws Exception {
         assertThat(expect(200, c7, "GET queries", "").path("queries")).hasSize(1);
@@ -94,21 +192,14 @@ class TenantsTest {
     @Test
     void everyOtherCallRefusesIt() throws Exception {
         var served = new TreeSet<String>();
-        JsonNode paths = new ObjectMapper(new YAMLFactory())
-                .readTree(Installation.ROOT.resolve("docs/openapi.yaml").toFile())
-                .path("paths");
-        for (var path : paths.properties())
-            for (String method : List.of("GET", "POST", "PUT", "DELETE")) {
-                if (!path.getValue().has(method.toLowerCase(Locale.ROOT))) continue;
-                String address = method + " "
-                        + path.getKey().replaceAll("\\{\\w+}", path.getKey().contains("tables") ? "rules" : "shown");
-                HttpResponse<Stream<String>> response =
-                        http.send(request(c7, address, ""), HttpResponse.BodyHandlers.ofLines());
-                try (Stream<String> lines = response.body()) {
-                    assertThat(lines.limit(8)).as(address).noneMatch(line -> line.contains("secret"));
-                }
-                if (response.statusCode() != 403) served.add(address.replace("/v1/", ""));
+        for (String address : calls("rules", "shown")) {
+            HttpResponse<Stream<String>> response =
+                    http.send(request(c7, address, ""), HttpResponse.BodyHandlers.ofLines());
+            try (Stream<String> lines = response.body()) {
+                assertThat(lines.limit(8)).as(address).noneMatch(line -> line.contains("secret"));
             }
+            if (response.statusCode() != 403) served.add(address.replace("/v1/", ""));
+        }
         assertThat(served)
                 .containsExactlyInAnyOrder(
                         "GET /ready",

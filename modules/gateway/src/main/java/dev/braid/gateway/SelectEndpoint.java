@@ -32,7 +32,7 @@ record SelectEndpoint(Questions questions, Doorkeeper doorkeeper, Quotas quotas,
 
     /** The request's place is released once the question has ended. */
     Question ask(Token token, Quotas.Hold place, String sql, Questions.Wanted wanted) {
-        Question question = questions.ask(sql, wanted, new Asker(token.tenant()));
+        Question question = questions.ask(sql, wanted, new Asker(token.tenant()), quotas.longestQuestion(token));
         Quotas.Hold watch = quotas.stopWhenSpent(
                 token,
                 refusal ->

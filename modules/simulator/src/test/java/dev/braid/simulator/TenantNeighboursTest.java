@@ -59,6 +59,64 @@ class TenantNeighboursTest extends TableScenario {
         }
     }
 
+    @Test
+    void deletedKeysLockNobodyOut() {
+        startWithSmallHeaps();
+        for (int load = 0; load < 16; load++)
+            assertThat(send("POST sql", "DELETE FROM rules WHERE c = 'busy';" + insert("busy", 2000)))
+                    .isEqualTo(200);
+        world.runFor(Duration.ofSeconds(15));
+        assertThat(ask("other", insert("other", 1))).isEqualTo(200);
+        assertThat(send("GET catalog", "")).isEqualTo(200);
+        assertThat(Requests.ok(cluster, operatorsNode, "GET tables/rules/rows", "")
+                        .path("rows")
+                        .size())
+                .isEqualTo(2001);
+    }
+
+    @Test
+    void manyFullTenantsAreServedAndCanBeDeleted() {
+        startWithSmallHeaps();
+        for (int tenant = 0; tenant < 14; tenant++)
+            assertThat(send("POST sql", insert("t" + tenant, 1999))).isEqualTo(200);
+        world.runFor(Duration.ofSeconds(15));
+        assertThat(send("GET tables/rules/rows", ""))
+                .as("the whole doesn't fit")
+                .isEqualTo(422);
+        assertThat(ask("t3", insert("t3", 1))).isEqualTo(200);
+        assertThat(ask("t3", insert("t3", 1))).as("its quota").isEqualTo(422);
+        assertThat(Requests.ok(cluster, operatorsNode, "POST sql", "DELETE FROM rules WHERE c = 't3'")
+                        .at("/changes/0/deleted")
+                        .asInt())
+                .isEqualTo(2000);
+    }
+
+    @Test
+    void aTenantPaysForItsDeletedKeysUntilTheyAreForgotten() {
+        quota = 500;
+        startScript(RULES, PLANNER);
+        int loads = 0;
+        for (; loads < 30 && ask("busy", "DELETE FROM rules;" + insert("busy", quota)) == 200; loads++)
+            world.runFor(Duration.ofSeconds(6));
+        assertThat(loads).isBetween(20, 23);
+        assertThat(ask("other", insert("other", 1))).isEqualTo(200);
+        names = loads * quota - 1;
+        assertThat(ask("busy", insert("busy", 1))).as("a key that it has").isEqualTo(200);
+        assertThat(ask("busy", "DELETE FROM rules")).isEqualTo(200);
+        world.runFor(Duration.ofSeconds(15));
+        assertThat(ask("busy", insert("busy", 1))).isEqualTo(429);
+        world.runFor(Duration.ofSeconds(500));
+        assertThat(ask("busy", insert("busy", 1))).isEqualTo(200);
+    }
+
+    private void startWithSmallHeaps() {
+        startScript(RULES.replace("FROM rules", "FROM measurements"), PLANNER);
+        cluster.heapBytes = 64 << 20;
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(Machine::start);
+        world.runFor(Duration.ofSeconds(20));
+    }
+
     private String insert(String tenant, int count) {
         return IntStream.range(0, count)
                 .mapToObj(_ -> "('" + tenant + "', '" + names++ + "x".repeat(180) + "')")

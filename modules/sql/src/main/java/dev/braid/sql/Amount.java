@@ -4,8 +4,8 @@ import dev.braid.frame.Rows;
 import dev.braid.frame.TextColumn;
 
 /** What a tenant's quota counts. Rows alone would let a few long texts make the table too large for everyone. */
-record Amount(long rows, long characters) {
-    static final Amount NONE = new Amount(0, 0);
+public record Amount(long rows, long characters) {
+    public static final Amount NONE = new Amount(0, 0);
 
     private static final int CHARACTERS_PER_ROW = 200;
 
@@ -29,6 +29,10 @@ record Amount(long rows, long characters) {
 
     Amount plus(Amount other) {
         return new Amount(rows + other.rows, characters + other.characters);
+    }
+
+    Amount times(int factor) {
+        return new Amount(factor * rows, factor * characters);
     }
 
     Amount atLeast(Amount other) {

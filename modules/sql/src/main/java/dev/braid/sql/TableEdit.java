@@ -13,12 +13,12 @@ import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.TableBranch;
 import dev.braid.operators.plan.TableChange;
 import dev.braid.operators.plan.TableDefinition;
-import dev.braid.operators.vector.Limits;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -49,7 +49,7 @@ public final class TableEdit implements TableView {
 
     private final long window;
     private final long writer;
-    private final long roomBytes;
+    private final TableReader reader;
     private final SiteRunner runner;
     private final List<byte[]> frames = new ArrayList<>();
     private final Rows changes;
@@ -57,6 +57,8 @@ public final class TableEdit implements TableView {
     private final KeyClaims claims;
     private final NamedRows namedRows;
     private @Nullable Rows found;
+    private @Nullable Map<String, Amount> deletedKeys;
+    private Amount deletedBefore = Amount.NONE;
     private boolean awaitsTenant;
 
     /** The changes will be of this window, which must not end before their request arrived by the table trio's clock.
@@ -69,7 +71,7 @@ public final class TableEdit implements TableView {
     /** The same, for a request that may have arrived up to {@code doubtMillis} later. */
     public TableEdit(
             TableDefinition table, long window, long arrivedMillis, long doubtMillis, long writer, long roomBytes) {
-        this.roomBytes = roomBytes;
+        reader = new TableReader(table, window, roomBytes);
         this.table = table;
         this.window = window;
         this.writer = writer;
@@ -90,6 +92,17 @@ public final class TableEdit implements TableView {
     /** Takes a part of the table as it was at some window. */
     public void addPart(byte[] frame) {
         frames.add(frame);
+    }
+
+    /** Takes the deleted keys that a tenant's {@linkplain TenantParts part} leaves out. */
+    public void addDeletedKeys(Amount keys) {
+        deletedBefore = keys;
+    }
+
+    /** Those that the table must still keep for a tenant, before any statement. */
+    Amount deletedKeys(String tenant) {
+        if (deletedKeys == null) deletedKeys = reader.scan(frames, _ -> {});
+        return deletedBefore.plus(deletedKeys.getOrDefault(tenant, Amount.NONE));
     }
 
     /** Takes a saved batch. It needs all from that window on, and from that of the arrival. */
@@ -255,17 +268,7 @@ public final class TableEdit implements TableView {
     }
 
     Rows select(QueryPlan selection, List<byte[]> from) {
-        var run = new ReferenceRun(selection, List.of(), window);
-        run.meter(bytes -> {
-            if (bytes > roomBytes)
-                throw new QueryLimitException("reading it takes over " + (roomBytes >> 20)
-                        + " MiB, which is all that this node's heap can spare; ask a node with a larger one");
-        });
-        // Only the room bounds it, or a table that has outgrown its queries' limits could never shrink.
-        return Limits.lifted(() -> {
-            run.fillTable(table.name(), from);
-            return run.next(List.of());
-        });
+        return reader.select(selection, from);
     }
 
     private void insert(Rows rows) {

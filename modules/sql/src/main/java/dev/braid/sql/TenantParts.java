@@ -19,14 +19,32 @@ import java.util.stream.IntStream;
 public final class TenantParts {
     private TenantParts() {}
 
-    /** From the parts of the table as it was at a window. Throws {@link QueryLimitException} if reading them takes over {@code roomBytes}. */
-    public static Map<String, byte[]> ofRows(TableDefinition table, long window, List<byte[]> parts, long roomBytes) {
-        var whole = new TableEdit(table, window, Windows.startMillis(window), 0, roomBytes);
-        parts.forEach(whole::addPart);
-        var frames = new HashMap<String, byte[]>();
-        byTenant(whole.foundRows(), table.plan().tenantIndex().orElseThrow(), _ -> true)
-                .forEach((tenant, rows) -> frames.put(tenant, whole.frameOf(rows)));
-        return frames;
+    /** One tenant's rows, and the deleted keys that the table keeps for it. */
+    public record Part(List<byte[]> frames, Amount deletedKeys) {
+        public static final Part EMPTY = new Part(List.of(), Amount.NONE);
+    }
+
+    /** From the parts of the table as it was at a window. Throws {@link QueryLimitException} if the result takes over {@code roomBytes}. */
+    public static Map<String, Part> ofRows(TableDefinition table, long window, List<byte[]> parts, long roomBytes) {
+        var encoder = new TableEdit(table, window, Windows.startMillis(window), 0, roomBytes);
+        var reader = new TableReader(table, window, roomBytes);
+        var frames = new HashMap<String, List<byte[]>>();
+        Map<String, Amount> deleted = reader.scan(parts, range -> {
+            byTenant(
+                            reader.select(table.plan(), List.of(range)),
+                            table.plan().tenantIndex().orElseThrow(),
+                            _ -> true)
+                    .forEach((tenant, rows) -> frames.computeIfAbsent(tenant, _ -> new ArrayList<>())
+                            .add(encoder.frameOf(rows)));
+            reader.checkRoom(frames.values().stream()
+                    .flatMap(List::stream)
+                    .mapToLong(frame -> frame.length)
+                    .sum());
+        });
+        var byTenant = new HashMap<String, Part>();
+        deleted.forEach((tenant, keys) -> byTenant.put(tenant, new Part(List.of(), keys)));
+        frames.forEach((tenant, own) -> byTenant.put(tenant, new Part(own, deleted.getOrDefault(tenant, Amount.NONE))));
+        return byTenant;
     }
 
     /** Some tenants' shares of saved batches. */

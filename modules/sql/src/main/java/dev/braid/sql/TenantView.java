@@ -10,6 +10,8 @@ import dev.braid.operators.plan.TableDefinition;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.wire.Digest;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** One tenant's rows of a table. A condition is given no others, so it can neither delete them nor tell of them. */
@@ -23,12 +25,19 @@ public final class TenantView implements TableView {
     /** It may insert this much more in that time. */
     private static final Amount CORRECTIONS = Amount.roomFor(500);
 
+    /** Every reader of the table keeps a deleted key for ten minutes, so a tenant may have only so many quotas of them. */
+    private static final int DELETED_QUOTAS = 10;
+
     /** A change that the tenant may make a little later. */
     public static final class TooSoonException extends RuntimeException {
         private static final long serialVersionUID = 1;
 
         TooSoonException(String message) {
-            super(message + "; try again in " + RECENT_WINDOWS + " s");
+            this(message, RECENT_WINDOWS + " s");
+        }
+
+        TooSoonException(String message, String wait) {
+            super(message + "; try again in " + wait);
         }
     }
 
@@ -65,7 +74,8 @@ public final class TenantView implements TableView {
         if (table.tenantAccess() == TableDefinition.TenantAccess.READ)
             throw new ForbiddenException("tenants may only read it");
         return edit.wholeOrNothing(() -> {
-            Amount before = Amount.of(ownRows());
+            Rows rowsBefore = ownRows();
+            Amount before = Amount.of(rowsBefore);
             Amount insertedBefore = edit.inserted(tenant);
             int firstChange = edit.changeCount();
             int exposedBefore = exposedRows();
@@ -75,7 +85,9 @@ public final class TenantView implements TableView {
             if (inserted.equals(insertedBefore)) return counts;
             // An admin may have given it more than its quota, and it can still replace those.
             Amount room = quota.atLeast(before);
-            checkRoom(Amount.of(ownRows()), before, room);
+            Rows rowsAfter = ownRows();
+            checkRoom(Amount.of(rowsAfter), before, room);
+            checkNewKeys(rowsBefore, rowsAfter, room);
             checkPace(inserted, room.plus(CORRECTIONS));
             boolean needsClaims = !table.hasTenantInKey() || !inserted.fitsIn(RecentWrites.UNCLAIMED);
             if (needsClaims && !edit.claimKeys(firstChange))
@@ -93,9 +105,34 @@ public final class TenantView implements TableView {
             case TableChange.Delete(QueryPlan selection) ->
                 edit.delete(edit.select(selection, List.of(edit.frameOf(ownRows()))), tenant);
             case TableChange.DeleteKey(Rows key)
-            when table.hasTenantInKey() -> own(key).size() == 0 ? 0 : edit.apply(change);
+            when table.hasTenantInKey() && mayLeaveBehind(key) -> own(key).size() == 0 ? 0 : edit.apply(change);
             case TableChange.DeleteKey(Rows key) -> edit.delete(ownRowWith(key), tenant);
         };
+    }
+
+    /** Deleting by a key stores it, even if no row had it. */
+    private boolean mayLeaveBehind(Rows key) {
+        return Amount.of(key).fitsIn(Amount.roomFor(1))
+                && edit.deletedKeys(tenant).fitsIn(mostDeleted(quota));
+    }
+
+    private static Amount mostDeleted(Amount room) {
+        return room.plus(CORRECTIONS).times(DELETED_QUOTAS);
+    }
+
+    private void checkNewKeys(Rows before, Rows after, Amount room) {
+        if (!keysOf(before).containsAll(keysOf(after))
+                && !edit.deletedKeys(tenant).fitsIn(mostDeleted(room)))
+            throw new TooSoonException(
+                    "the quota of " + tenant + " is to insert and delete " + mostDeleted(room)
+                            + " in ten minutes, so it may add no key now",
+                    "some minutes");
+    }
+
+    private Set<Digest> keysOf(Rows rows) {
+        return IntStream.range(0, rows.size())
+                .mapToObj(row -> SameRows.digestOf(rows, row, table.key()))
+                .collect(Collectors.toSet());
     }
 
     private Rows ownRowWith(Rows key) {

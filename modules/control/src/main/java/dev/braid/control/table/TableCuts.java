@@ -21,8 +21,8 @@ final class TableCuts {
 
     sealed interface Outcome {}
 
-    /** A frame for each tenant, with its rows as they were at a window. */
-    record Cut(long window, Map<String, byte[]> frames) implements Outcome {}
+    /** Each tenant's part as it was at a window. */
+    record Cut(long window, Map<String, TenantParts.Part> parts) implements Outcome {}
 
     record Refused(String reason) implements Outcome {}
 

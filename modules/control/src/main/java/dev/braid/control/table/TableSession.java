@@ -11,8 +11,10 @@ import dev.braid.ingest.SaveOutcome;
 import dev.braid.operators.QueryLimitException;
 import dev.braid.operators.plan.TableDefinition;
 import dev.braid.platform.Loop;
+import dev.braid.sql.Amount;
 import dev.braid.sql.TableEdit;
 import dev.braid.sql.TableView;
+import dev.braid.sql.TenantParts;
 import dev.braid.sql.TenantView;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
@@ -84,6 +86,7 @@ final class TableSession {
 
     private long readSinceNanos;
     private boolean wasReadSlowly;
+    private Amount deletedKeys = Amount.NONE;
     private long computedFor;
     private long leadMillis;
 
@@ -140,7 +143,7 @@ final class TableSession {
         readSinceNanos = node.loop().nanos();
         if (requests.getFirst().soleTenant() instanceof String tenant)
             cancelRead =
-                    tenantReads.read(table, tenant, arrivedNanos, this::take, reason -> fail(refusal(422, reason)));
+                    tenantReads.read(table, tenant, arrivedNanos, this::takeOwn, reason -> fail(refusal(422, reason)));
         else readWholeTable();
     }
 
@@ -148,6 +151,11 @@ final class TableSession {
         long sinceNanos = claimedAtMillis.isPresent() ? arrivedNanos - CLAIMS_REACH_NANOS : arrivedNanos;
         cancelRead = new OpenChanges(
                 node, table, sinceNanos, reason -> trouble = reason, changes -> take(changes, null))::cancel;
+    }
+
+    private void takeOwn(OpenChanges.Found changes, TenantParts.Part part) {
+        deletedKeys = part.deletedKeys();
+        take(changes, part.frames());
     }
 
     /** @param parts null if the earlier rows have yet to be read */
@@ -197,6 +205,7 @@ final class TableSession {
                     writer,
                     node.roomBytes());
             parts.forEach(edit::addPart);
+            edit.addDeletedKeys(deletedKeys);
             changes.saved().forEach(edit::addSaved);
             if (rechecked instanceof Batch held) {
                 boolean isOvertaken = edit.isOvertaken(held);

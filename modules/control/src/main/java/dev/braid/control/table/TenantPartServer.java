@@ -24,7 +24,6 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Answers {@link TenantReads} at a member of the table trio. All that wait share one reading. */
 final class TenantPartServer {
@@ -163,9 +162,8 @@ final class TenantPartServer {
                         all.readFrom(),
                         all.arrivedMillis(),
                         saved.getOrDefault(request.tenant(), List.of()));
-                List<byte[]> frames =
-                        Stream.ofNullable(cut.frames().get(request.tenant())).toList();
-                send(request, new TenantReads.Part(reading.trioMillis(), own, frames));
+                TenantParts.Part rows = cut.parts().getOrDefault(request.tenant(), TenantParts.Part.EMPTY);
+                send(request, new TenantReads.Part(reading.trioMillis(), own, rows));
             }
         }
 

@@ -8,6 +8,8 @@ import dev.braid.control.messaging.MessageKind;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.frame.Batch;
 import dev.braid.platform.Requests;
+import dev.braid.sql.Amount;
+import dev.braid.sql.TenantParts;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
@@ -36,17 +38,18 @@ final class TenantReads {
     }
 
     /** A member's answer, with its clock as it left. */
-    record Part(long trioMillis, OpenChanges.Found changes, List<byte[]> frames) {
+    record Part(long trioMillis, OpenChanges.Found changes, TenantParts.Part rows) {
         void write(WireWriter out) {
             out.i64(trioMillis).i64(changes.window()).i64(changes.readFrom()).i64(changes.arrivedMillis());
-            out.list(changes.saved(), (_, batch) -> out.bytes(batch.bytes())).list(frames, WireWriter::bytes);
+            out.list(changes.saved(), (_, batch) -> out.bytes(batch.bytes())).list(rows.frames(), WireWriter::bytes);
+            out.varint(rows.deletedKeys().rows()).varint(rows.deletedKeys().characters());
         }
 
         static Part read(WireReader in) {
             return new Part(
                     in.i64(),
                     new OpenChanges.Found(in.i64(), in.i64(), in.i64(), in.list(_ -> Batch.decode(in.bytes()))),
-                    in.list(WireReader::bytes));
+                    new TenantParts.Part(in.list(WireReader::bytes), new Amount(in.varint(), in.varint())));
         }
     }
 
@@ -54,7 +57,7 @@ final class TenantReads {
             KeyedTable table,
             long arrivedNanos,
             Sender sender,
-            BiConsumer<OpenChanges.Found, List<byte[]>> reply,
+            BiConsumer<OpenChanges.Found, TenantParts.Part> reply,
             Consumer<String> refused) {}
 
     /** The member that is to send a large part: the nearest, until it is silent while another has the part. */
@@ -106,7 +109,7 @@ final class TenantReads {
             KeyedTable table,
             String tenant,
             long arrivedNanos,
-            BiConsumer<OpenChanges.Found, List<byte[]>> reply,
+            BiConsumer<OpenChanges.Found, TenantParts.Part> reply,
             Consumer<String> refused) {
         List<NodeId> members = Objects.requireNonNull(node.catalog().get())
                 .topology()
@@ -156,6 +159,6 @@ final class TenantReads {
         read.reply()
                 .accept(
                         new OpenChanges.Found(changes.window(), changes.readFrom(), arrivedMillis, changes.saved()),
-                        part.frames());
+                        part.rows());
     }
 }

@@ -6,6 +6,8 @@ import dev.braid.gateway.http.Exchange;
 import dev.braid.gateway.http.HttpError;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +31,9 @@ public final class Quotas {
 
     /** What a request costs the loop, which nothing measures. */
     private static final long REQUEST_NANOS = 1_000_000;
+
+    /** However low its quota, a tenant can run up so much debt with one question. */
+    private static final double LEAST_QUESTION_SECONDS = 5;
 
     private static final long MINUTE_NANOS = 60_000_000_000L;
 
@@ -157,6 +162,12 @@ public final class Quotas {
     /** How long until the token's tenant may have more work done. */
     public long waitNanos(Token token) {
         return accountOf(token) instanceof Account account ? Math.max(0, account.owedNanos() - MINUTE_NANOS) : 0;
+    }
+
+    /** Other tenants wait meanwhile, so a question may take a minute's quota and no more. */
+    public Duration longestQuestion(Token token) {
+        if (token.tenant() == null) return ChronoUnit.FOREVER.getDuration();
+        return Duration.ofMillis((long) (1000 * Math.max(LEAST_QUESTION_SECONDS, limits.workSeconds())));
     }
 
     /** For a request that has a place. */

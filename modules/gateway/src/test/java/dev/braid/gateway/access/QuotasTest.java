@@ -60,6 +60,13 @@ class QuotasTest {
     }
 
     @Test
+    void aQuestionMayTakeAMinutesQuota() {
+        quotas.use(new TenantQuotas(TenantQuotas.DEFAULT.rows(), TenantQuotas.DEFAULT.connections(), 45));
+        assertThat(quotas.longestQuestion(tenant(1))).hasSeconds(45);
+        assertThat(quotas.longestQuestion(ADMIN)).isGreaterThan(ofSeconds(60));
+    }
+
+    @Test
     void aPlaceIsGivenBackOnce() {
         List<Quotas.Hold> places =
                 Stream.generate(() -> quotas.request(tenant(1))).limit(8).toList();

@@ -28,7 +28,6 @@ public final class Questions implements AutoCloseable {
     public static final int AT_ONCE = 2;
 
     private static final int MOST_WAITING = 64;
-    private static final Duration TENANT_TIME = Duration.ofSeconds(5);
 
     /** What is wanted of a statement. */
     public enum Wanted {
@@ -65,15 +64,23 @@ public final class Questions implements AutoCloseable {
 
     /** Returns at once. Any thread may call it. */
     public Question ask(String sql, Wanted wanted, Asker asker) {
+        return ask(sql, wanted, asker, caps.time());
+    }
+
+    /** The same, for an asker that may have less time than others. */
+    public Question ask(String sql, Wanted wanted, Asker asker, Duration time) {
         var text = new Job.Text(sql, relations.live().wallMillis().getAsLong());
-        return admit(asker, inquiry -> inquiry.answerOrRefer(text, wanted));
+        return admit(
+                asker,
+                time.compareTo(caps.time()) < 0 ? time : caps.time(),
+                inquiry -> inquiry.answerOrRefer(text, wanted));
     }
 
     /** Answers a question that another node has {@linkplain Sites#refer referred} here. */
     public Path answerReferred(WireReader wish, Scratch scratch, Effort effort)
             throws IOException, InterruptedException {
         var text = new Job.Text(wish.text(), wish.i64());
-        Question question = admit(Asker.STAFF, inquiry -> inquiry.answer(text, Wanted.ROWS));
+        Question question = admit(Asker.STAFF, caps.time(), inquiry -> inquiry.answer(text, Wanted.ROWS));
         try {
             var answer = new WireWriter();
             effort.await(question::await).writeTo(answer);
@@ -83,7 +90,7 @@ public final class Questions implements AutoCloseable {
         }
     }
 
-    private synchronized Question admit(Asker asker, Steps steps) {
+    private synchronized Question admit(Asker asker, Duration time, Steps steps) {
         var question = new Question();
         if (!hasRoomFor(asker)) {
             question.answer.completeExceptionally(Engines.busy());
@@ -95,8 +102,8 @@ public final class Questions implements AutoCloseable {
                         engines,
                         List.of(tenantTurns.computeIfAbsent(asker, _ -> new Semaphore(1, true)), tenantEngines),
                         question.effort,
-                        TENANT_TIME)
-                : new Seat(engines, List.of(), question.effort, caps.time());
+                        time)
+                : new Seat(engines, List.of(), question.effort, time);
         // One that is cancelled gives up its place at once.
         question.answer.whenComplete((_, _) -> forget(question));
         workers.execute(() -> settle(question, seat, asker, steps));

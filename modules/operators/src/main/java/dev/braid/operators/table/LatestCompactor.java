@@ -12,12 +12,16 @@ import dev.braid.operators.plan.Op;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.SliceKey;
 import dev.braid.operators.plan.TableDefinition;
+import dev.braid.operators.vector.Chunk;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A table with no reader's filter. */
 public final class LatestCompactor implements Compactor {
     private final Shape shape;
     private final SliceKey key;
+    private final Supplier<LatestNode> emptyTable;
     private final LatestNode rows;
 
     public LatestCompactor(Shape shape, Operator.Latest table, boolean hasPrimaryKey) {
@@ -25,7 +29,13 @@ public final class LatestCompactor implements Compactor {
         key = SliceKey.values(table.keys());
         var live = new Expr.Ref(TableDefinition.LIVE - TableDefinition.NUMBER, Type.BOOLEAN);
         Expr deleted = hasPrimaryKey ? Expr.call(Op.NOT, Type.BOOLEAN, live) : null;
-        rows = new LatestNode(shape, new Operator.Latest(0, table.keys(), table.order(), deleted), () -> 0);
+        emptyTable = () -> new LatestNode(shape, new Operator.Latest(0, table.keys(), table.order(), deleted), () -> 0);
+        rows = emptyTable.get();
+    }
+
+    @Override
+    public void scan(List<byte[]> frames, long window, long roomBytes, Consumer<byte[]> live, Consumer<Chunk> deleted) {
+        new KeyedTableScan(shape, key, emptyTable).run(frames, window, roomBytes, live, deleted);
     }
 
     @Override

@@ -275,7 +275,7 @@ public final class LatestNode extends TableNode implements Lookup, Seeded {
         sweepAtKeys = keys.size() * 3L / 2 + SLACK_KEYS;
     }
 
-    private void store(Chunk chunk) {
+    void store(Chunk chunk) {
         store(chunk, Contest.BY_ALL_COLUMNS);
     }
 
