@@ -140,6 +140,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/dry_run"
         - {name: from, in: query, description: "The first window, or minus some seconds.", schema: {type: string}}
+        - $ref: "#/components/parameters/force"
       requestBody:
         required: true
         content: {text/plain: {schema: {type: string, description: SQL}}}
@@ -210,6 +211,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/dry_run"
         - {name: from, in: query, description: "The first window, or minus some seconds.", schema: {type: string}}
+        - $ref: "#/components/parameters/force"
       requestBody:
         required: true
         content: {text/plain: {schema: {type: string, description: SQL}}}

@@ -121,5 +121,5 @@ Waiting for that node would hang every other console for as long as the site is 
 
 ## An obstacle in mid-cut
 
-Seed 814423 ended the placer. A group's tables were checked before its new trios opened, and with those trios one table had no checkpoint to start from. A group is now rehearsed on a copy of the draft, and called off whole if that fails.
+Seed 814423 ended the placer. A group's tables were checked before its new trios opened, and with those trios one table had no checkpoint to start from. A group is now [carried out in a draft that can be taken back](placer-faults.md), and called off whole if that fails.
 The seed then passed on the build that had shown it. It has no test of its own.

@@ -10,4 +10,4 @@
 
 **Test.** `SameLatestTest.readersMoveToTheTableOfAQueryThatStartsEarlier`.
 
-**Cost.** One more version of each reader. They still differ until the query from the past is on time, and for the few seconds of the move.
+**Cost.** One more version of each reader. They still differ until the query from the past is on time, and for the move, which takes a few seconds and a tenth of what it must replay.

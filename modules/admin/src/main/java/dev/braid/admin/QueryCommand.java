@@ -31,9 +31,14 @@ public final class QueryCommand extends CommandGroup {
                             names = "--streams",
                             description =
                                     "Lets the script declare streams, and drop streams and tables, which takes an admin.")
-                    boolean streams)
+                    boolean streams,
+            @Option(
+                            names = "--force",
+                            description =
+                                    "Mends a stopped query even if it must skip windows for want of a function's jar.")
+                    boolean force)
             throws IOException {
-        String path = (streams ? "sql" : "queries") + (from == null ? "" : "?from=" + from);
+        String path = (streams ? "sql" : "queries") + "?force=" + force + (from == null ? "" : "&from=" + from);
         cluster.show(cluster.send("POST", path, Screen.read(file)), answer -> {
             if (!answer.path("definitions").isEmpty())
                 Screen.print("Declared " + Screen.join(answer.path("definitions")) + ".");

@@ -144,7 +144,7 @@ public final class ReplicaHost implements Replicas {
                 platform,
                 self,
                 context.fetches(),
-                checkpoint -> Objects.requireNonNull(dataflow).isHere(checkpoint.partition()));
+                partition -> replicas.get(partition) instanceof StageReplica replica ? replica.checkpoints() : null);
         tables = new TableHost(
                 platform,
                 self,
@@ -344,6 +344,7 @@ public final class ReplicaHost implements Replicas {
     }
 
     private StageReplica start(Dataflow flow, Query query, Partition partition) {
+        keptCheckpoints.leaveTo(partition);
         var replica = new StageReplica(context, flow, partition, codeOf(query), failure -> giveUp(partition, failure));
         replicas.put(partition, replica);
         return replica;
@@ -483,6 +484,7 @@ public final class ReplicaHost implements Replicas {
     }
 
     private @Nullable Checkpoints checkpointsOf(Partition partition) {
+        if (replicas.get(partition) instanceof StageReplica replica) return replica.checkpoints();
         return dataflow != null
                         && dataflow.query(partition.query()) instanceof Query query
                         && query.hasUnboundedHistory()

@@ -37,6 +37,23 @@ class SameLatestTest extends ScriptScenario {
     }
 
     @Test
+    void aLiveReaderReplaysAnOlderTableBeforeItMoves() {
+        start("measurements");
+        fill(2);
+        world.runFor(Duration.ofSeconds(200));
+        run(counting("q", DERIVED_TABLE));
+        long young = newest().id();
+
+        run(counting("report WITH (allowed_lateness = '210 s')", DERIVED_TABLE));
+
+        assertThat(world.runUntil(() -> newest().id() > young, Duration.ofSeconds(60)))
+                .isTrue();
+        assertThat(newest().firstWindow()).isGreaterThan(now() + 15);
+        for (int second = 0; second < 40; second++) keysAfter(1);
+        assertThat(keysAfter(1)).isPositive().isEqualTo(keysFromAllInput());
+    }
+
+    @Test
     void aReplacementBringsNoEarlierInputToATableThatHasBegun() {
         startScript(SLIDING + counting("q", "measurements"), PLANNER);
         fill(4);

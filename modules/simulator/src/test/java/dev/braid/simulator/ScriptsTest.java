@@ -3,6 +3,7 @@ package dev.braid.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Query;
+import dev.braid.control.Control;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.List;
@@ -29,6 +30,21 @@ class ScriptsTest extends ScriptScenario {
 
         run("INSERT INTO owners VALUES (4, 'a'), (6, 'b')");
         assertThat(countOf("q")).isEqualTo(2);
+    }
+
+    @Test
+    void aScriptThatTookEffectIsNotRefusedByTheNextPlacer() {
+        startScript(OWNERS + counting("q", "measurements"), PLANNER);
+        Machine placer = cluster.machine(cluster.placers().getFirst());
+        List<Control.Response> answers = Requests.begin(cluster, operatorsNode, "POST sql", "DROP TABLE owners");
+        cluster.onChange((_, after) -> {
+            if (after.keyedTables().isEmpty()) world.network().cut(placer::equals, other -> !other.equals(placer));
+        });
+
+        world.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(40));
+
+        assertThat(cluster.catalog().keyedTables()).isEmpty();
+        assertThat(answers.getFirst().status()).isIn(200, 503);
     }
 
     @Test

@@ -212,9 +212,9 @@ public final class Api {
         var scripts = PlanningQueue.ofPlacer(context);
         var explanations = new Explanations(context, scripts);
         var queries = new QueryChanges(context, scripts, explanations);
-        add("POST queries?from&dry_run", Where.PLACER, call -> queries.apply(call, false));
+        add("POST queries?from&dry_run&force", Where.PLACER, call -> queries.apply(call, false));
         add(
-                "POST sql?from&dry_run",
+                "POST sql?from&dry_run&force",
                 Where.PLACER,
                 call -> queries.apply(call, call.caller().isAdmin()));
         add("DELETE queries/*", Where.PLACER, queries::drop);

@@ -89,7 +89,14 @@ final class PlanningQueue {
         } catch (Refusal refusal) {
             return () -> call.refuse(refusal);
         } catch (SqlException mistake) {
-            return () -> call.refuse(mistake);
+            return () -> {
+                // What a script has done, such as a drop, can make it fail when it is sent again to the next placer.
+                if (needsPlacer && context.state().findRequest(call.id()) != null)
+                    throw new Refusal(
+                            503,
+                            "the placer changed while it carried the script out, so the outcome is open; see `braid query list`");
+                call.refuse(mistake);
+            };
         } catch (RuntimeException | StackOverflowError | AssertionError fault) {
             LOG.error("Planning failed", fault);
             return () -> call.refuse(new Refusal(500, "planning failed: " + fault));

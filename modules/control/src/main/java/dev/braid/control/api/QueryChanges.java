@@ -18,6 +18,7 @@ import dev.braid.control.catalog.SliceOrder;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.Handovers;
 import dev.braid.control.lifecycle.PlannedScript;
+import dev.braid.control.lifecycle.Reruns;
 import dev.braid.control.lifecycle.ScriptEditor;
 import dev.braid.control.placer.Sizing;
 import dev.braid.operators.plan.Planner;
@@ -95,7 +96,10 @@ final class QueryChanges {
         for (Planner.Declaration declaration : script.declarations()) {
             if (!(declaration instanceof Planner.DeclaredQuery declared) || !declared.replace()) continue;
             for (Query old : context.state().existingQueries())
-                if (old.name().equals(declared.name()) && !staysAsItIs(old, declared)) checkProtection(call, old);
+                if (old.name().equals(declared.name()) && !staysAsItIs(old, declared)) {
+                    checkProtection(call, old);
+                    if (!call.isForced()) Reruns.checkHasItsFunctions(old);
+                }
         }
     }
 

@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogProposer {
     private static final long RESEND_NANOS = Seconds.nanos(0.7);
     private static final int BALLOTS = 2;
+    private static final int MOST_UNANSWERED = 2;
+
+    /** Long enough for the others to miss a placer, and for the second in line to take over. */
+    private static final long STEP_DOWN_NANOS = Seconds.nanos(8);
+
     private static final long MOST_TRANSFER_NANOS = Seconds.nanos(15);
 
     /** What became of a proposal. */
@@ -37,6 +42,8 @@ public final class CatalogProposer {
     private final CatalogAcceptor catalogAcceptor;
     private final Consumer<byte[]> publish;
     private @Nullable Attempt attempt;
+    private int unansweredInARow;
+    private long endedNanos;
 
     public CatalogProposer(
             Loop loop,
@@ -63,6 +70,11 @@ public final class CatalogProposer {
 
     public boolean isIdle() {
         return attempt == null;
+    }
+
+    /** Whether its latest proposals all went unanswered. Beats are small, so they can pass where a version doesn't. */
+    boolean isFailing() {
+        return unansweredInARow >= MOST_UNANSWERED && loop.nanos() - endedNanos < STEP_DOWN_NANOS;
     }
 
     /** Calls back after a next version is in this node's store, or after giving up. */
@@ -164,6 +176,8 @@ public final class CatalogProposer {
             over = true;
             attempt = null;
             EncodedCatalog now = store.encoded();
+            unansweredInARow = store.version() < slot ? unansweredInARow + 1 : 0;
+            endedNanos = loop.nanos();
             if (now == null || now.version() != slot) done.accept(Outcome.UNKNOWN);
             else done.accept(Arrays.equals(now.stepFrom(base), wish) ? Outcome.CHOSEN : Outcome.OVERTAKEN);
         }

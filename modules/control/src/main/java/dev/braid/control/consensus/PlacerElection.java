@@ -52,11 +52,12 @@ public final class PlacerElection {
         channel.on(MessageKind.MEMBER_BEAT, this::hear);
     }
 
-    /** Whether this node is the placer, and in touch with a majority that can vote. */
+    /** Whether this node is the placer, and in touch with a majority that can vote and takes its proposals. */
     public boolean isActing() {
         return store.encoded() != null
                 && store.state().placer().equals(channel.self())
                 && catalogAcceptor.canVote()
+                && !proposer.isFailing()
                 && voters().size() > catalogAcceptor.members().size() / 2;
     }
 

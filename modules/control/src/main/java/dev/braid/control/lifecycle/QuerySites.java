@@ -74,19 +74,26 @@ public final class QuerySites {
         absent.addAll(notBack(view, state, query, historyFrom(query, ready)));
         List<String> wanted = draft.triosFor(query.plan(), absent);
         if (wanted.isEmpty()) return;
+        TableChoice.Start moved =
+                new TableChoice(view, state, draft, query).withOlderTable(Math.max(ready, query.firstWindow()));
         boolean outdated = !wanted.equals(query.trios())
                 || missesAStream(state, query, wanted)
                 || omitsASuspendedSite(state, query)
                 || query.hasThirdSite() != draft.hasThirdSiteFor(query)
-                || new TableChoice(view, state, draft, query).findsOlderTable(Math.max(ready, query.firstWindow()));
+                || moved != null;
+        long replay = moved == null || !wanted.equals(query.trios())
+                ? 0
+                : ReplayedPast.windowsToReplay(ready
+                        - Math.max(moved.replayFromWindow(), state.catalog().firstInput()));
         if (outdated && handovers.mayPlan(state, query, List.of()) && keepUp(state, wanted, query))
-            renewAhead(state, draft, query.leavingOut(silent), List.of());
+            renewAhead(state, draft, query.leavingOut(silent), List.of(), replay);
         else if (!wanted.containsAll(query.trios())) renewAtOnce(state, draft, query.leavingOut(silent));
     }
 
     /** Goes on with the draft's sites, from far enough ahead that the successor gathers its history as it happens. */
-    private void renewAhead(ClusterState state, Draft draft, Query query, List<String> admits) {
-        long ready = view.ahead(state.chain(query.name()), leadOf(query) + handovers.extraLeadWindows());
+    private void renewAhead(ClusterState state, Draft draft, Query query, List<String> admits, long replayWindows) {
+        long ready =
+                view.ahead(state.chain(query.name()), leadOf(query) + replayWindows + handovers.extraLeadWindows());
         long end = Math.max(ready, query.firstWindow());
         Handovers.begin(
                 state, draft, Handover.planned(query.name(), new Handover.Renew(query, admits), end, draft.version));
@@ -249,7 +256,7 @@ public final class QuerySites {
                 .allMatch(query -> judge.canConfirmAhead(state, query) && handovers.mayPlan(state, query, newcomers)))
             return;
         if (readers.isEmpty()) for (String trio : newcomers) draft.open(trio, Windows.of(view.millis()), view::livesOf);
-        for (Query query : readers) renewAhead(state, draft, query.leavingOut(silentSites(state, query)), newcomers);
+        for (Query query : readers) renewAhead(state, draft, query.leavingOut(silentSites(state, query)), newcomers, 0);
     }
 
     /** The trios that have yet to open, and whose nodes run. */

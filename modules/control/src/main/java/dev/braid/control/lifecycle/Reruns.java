@@ -7,10 +7,13 @@ import dev.braid.catalog.TableUse;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Refusal;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.control.table.Baselines;
 import dev.braid.control.table.Rewinds;
+import dev.braid.operators.plan.Program;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * Gives the windows in doubt after a failure: those that no console is known to have had, though one may have. They come from an exact
  * copy of the version that failed, or from nobody. See journal/mends.md.
  */
-final class Reruns {
+public final class Reruns {
     private static final Logger LOG = LoggerFactory.getLogger(Reruns.class);
 
     private final ClusterView view;
@@ -29,6 +32,22 @@ final class Reruns {
         this.view = view;
         this.state = state;
         this.draft = draft;
+    }
+
+    /** Refuses a mend that would skip windows only for want of a jar, which can be put back. */
+    public static void checkHasItsFunctions(Query old) {
+        if (old.stoppedBecause() == null || old.reach() == old.endWindow()) return;
+        for (String function : new TreeSet<>(Program.functionsOf(old.plan())))
+            try {
+                Class.forName(function.substring(0, function.lastIndexOf('.')), false, Program.class.getClassLoader());
+            } catch (ClassNotFoundException | LinkageError _) {
+                throw new Refusal(
+                        409,
+                        "consoles may have had windows " + old.endWindow() + " to " + (old.reach() - 1) + " of "
+                                + old.name()
+                                + ", and only its old text can give them again, which needs " + function
+                                + "; restart the nodes with its jar first, or force the replacement to skip those windows");
+            }
     }
 
     /** Accounts for the windows from a stopped version's end up to {@code next}, where another version is to begin. */

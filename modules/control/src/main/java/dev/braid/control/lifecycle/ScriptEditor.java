@@ -264,7 +264,8 @@ public final class ScriptEditor {
 
         for (String name : Zones.trios(state.topology(), query.plan())) {
             Trio trio = state.topology().trio(name);
-            if (trio.members().stream().filter(view::isUp).count() < 2)
+            if (state.catalog().isOpened(name)
+                    && trio.members().stream().filter(view::isUp).count() < 2)
                 throw new Refusal(
                         503,
                         trio.site() + " can't be told to keep its old input, so " + query.name()

@@ -209,10 +209,11 @@ public final class TableChoice {
         return wait <= SHORT_WAIT_WINDOWS || to(planned, trios, wish, wish) instanceof Obstacle ? wish + wait : wish;
     }
 
-    /** Whether the version that it follows would move to an older table, if it were issued again from a window. */
-    public boolean findsOlderTable(long window) {
-        return follows != null
-                && moved(follows.plan(), follows.trios(), window, Math.min(window, follows.inputFromWindow())) != null;
+    /** How the version that it follows would move to an older table, if it were issued again from a window. Null if it wouldn't. */
+    public @Nullable Start withOlderTable(long window) {
+        return follows == null
+                ? null
+                : moved(follows.plan(), follows.trios(), window, Math.min(window, follows.inputFromWindow()));
     }
 
     /** The first window that a text must compute, if only for a table that it begins. */

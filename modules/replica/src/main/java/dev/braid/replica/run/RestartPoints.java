@@ -36,6 +36,10 @@ public final class RestartPoints {
         checkpoints = new Checkpoints(assignment.context.platform(), directory);
     }
 
+    public Checkpoints checkpoints() {
+        return checkpoints;
+    }
+
     public List<Long> checkpointWindows() {
         return List.copyOf(checkpoints.windows());
     }

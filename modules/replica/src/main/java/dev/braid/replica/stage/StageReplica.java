@@ -28,6 +28,7 @@ import dev.braid.replica.run.Pace;
 import dev.braid.replica.run.RestartPoints;
 import dev.braid.replica.run.StageContext;
 import dev.braid.replica.run.StageRun;
+import dev.braid.replica.store.Checkpoints;
 import dev.braid.replica.store.WindowStore;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
@@ -110,6 +111,10 @@ public final class StageReplica {
 
     public FrameStreams.Source open(StreamName name, FrameStreams.Outlet outlet) {
         return assignment.outlets.open(name, outlet);
+    }
+
+    public Checkpoints checkpoints() {
+        return restartPoints.checkpoints();
     }
 
     public void update(Dataflow dataflow) {

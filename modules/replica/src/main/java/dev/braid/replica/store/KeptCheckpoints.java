@@ -1,6 +1,7 @@
 package dev.braid.replica.store;
 
 import dev.braid.catalog.Baseline.Checkpoint;
+import dev.braid.catalog.Partition;
 import dev.braid.cluster.NodeId;
 import dev.braid.platform.Platform;
 import dev.braid.replica.Replicas;
@@ -10,8 +11,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The checkpoints of which the catalog names this node as a holder. It fetches those that it lacks from the other holders, one at a time. */
@@ -21,19 +23,23 @@ public final class KeptCheckpoints {
     private final Platform platform;
     private final NodeId self;
     private final SnapshotFetches fetches;
-    private final Predicate<Checkpoint> hasReplica;
+    private final Function<Partition, @Nullable Checkpoints> ofReplica;
     private final Set<Replicas.Kept> onDisk = new LinkedHashSet<>();
     private Map<Checkpoint, String> directories = Map.of();
     private @Nullable Copy copy;
     private boolean reviewing;
     private int turn;
 
-    /** A replica's directory is its own to write in. */
-    public KeptCheckpoints(Platform platform, NodeId self, SnapshotFetches fetches, Predicate<Checkpoint> hasReplica) {
+    /** A running replica's directory is written only through its own {@link Checkpoints}, which {@code ofReplica} gives. */
+    public KeptCheckpoints(
+            Platform platform,
+            NodeId self,
+            SnapshotFetches fetches,
+            Function<Partition, @Nullable Checkpoints> ofReplica) {
         this.platform = platform;
         this.self = self;
         this.fetches = fetches;
-        this.hasReplica = hasReplica;
+        this.ofReplica = ofReplica;
     }
 
     public List<Replicas.Kept> onDisk() {
@@ -44,13 +50,18 @@ public final class KeptCheckpoints {
     public void follow(Map<Checkpoint, String> named) {
         directories = new LinkedHashMap<>(named);
         onDisk.retainAll(named.keySet().stream().map(KeptCheckpoints::nameOf).toList());
-        if (copy != null && (!named.containsKey(copy.checkpoint) || hasReplica.test(copy.checkpoint))) endCopy();
+        if (copy != null && !named.containsKey(copy.checkpoint)) endCopy();
         named.forEach((checkpoint, directory) -> {
             if (!onDisk.contains(nameOf(checkpoint))
                     && new Checkpoints(platform, directory).windows().contains(checkpoint.window()))
                 onDisk.add(nameOf(checkpoint));
         });
         if (!reviewing) review();
+    }
+
+    /** Call before a replica starts, and takes its directory over. */
+    public void leaveTo(Partition partition) {
+        if (copy != null && copy.checkpoint.partition().equals(partition)) endCopy();
     }
 
     /** For one that has turned out to be damaged, and is fetched again. */
@@ -62,7 +73,6 @@ public final class KeptCheckpoints {
         if (copy != null && !copy.persist()) endCopy();
         List<Map.Entry<Checkpoint, String>> lacking = directories.entrySet().stream()
                 .filter(entry -> !onDisk.contains(nameOf(entry.getKey()))
-                        && !hasReplica.test(entry.getKey())
                         && entry.getKey().holders().size() > 1)
                 .toList();
         reviewing = !lacking.isEmpty();
@@ -89,18 +99,23 @@ public final class KeptCheckpoints {
 
     private final class Copy {
         private final Checkpoint checkpoint;
+        private final @Nullable Checkpoints borrowed;
         private final Checkpoints files;
         private final SnapshotFetches.Fetch fetch;
 
         Copy(Checkpoint checkpoint, String directory, NodeId holder) {
             this.checkpoint = checkpoint;
-            files = new Checkpoints(platform, directory);
+            borrowed = ofReplica.apply(checkpoint.partition());
+            files = borrowed == null ? new Checkpoints(platform, directory) : borrowed;
             var name = new ReplicaMessage.StateName(checkpoint.partition(), checkpoint.window(), true, 0, 1);
             fetch = fetches.start(holder, name, true, this::write);
         }
 
         /** False once it is done or has failed. */
         boolean persist() {
+            if (files.windows().contains(checkpoint.window())) onDisk.add(nameOf(checkpoint));
+            if (onDisk.contains(nameOf(checkpoint))
+                    || !Objects.equals(borrowed, ofReplica.apply(checkpoint.partition()))) return false;
             if (fetch.isWhole()) return files.isWriting();
             // A holder may be at the very site whose silence calls for the copy.
             return fetch.persist() && !fetch.isUnanswered();
@@ -108,7 +123,7 @@ public final class KeptCheckpoints {
 
         void close() {
             fetch.close();
-            files.close();
+            if (borrowed == null) files.close();
         }
 
         private void write() {

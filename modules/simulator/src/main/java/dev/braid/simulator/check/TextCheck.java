@@ -86,8 +86,8 @@ public final class TextCheck {
 
     /** A query that is started from before its table began gets an older one, and all that table's readers move to it. */
     private boolean isBackfillOf(Table older, Table table) {
-        if (!table.hasShares() || table.isOfPanes() || older.firstWindow() >= table.firstWindow()) return false;
-        return older.equals(Table.ofShares(table.id(), older.firstWindow()))
+        if (table.isOfPanes() || older.firstWindow() >= table.firstWindow()) return false;
+        return older.equals(new Table(table.id(), older.firstWindow(), older.firstWindow(), table.shareName()))
                 && cluster.catalog().queries().stream()
                         .anyMatch(query -> query.firstWindow() == older.firstWindow()
                                 && tablesOf(query).contains(older));
