@@ -318,3 +318,11 @@ compiler and timeout for a call. No threshold or verdict was edited. These thing
 
 `ledger.py` left late rows out of its tables. `changes.py` gave a replacement no past, and each query a table of its own. Both failed, since 0.5 promises otherwise. Their models now follow the manual, and still want one exact answer for each window.
 Their faults, seeds and load are the same. The rig also waits for a dead node's SQL engines to let go of its disk.
+
+## Tests of tables, after 0.5
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `SharedTableTest.queriesWithAnyAllowedLatenessSeeTheTable` | Once the table's input has expired, it raises the retention and waits 90 s | A lateness of 20 s needs 20 s of input from before a baseline that can be a minute old, and a retention of 60 s assures only the last 30. Whether it got the documented 409 depended on when the safe window had moved. The rows must still come from the baseline. |
+| `HandoverTest.aFeedThatMissedAReplacementTakesItsQuerysInputAndTables` | The new table begins between the request and its answer | It had pinned [a fault](bugs/replacement-misses-rows-sent-after-it.md). |
+| `TextCheck` | Readers of tables with baselines may move too | They now must. The other conditions are the same. |

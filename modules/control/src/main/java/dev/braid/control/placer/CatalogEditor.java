@@ -6,6 +6,7 @@ import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.EncodedCatalog;
 import dev.braid.control.catalog.Fault;
+import dev.braid.control.catalog.PlacerFaults;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.consensus.CatalogAcceptor;
 import dev.braid.control.consensus.CatalogProposer;

@@ -2,6 +2,7 @@ package dev.braid.control.placer;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.CatalogStore;
+import dev.braid.control.catalog.PlacerFaults;
 import dev.braid.control.consensus.CatalogAcceptor;
 import dev.braid.control.consensus.CatalogProposer;
 import dev.braid.control.consensus.PlacerElection;

@@ -4,6 +4,7 @@ import dev.braid.catalog.Partition;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Move;
+import dev.braid.control.catalog.PlacerFaults;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Incidents;

@@ -7,6 +7,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Move;
+import dev.braid.control.catalog.PlacerFaults;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.catalog.StageZone;
 import dev.braid.control.health.ClusterView;

@@ -1,8 +1,5 @@
-package dev.braid.control.placer;
+package dev.braid.control.catalog;
 
-import dev.braid.control.catalog.Fault;
-import dev.braid.control.catalog.Refusal;
-import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Warning;
@@ -18,7 +15,7 @@ import org.slf4j.LoggerFactory;
 /** Tells operators of the placer's work that was left undone. See journal/placer-faults.md. */
 public final class PlacerFaults {
     private static final Logger LOG = LoggerFactory.getLogger(PlacerFaults.class);
-    private static final long SHOWN_NANOS = Seconds.nanos(600);
+    private static final long SHOWN_NANOS = 600_000_000_000L;
     private static final int MOST_SHOWN = 16;
 
     private record Shown(Warning warning, long lastNanos) {}
