@@ -6,8 +6,8 @@
 
 **Cause.** A group was forgotten once its time was a range older than the present second. A window's start lies before the second that gives it.
 
-**Fix.** The operator learns from its first row how far the times lie from their seconds. That mends stored plans too, which a field in the plan would not.
+**Fix.** The plan says how far the times lie before their seconds.
 
-**Test.** `SequenceQueriesTest.aLagReachesJustTheWindowBeforeByAnyOfItsBounds`, against DuckDB.
+**Test.** `SequenceQueriesTest.aLagReachesJustTheWindowBeforeByAnyOfItsBounds`, against DuckDB, and `AmendedPlansTest`.
 
-**Cost.** None.
+**Cost.** [A plan of 0.5](../amended-plans.md) gives what it did until its query is replaced.

@@ -10,4 +10,4 @@
 
 **Test.** `LateRowsTest.aLateRowPassesASubqueryOnATable`.
 
-**Cost.** None.
+**Cost.** [A table that 0.5 began](../amended-plans.md) is filled as before, until its readers are dropped.

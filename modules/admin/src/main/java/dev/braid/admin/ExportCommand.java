@@ -94,6 +94,7 @@ public final class ExportCommand implements Tool {
                             stream,
                             schemaOf(definition),
                             definition.path("left_out"),
+                            definition.path("latest_from"),
                             first,
                             last,
                             file.toString().endsWith(".gz"),

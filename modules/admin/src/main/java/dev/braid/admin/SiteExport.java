@@ -42,6 +42,7 @@ final class SiteExport {
             String stream,
             Schema schema,
             JsonNode leftOut,
+            JsonNode latestFrom,
             long first,
             long last,
             boolean compressed,
@@ -102,6 +103,7 @@ final class SiteExport {
         ArrayNode leftOut = spansLeftOut(job);
         if (first == job.first() && !leftOut.isEmpty()) write(emptyBatch(first).set("left_out", leftOut), out);
 
+        ObjectNode notes = wholeTables(job);
         var parser = new BatchParser(job.schema());
         long rows = 0;
         try (MappingIterator<ObjectNode> lines =
@@ -118,7 +120,8 @@ final class SiteExport {
                 Digest identity = RowOrder.identity(
                         parser.json(whole, 0, whole.length, -1).batch(), job.schema());
                 for (ObjectNode part : parts) {
-                    write(part.put("part_of", identity.toString()), out);
+                    write(part.put("part_of", identity.toString()).setAll(notes), out);
+                    notes.removeAll();
                     rows += part.path("rows").size();
                 }
             }
@@ -129,6 +132,16 @@ final class SiteExport {
     private void write(ObjectNode batch, OutputStream out) throws IOException {
         out.write(JSON.writeValueAsBytes(batch.put("site", name).put("region", region)));
         out.write('\n');
+    }
+
+    /** For a piece's first line: the queries whose LATEST tables have nothing from before the span. */
+    private static ObjectNode wholeTables(Job job) {
+        ObjectNode notes = JSON.createObjectNode();
+        job.latestFrom().forEachEntry((query, from) -> {
+            if (from.asLong() >= job.first())
+                notes.withObjectProperty("latest_from").set(query, from);
+        });
+        return notes;
     }
 
     /** Carries what must be said of a site even if it has no rows. */

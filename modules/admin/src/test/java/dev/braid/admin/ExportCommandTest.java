@@ -25,6 +25,7 @@ import picocli.CommandLine;
 class ExportCommandTest {
     private static final String STREAM = """
             {"columns": [{"name": "ts", "type": "TIMESTAMP"}, {"name": "d", "type": "DOUBLE"}, {"name": "b", "type": "BOOLEAN"}],
+             "latest_from": {"older": 99, "whole": 100},
              "left_out": [{"query": "q", "sites": ["ams"], "first_window": 90, "end_window": 101},
                           {"query": "open", "sites": ["ams", "fra"], "first_window": 101, "end_window": null},
                           {"query": "earlier", "sites": ["ams"], "first_window": 90, "end_window": 100},
@@ -80,6 +81,11 @@ class ExportCommandTest {
         var identity = RowOrder.identity(
                 new BatchParser(schema).json(line, 0, line.length, -1).batch(), schema);
         assertThat(export("--only=d=0")).contains("\"d\":-0.0", identity.toString());
+    }
+
+    @Test
+    void theFileSaysWhichQueriesTablesItCanFill() throws Exception {
+        assertThat(export("--only=site=ams")).contains("\"latest_from\":{\"whole\":100}");
     }
 
     @Test

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.wire.MalformedException;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,13 +14,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param arrived the window in which its late rows arrived
  * @param beforeSpan it is in the file only because they did so within the exported span
+ * @param latestFrom for some queries, the first window whose rows their LATEST tables can have
  */
 @JsonIgnoreProperties(ignoreUnknown = true)
 record ExportNotes(
         @Nullable Long arrived,
         @JsonProperty("before_span") boolean beforeSpan,
-        @JsonProperty("left_out") @Nullable List<LeftOut> leftOut) {
-    static final ExportNotes NONE = new ExportNotes(null, false, null);
+        @JsonProperty("left_out") @Nullable List<LeftOut> leftOut,
+        @JsonProperty("latest_from") @Nullable Map<String, Long> latestFrom) {
+    static final ExportNotes NONE = new ExportNotes(null, false, null, null);
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /** The windows that a query gave without the line's site. */
@@ -28,12 +31,13 @@ record ExportNotes(
 
     static ExportNotes of(String line) {
         // Few lines have any, and this parser is several times slower than the batches' own.
-        if (!line.contains("\"arrived\"") && !line.contains("\"left_out\"")) return NONE;
+        if (!line.contains("\"arrived\"") && !line.contains("\"left_out\"") && !line.contains("\"latest_from\""))
+            return NONE;
         try {
             return JSON.readValue(line, ExportNotes.class);
         } catch (JsonProcessingException e) {
-            throw new MalformedException(
-                    "arrived, before_span or left_out is not as an export writes it: " + e.getOriginalMessage());
+            throw new MalformedException("arrived, before_span, left_out or latest_from is not as an export writes it: "
+                    + e.getOriginalMessage());
         }
     }
 }

@@ -132,6 +132,9 @@ public final class RunCommand implements Tool {
                                 : new ReferenceRun(plan, timeline.regions(), first));
         });
         runs.values().forEach(scripts::fillTables);
+        runs.forEach((variant, run) -> {
+            if (timeline.latestFrom(variant.query()) < first) run.lackOlderRowsOfTables();
+        });
         var progress = new Progress("Computed", last - first + 1);
         for (long window = first; window <= last && !out.checkError(); window++) {
             runs.forEach((variant, run) ->

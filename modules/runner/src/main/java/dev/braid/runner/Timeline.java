@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -45,12 +47,14 @@ final class Timeline {
 
     private final NavigableSet<Long> windows = new TreeSet<>();
     private final Map<Long, List<Part>> byWindow = new HashMap<>();
-    private final Map<Long, List<Whole>> byArrival = new HashMap<>();
+    private final SortedMap<Long, List<Whole>> byArrival = new TreeMap<>();
     private final Map<Seen, Whole> wholes = new HashMap<>();
     private final Map<String, String> regionBySite = new HashMap<>();
+    private final Map<String, Long> latestFrom = new HashMap<>();
     private final long from;
     private final long to;
     private final boolean countsLate;
+    private boolean isExport;
     private long bytesLeft = Runtime.getRuntime().maxMemory() / 2;
 
     /** Keeps only what counts in the windows {@code from} to {@code to}. */
@@ -66,6 +70,8 @@ final class Timeline {
      */
     void addOnce(Feed feed, Schema schema, ParsedBatch parsed, ExportNotes notes) {
         leftOut.note(notes, feed.site());
+        isExport |= parsed.partOf() != null;
+        if (notes.latestFrom() != null) latestFrom.putAll(notes.latestFrom());
         for (Batch batch : parsed.batch().parts()) addOnce(feed, schema, parsed, notes, batch);
     }
 
@@ -143,6 +149,11 @@ final class Timeline {
         return windows;
     }
 
+    /** The first window whose rows a query's LATEST tables need. Those of a cluster may be of any age, unless its export says. */
+    long latestFrom(String query) {
+        return isExport ? Objects.requireNonNullElse(latestFrom.get(query), Long.MIN_VALUE) : Long.MAX_VALUE;
+    }
+
     Set<String> regions() {
         return new TreeSet<>(regionBySite.values());
     }
@@ -158,7 +169,11 @@ final class Timeline {
             if (countsLate || part.whole.arrived <= window + lateness || !part.lateWindows.contains(window))
                 inputs.computeIfAbsent(part.feed, Timeline::empty).batches().add(part.batch);
 
-        for (Whole whole : byArrival.getOrDefault(window + lateness, List.of()))
+        // The cluster's tables took the earliest arrivals in windows before the run's.
+        long since = window == first ? first : window + lateness;
+        for (Whole whole : byArrival.subMap(since, window + lateness + 1).values().stream()
+                .flatMap(List::stream)
+                .toList())
             for (Part part : whole.parts) {
                 LateRows uncounted = new LateRows(part.batch, part.lateWindows).before(countsLate ? first : window);
                 if (!uncounted.windows().isEmpty())

@@ -6,6 +6,7 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.Net;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
+import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -131,6 +132,47 @@ class RunCommandTest {
                         .lines()
                         .map(line -> line.replaceFirst(".*total\":", "")))
                 .containsExactly("null}]}", "1}]}", "1}]}", "101}]}");
+    }
+
+    @Test
+    void soDoesThatOfAQueryThatWaitsIfTheRowArrivedAsTheSpanBegan() throws IOException {
+        file("q.sql", """
+                CREATE STREAM s (ts TIMESTAMP, k BIGINT);
+                CREATE QUERY q WITH (allowed_lateness = '5 s') AS SELECT COUNT(*) AS n FROM LATEST(TABLE s, DESCRIPTOR(ts), DESCRIPTOR(k))
+                """);
+        String export = """
+                {"source":"a","from":100000,"until":102000,"rows":[{"ts":100000,"k":1}],"late_windows":[]}
+                {"source":"b","from":50000,"until":51000,"rows":[{"ts":50000,"k":2}],"late_windows":[50],"arrived":101,"before_span":true}
+                """;
+        assertThat(run("--input", "s=" + file("s.jsonl", export))).endsWith("[{\"n\":2}]}\n");
+    }
+
+    @Test
+    void anExportLacksTheOlderRowsOfALatestAndSaysSo() throws IOException {
+        file("q.sql", """
+                CREATE STREAM s (ts TIMESTAMP, k BIGINT);
+                CREATE STREAM quiet (ts TIMESTAMP, k BIGINT);
+                CREATE TABLE t (k BIGINT, PRIMARY KEY (k));
+                CREATE QUERY newest AS SELECT k FROM LATEST(TABLE s, DESCRIPTOR(ts), DESCRIPTOR(k));
+                CREATE QUERY joined AS SELECT s.k FROM s ASOF JOIN quiet q ON s.k = q.k AND s.ts >= q.ts;
+                CREATE QUERY keyed AS SELECT s.k FROM s JOIN t ON s.k = t.k
+                """);
+        String batch = "{\"source\":\"a\",\"from\":100000,\"until\":104000,\"rows\":[{\"ts\":100000,\"k\":1}]%s}";
+        String export = batch.formatted(",\"part_of\":\"" + Digest.of("whole") + "\"");
+
+        assertThat(run("--input", "s=" + file("export.jsonl", export)).lines())
+                .hasSize(12)
+                .allMatch(line -> line.contains("\"partial\":true") != line.contains("keyed"));
+        String noted =
+                "s=" + file("noted.jsonl", export.replace("\"part_of", "\"latest_from\":{\"newest\":100},\"part_of"));
+        assertThat(run("--input", noted, "--query", "newest"))
+                .contains("newest")
+                .doesNotContain("partial");
+        assertThat(run("--input", noted, "--query", "newest", "--from", "101")).contains("partial");
+        assertThat(run("--input", "s=" + file("sent.jsonl", batch.formatted("")))
+                        .lines())
+                .hasSize(12)
+                .noneMatch(line -> line.contains("partial"));
     }
 
     @Test

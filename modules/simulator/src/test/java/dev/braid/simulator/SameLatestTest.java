@@ -54,6 +54,18 @@ class SameLatestTest extends ScriptScenario {
     }
 
     @Test
+    void aStreamsPageSaysWhereEachQuerysTablesBegan() {
+        start("measurements");
+        run(counting("old", latest("seen")));
+        world.runFor(Duration.ofSeconds(3));
+        run(counting("young", latest("seen")));
+
+        assertThat(ok("GET streams/measurements", "").path("latest_from"))
+                .hasToString(
+                        "{\"old\":%d,\"young\":%<d}".formatted(newest("old").firstWindow()));
+    }
+
+    @Test
     void aReplacementBringsNoEarlierInputToATableThatHasBegun() {
         startScript(SLIDING + counting("q", "measurements"), PLANNER);
         fill(4);

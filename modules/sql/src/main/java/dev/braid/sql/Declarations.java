@@ -9,7 +9,6 @@ import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.SqlException;
-import dev.braid.operators.plan.StageTable;
 import dev.braid.operators.plan.TableChange;
 import dev.braid.operators.plan.TableDefinition;
 import dev.braid.sql.algebra.Budget;
@@ -37,16 +36,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the statements so far have declared. */
 final class Declarations {
     private final Budget budget = new Budget();
-
-    /** Only one of a query's plans is stored. */
-    private final Budget formerBudget = new Budget(), wholeTablesBudget = new Budget();
-
+    private final QueryPlans queryPlans = new QueryPlans();
     private final Namespace names;
     private final Map<String, Statement> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final Map<String, StreamDefinition> streams = new TreeMap<>();
@@ -54,9 +50,16 @@ final class Declarations {
     private final Set<String> changedTables = new HashSet<>();
     private final Set<String> queries = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     private final long startMillis;
+    private final Predicate<Planner.DeclaredQuery> exists;
     private int conditions;
 
-    Declarations(boolean ofEarlierRelease, long startMillis) {
+    Declarations(boolean ofEarlierRelease) {
+        this(ofEarlierRelease, TimeBounds.ANY_START, _ -> true);
+    }
+
+    /** See {@link Planner#planStartingAt}. */
+    Declarations(boolean ofEarlierRelease, long startMillis, Predicate<Planner.DeclaredQuery> exists) {
+        this.exists = exists;
         this.startMillis = startMillis;
         names = new Namespace(ofEarlierRelease);
     }
@@ -157,21 +160,12 @@ final class Declarations {
             case Statement.Query(var asked, RankingMode rankingMode, var select) -> {
                 Relation query = bind(select);
                 QueryOptions options = asked.withTenantColumn(tenantColumn(asked.tenantColumn(), query, statement));
-                Function<Rel, QueryPlan> planning =
-                        rel -> plan(query, rel, select, rankingMode).with(options);
-                QueryPlan in04 = planning.apply(Optimizer.optimize(query.rel()));
-                QueryPlan in03 = formerBudget.statement(() ->
-                        Optimizer.optimizeAsFormerly(query.rel()) instanceof Rel rel ? planning.apply(rel) : in04);
-                QueryPlan whole = wholeTablesBudget.statement(() ->
-                        Optimizer.optimizeWithWholeTables(query.rel()) instanceof Rel rel ? planning.apply(rel) : in04);
-                // A filter may spare a query the wait for some sites, but not by giving it a table of its own.
-                QueryPlan plan = tableIds(in04).equals(tableIds(whole)) ? in04 : whole;
-                return new Planner.DeclaredQuery(
-                        name,
-                        statement.sql(),
-                        weighed(plan, query),
-                        List.of(weighed(in04, query), in03),
-                        statement.replace());
+                Planner.DeclaredQuery declared = queryPlans.declare(
+                        statement,
+                        query,
+                        rel -> plan(query, rel, select, rankingMode).with(options));
+                if (!exists.test(declared)) TimeBounds.check(query.rel(), select.at(), startMillis);
+                return declared;
             }
             case Statement.View(var select) -> {
                 Relation view = bind(select).unordered();
@@ -204,16 +198,6 @@ final class Declarations {
             }
         }
         return new Planner.DeclaredName(name, statement.sql(), statement.replace());
-    }
-
-    private static Set<String> tableIds(QueryPlan plan) {
-        return Set.copyOf(Lists.map(StageTable.all(plan), StageTable::id));
-    }
-
-    private static QueryPlan weighed(QueryPlan plan, Relation query) {
-        boolean hidesText =
-                query.rel().types().stream().skip(plan.output().size()).anyMatch(Type.VARCHAR::equals);
-        return hidesText ? plan.weighingShownColumns() : plan;
     }
 
     /** As the relation spells it. */
@@ -333,7 +317,7 @@ final class Declarations {
         if (RelLineage.streams(rel).isEmpty())
             throw select.at().refuse("a query must read a stream, or a table with a primary key");
         Costs.check(rel);
-        TimeBounds.check(query.rel(), select.at(), startMillis);
+        TimeBounds.check(query.rel(), select.at(), TimeBounds.ANY_START);
         List<Field> fields = Lists.map(
                 Lists.upTo(query.names().size()),
                 i -> new Field(query.names().get(i), rel.types().get(i), true));

@@ -12,6 +12,7 @@ import dev.braid.sql.script.Statement;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Plans SQL scripts. Calcite is loaded when the first {@code SELECT} is met. */
@@ -23,14 +24,15 @@ public final class SqlPlanner implements Planner {
 
     @Override
     public List<Declaration> plan(List<String> earlier, String script) {
-        return planStartingAt(earlier, script, TimeBounds.ANY_START);
+        return planStartingAt(earlier, script, TimeBounds.ANY_START, _ -> true);
     }
 
     @Override
-    public List<Declaration> planStartingAt(List<String> earlier, String script, long startMillis) {
+    public List<Declaration> planStartingAt(
+            List<String> earlier, String script, long startMillis, Predicate<DeclaredQuery> exists) {
         List<Statement> statements = Script.parse(script);
         Misreadings.check(script);
-        return plan(new Declarations(false, startMillis), earlier, statements);
+        return plan(new Declarations(false, startMillis, exists), earlier, statements);
     }
 
     @Override
@@ -40,7 +42,7 @@ public final class SqlPlanner implements Planner {
         List<Statement> needed = Outline.neededByChanges(outline(script)).stream()
                 .mapToObj(all::get)
                 .toList();
-        return plan(new Declarations(false, TimeBounds.ANY_START), earlier, needed).stream()
+        return plan(new Declarations(false), earlier, needed).stream()
                 .filter(DeclaredChange.class::isInstance)
                 .map(DeclaredChange.class::cast)
                 .toList();
@@ -48,7 +50,7 @@ public final class SqlPlanner implements Planner {
 
     @Override
     public List<Declaration> planStored(List<String> earlier, String script) {
-        return plan(new Declarations(true, TimeBounds.ANY_START), earlier, Script.parse(script));
+        return plan(new Declarations(true), earlier, Script.parse(script));
     }
 
     private static List<Declaration> plan(Declarations declarations, List<String> earlier, List<Statement> statements) {

@@ -28,11 +28,14 @@ class LateRowsTest {
             "SELECT THIS_SECOND() AS ts, n, CAST(COUNT(*) AS VARCHAR) AS tag FROM r GROUP BY n";
 
     private final List<ReferenceRun> runs = new ArrayList<>();
+    private boolean usesFormerPlan;
 
     @ParameterizedTest
     @ValueSource(
             strings = {
                 "SELECT ts, n, tag FROM r",
+                "SELECT ts, n, tag FROM r QUALIFY ROW_NUMBER() OVER (PARTITION BY n ORDER BY ts DESC) < 2",
+                "SELECT ts, n, tag FROM (SELECT ts, n, tag, RANK() OVER (PARTITION BY n ORDER BY ts DESC) AS place FROM r) WHERE 2 > place AND n > 0",
                 "SELECT ts, n, tag FROM r UNION ALL SELECT THIS_SECOND(), n, 'flapping' FROM r GROUP BY n HAVING COUNT(*) > 9",
                 "SELECT ts, n, tag, LAG(tag) OVER (PARTITION BY n ORDER BY ts RANGE INTERVAL '9' SECOND PRECEDING) AS was FROM r",
                 "SELECT r.ts, r.n, r.tag, m.ok FROM r ASOF LEFT JOIN m ON r.n = m.n AND r.ts >= m.ts",
@@ -103,8 +106,10 @@ class LateRowsTest {
         assertThat(next()).isEqualTo("[]");
     }
 
-    @Test
-    void aLateRowPassesASubqueryOnATable() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateRowPassesASubqueryOnATable(boolean plannedBy05) {
+        usesFormerPlan = plannedBy05;
         start("""
                 SELECT ts, n, tag FROM r WHERE tag > (
                   SELECT MAX(l.tag) FROM LATEST((SELECT ts, n, tag FROM r WHERE tag = 'limit'), DESCRIPTOR(ts), DESCRIPTOR(n)) l WHERE l.n = r.n)""", "");
@@ -114,7 +119,7 @@ class LateRowsTest {
 
         next(late("ams", 1, 1, "over"), late("ams", 1, 2, "below"), late("ams", 1.5, 3, "new"));
 
-        assertThat(next()).isEqualTo("[[1, over], [3, new]]");
+        assertThat(next()).isEqualTo(plannedBy05 ? "[[3, old]]" : "[[1, over], [3, new]]");
     }
 
     /** The manual's rule, written with none of the planner's or the engine's code. */
@@ -171,13 +176,37 @@ class LateRowsTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({">=, same", ">, null"})
+    void anAsOfJoinGivesALateRowItsNearestPartnerOrNone(String op, String ofSameTime) {
+        start("""
+                SELECT p.ts, p.n, c.tag FROM (SELECT ts, n FROM r WHERE tag = 'ping') p
+                ASOF LEFT JOIN (SELECT ts, n, tag FROM r WHERE tag <> 'ping') c ON p.n = c.n AND p.ts %s c.ts""".formatted(op), "");
+        next(onTime(0, 1, "before"), onTime(0, 2, "before"), onTime(0, 5, "before"));
+        next(onTime(1.5, 3, "same"), onTime(1.3, 4, "nearer"), onTime(1.3, 6, "nearer"));
+        next(onTime(2, 2, "after"), onTime(2, 6, "after"));
+        next();
+        var backlog = new ArrayList<ReferenceRun.Input>();
+        for (int key = 1; key <= 6; key++) backlog.add(late("ams", 1.5, key, "ping"));
+        for (int key = 4; key <= 6; key++) backlog.add(late("ams", 1.1, key, "late"));
+
+        next(backlog.toArray(ReferenceRun.Input[]::new));
+
+        assertThat(next())
+                .isEqualTo("[[1, before], [2, null], [3, " + ofSameTime + "], [4, nearer], [5, late], [6, null]]");
+    }
+
     private void start(String view, String filter) {
         start(view, "tag", filter);
     }
 
     private void start(String view, String shown, String filter) {
-        QueryPlan plan = Agreement.plan("CREATE QUERY q AS WITH v AS (" + view + ") SELECT n, " + shown
-                + " FROM LATEST(TABLE v, DESCRIPTOR(ts), DESCRIPTOR(n)) " + filter);
+        List<QueryPlan> plans = Agreement.declare(
+                        TestData.STREAMS,
+                        "CREATE QUERY q AS WITH v AS (" + view + ") SELECT n, " + shown
+                                + " FROM LATEST(TABLE v, DESCRIPTOR(ts), DESCRIPTOR(n)) " + filter)
+                .plans();
+        QueryPlan plan = usesFormerPlan ? plans.getLast() : plans.getFirst();
         runs.add(new ReferenceRun(plan, TestData.REGIONS, TestData.FIRST));
         runs.add(new ReferenceRun(plan, Engine.compile(plan), TestData.REGIONS, TestData.FIRST, 3));
         for (StageTable table : StageTable.all(plan))

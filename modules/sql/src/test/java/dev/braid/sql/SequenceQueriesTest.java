@@ -169,6 +169,30 @@ class SequenceQueriesTest {
                 .hasMessageContaining("THIS_SECOND()");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT LAG(n) OVER (PARTITION BY n ORDER BY ts RANGE INTERVAL '3' SECOND PRECEDING) FROM v",
+                "SELECT n, window_end FROM SESSION(TABLE v, DESCRIPTOR(ts), DESCRIPTOR(n), INTERVAL '2' SECOND, INTERVAL '9' SECOND)",
+                "SELECT r.tag FROM v ASOF JOIN r ON v.n = r.n AND v.ts >= r.ts",
+                "SELECT r.tag FROM r ASOF JOIN v ON v.n = r.n AND r.ts >= v.ts"
+            })
+    void rowsFollowEachOtherOnlyByATimeThatEachHas(String select) {
+        String query = "CREATE QUERY q AS WITH v AS (%s) " + select;
+        String worst = "SELECT ARG_MAX(ts, x) AS ts, n FROM m %s GROUP BY n";
+        String padded =
+                "SELECT b.ts + INTERVAL '0' SECOND AS ts, m.n FROM m %s JOIN (SELECT THIS_SECOND() AS ts, n FROM r) b ON b.n = m.n";
+        for (String view : List.of(worst.formatted(""), padded.formatted("LEFT"))) {
+            assertThatThrownBy(() -> Agreement.plan(query.formatted(view))).hasMessageContaining("can be null");
+            assertThat(Agreement.plan(query.formatted("SELECT * FROM (" + view + ") WHERE ts IS NOT NULL"))
+                            .stages())
+                    .isNotEmpty();
+        }
+        for (String view :
+                List.of(worst.formatted("WHERE x IS NOT NULL"), worst.formatted("WHERE x > 0e0"), padded.formatted("")))
+            assertThat(Agreement.plan(query.formatted(view)).stages()).isNotEmpty();
+    }
+
     @Test
     void keysThatComeAndGoLeaveNothingBehind() {
         for (String select : List.of(

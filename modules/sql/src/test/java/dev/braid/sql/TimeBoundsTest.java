@@ -168,7 +168,7 @@ class TimeBoundsTest {
     }
 
     private static List<Planner.Declaration> planAtEight(String from) {
-        return new SqlPlanner().planStartingAt(List.of(TestData.STREAMS), VIEWS + from, 1_800_000_000_400L);
+        return new SqlPlanner().planStartingAt(List.of(TestData.STREAMS), VIEWS + from, 1_800_000_000_400L, _ -> false);
     }
 
     @ParameterizedTest

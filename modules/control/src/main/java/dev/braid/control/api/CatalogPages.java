@@ -3,6 +3,7 @@ package dev.braid.control.api;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.TableUse;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Location;
 import dev.braid.cluster.Node;
@@ -22,6 +23,7 @@ import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 
 /** What any node can say from its own copy of the catalog. */
 final class CatalogPages {
@@ -45,15 +47,20 @@ final class CatalogPages {
         if (stream == null) throw new Refusal(404, "no stream is named " + call.name());
         ObjectNode page = describe(stream);
         ArrayNode spans = page.putArray("left_out");
+        var latestFrom = new TreeMap<String, Long>();
         for (Query query : context.state().catalog().queries()) {
             if (query.isRegionalFeed()
-                    || query.leftOutSites().isEmpty()
                     || query.plan().stages().stream()
                             .noneMatch(stage -> stream.name().equals(stage.stream()))) continue;
+            for (TableUse use : query.tables())
+                if (!use.table().isKeyed() && !use.table().isOfPanes())
+                    latestFrom.merge(query.name(), use.table().inputFromWindow(), Math::min);
+            if (query.leftOutSites().isEmpty()) continue;
             ObjectNode span = spans.addObject().put("query", query.name()).put("first_window", query.firstWindow());
             putEnd(span, query);
             ApiJson.putTexts(span, "sites", query.leftOutSites());
         }
+        latestFrom.forEach(page.putObject("latest_from")::put);
         call.answer(page);
     }
 

@@ -91,7 +91,7 @@ public final class InitialCatalog {
         for (ClusterFile.Script script : file.scripts()) {
             try {
                 for (Planner.Declaration declaration :
-                        planner.planStartingAt(defined.definitions.texts(), script.text(), nowMillis)) {
+                        planner.planStartingAt(defined.definitions.texts(), script.text(), nowMillis, _ -> false)) {
                     declarations.add(declaration);
                     if (declaration instanceof Planner.DeclaredChange || declaration instanceof Planner.Dropped)
                         throw new MalformedException(

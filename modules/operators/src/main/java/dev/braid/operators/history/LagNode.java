@@ -18,7 +18,6 @@ import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** See {@link Succession.Lag}. Each group has a ring of its last values, so a window costs the same however long the range is. */
@@ -38,9 +37,6 @@ public final class LagNode extends SequenceNode {
     private long[] times = {};
     private Vector values;
     private long textBytes;
-
-    /** By how many windows the rows' times lie after their own, which is negative for a window's start. Unknown until a row has come. */
-    private OptionalLong shift = OptionalLong.empty();
 
     public LagNode(List<Type> types, Operator.Sequence sequence, Succession.Lag lag, RunContext scope) {
         super(types, sequence.groups(), List.of(types.get(lag.column()), Type.TIMESTAMP), scope);
@@ -84,8 +80,6 @@ public final class LagNode extends SequenceNode {
             else earlier.setNull(row);
             remember(group, sorted.column(lag.column()), row, own[row]);
         }
-        for (int row = 0; timeColumn >= 0 && shift.isEmpty() && row < sorted.size(); row++)
-            if (!sorted.column(timeColumn).isNull(row)) shift = OptionalLong.of(Windows.of(own[row]) - scope.window());
         emit(sorted.range(0, types.size()).with(earlier, found));
     }
 
@@ -108,8 +102,7 @@ public final class LagNode extends SequenceNode {
     public void advance() {
         rows.clear();
         if (timeColumn < 0) empty();
-        if (shift.isEmpty()) return;
-        long oldest = Windows.startMillis(scope.window() + 1 + shift.getAsLong() - lag.rangeWindows());
+        long oldest = Windows.startMillis(scope.window() + 1 - lag.ageWindows() - lag.rangeWindows());
         long needed = 0;
         for (int group = 0; group < groups.size(); group++) {
             if (counts[group] > 0 && times[slot(group, counts[group] - 1)] >= oldest) needed++;

@@ -68,6 +68,11 @@ public final class LatePaths {
         boolean makesFragments;
 
         final BitSet finalColumns = new BitSet();
+        final Operator.Latest table;
+
+        Path(Operator.Latest table) {
+            this.table = table;
+        }
     }
 
     /** The same, for the operators of one stage. */
@@ -132,7 +137,7 @@ public final class LatePaths {
                 .toList();
         var use = new Use(
                 latest.order().isEmpty() ? -1 : latest.order().getFirst().column(), keys, keys, columns);
-        var path = new Path();
+        var path = new Path(latest);
         path.places.add(table);
         // A table takes its changes a window late, by a slide or by its edge's lag.
         boolean reached = switch (operators(stage).get(latest.input())) {
@@ -173,7 +178,8 @@ public final class LatePaths {
             when join.kind() == Operator.JoinKind.LEFT && !isTable(stage, join.right()) ->
                 traceUnpaired(stage, join.left(), use, path);
             case Operator.Join join -> traceJoin(stage, join, use, path);
-            case Operator.JoinAggregate join when isTable(stage, join.right()) -> traceLookUp(stage, join, use, path);
+            case Operator.JoinAggregate join
+            when path.table.lateLookUps() && isTable(stage, join.right()) -> traceLookUp(stage, join, use, path);
             case Operator.JoinAggregate join -> traceUnpaired(stage, join.left(), use, path);
             case Operator.Union(List<Integer> inputs) -> traceBranches(stage, inputs, use, path);
             case Operator.Sequence sequence ->
@@ -187,7 +193,7 @@ public final class LatePaths {
         boolean fragmentsAbove = path.makesFragments;
         boolean reached = false;
         for (int input : inputs) {
-            var branch = new Path();
+            var branch = new Path(path.table);
             branch.makesFragments = fragmentsAbove;
             if (!trace(stage, input, use.withRivals(), branch)) continue;
             path.places.addAll(branch.places);

@@ -76,12 +76,25 @@ public sealed interface Operator {
     /**
      * For each key, the first row by {@code order} of all the windows up to this one, unless that
      * row makes {@code deleted} true. Its history is unbounded. A join looks into the state, or into an index of it.
+     *
+     * @param lateLookUps whether late rows reach it through conditions on subqueries over tables
      */
     record Latest(
             int input,
             List<Integer> keys,
             List<SortKey> order,
-            @Nullable Expr deleted) implements Operator {}
+            @Nullable Expr deleted,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lateLookUps)
+            implements Operator {
+        public Latest(int input, List<Integer> keys, List<SortKey> order, @Nullable Expr deleted) {
+            this(input, keys, order, deleted, false);
+        }
+
+        /** How it chooses among its input's rows, as part of a table's id. */
+        String choice() {
+            return keys + " " + order + (lateLookUps ? " late look-ups" : "");
+        }
+    }
 
     /**
      * The rows of each group that rank above {@code offset} and up to {@code offset + limit}. Unless the ranking lets
@@ -167,8 +180,8 @@ public sealed interface Operator {
                 new Join(kind, change.applyAsInt(left), change.applyAsInt(right), match, keepsAllUpTo);
             case JoinAggregate(int left, int right, var match, var calls) ->
                 new JoinAggregate(change.applyAsInt(left), change.applyAsInt(right), match, calls);
-            case Latest(int input, var keys, var order, var deleted) ->
-                new Latest(change.applyAsInt(input), keys, order, deleted);
+            case Latest(int input, var keys, var order, var deleted, boolean lateLookUps) ->
+                new Latest(change.applyAsInt(input), keys, order, deleted, lateLookUps);
             case TopN(int input, var groups, var order, long offset, long limit, var ranking) ->
                 new TopN(change.applyAsInt(input), groups, order, offset, limit, ranking);
             case Sequence(int input, var groups, var order, var succession) ->

@@ -63,7 +63,7 @@ public final class PlanText {
                         .formatted(input, rollup.paneWindows(), rollup.oldest(), rollup.newest());
             case Operator.Sequence(int input, var groups, var _, var succession) ->
                 switch (succession) {
-                    case Succession.Lag(int column, int offset, int range) ->
+                    case Succession.Lag(int column, int offset, int range, var _) ->
                         "lag #%d by %s: $%d of %d before, within %d s".formatted(input, groups, column, offset, range);
                     case Succession.Carry _ -> "join as of, over both sides #%d by %s".formatted(input, groups);
                     case Succession.Sessions(int gap, int longest) ->

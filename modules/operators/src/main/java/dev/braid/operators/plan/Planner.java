@@ -2,6 +2,7 @@ package dev.braid.operators.plan;
 
 import dev.braid.frame.StreamDefinition;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Turns SQL into plans. It is slow, and may be called from any thread. */
@@ -52,8 +53,13 @@ public interface Planner {
      */
     List<Declaration> plan(List<String> earlier, String script);
 
-    /** The same for queries that will start at about this time. It also refuses conditions on fixed times that they can't read. */
-    default List<Declaration> planStartingAt(List<String> earlier, String script, long startMillis) {
+    /**
+     * The same for queries that will start at about this time. It also refuses conditions on fixed times that they can't read.
+     *
+     * @param exists whether a query has this text and plan already, so that nothing starts
+     */
+    default List<Declaration> planStartingAt(
+            List<String> earlier, String script, long startMillis, Predicate<DeclaredQuery> exists) {
         return plan(earlier, script);
     }
 

@@ -131,8 +131,8 @@ record Provenance(
                         }
                         case Operator.Latest latest -> {
                             Provenance input = all.get(latest.input()).settled();
-                            String step = "latest " + latest.keys() + " " + latest.order() + " "
-                                    + input.text(latest.deleted()) + (detail == Detail.EXACT ? input.columns : "");
+                            String step = "latest " + latest.choice() + " " + input.text(latest.deleted())
+                                    + (detail == Detail.EXACT ? input.columns : "");
                             yield input.then(step);
                         }
                         case Operator.TopN top -> all.get(top.input()).settled().rankedBy(top);

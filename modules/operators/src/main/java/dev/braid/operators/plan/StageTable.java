@@ -77,7 +77,7 @@ public record StageTable(String id, String ownId, String deleted, int stage, int
                 .get(latest.input())
                 .settled();
 
-        return Digest.of(rows + " " + latest.keys() + " " + latest.order()).toString();
+        return Digest.of(rows + " " + latest.choice()).toString();
     }
 
     /** Up to 0.4, checkpoints lacked the keys that their reader's filter dropped, so such a table serves that filter alone. */

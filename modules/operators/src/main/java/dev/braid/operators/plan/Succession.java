@@ -1,5 +1,6 @@
 package dev.braid.operators.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.braid.frame.Type;
 import java.util.List;
@@ -17,8 +18,24 @@ public sealed interface Succession {
      * Adds a column's value in the row that is {@code offset} before, and whether there is such a row.
      *
      * @param rangeWindows that row may be at most so many seconds older. With 0 it is of the same window, and needs no time.
+     * @param ageWindows a row's time lies so many windows before the one that gives the row, as the start of a TUMBLE does
      */
-    record Lag(int column, int offset, int rangeWindows) implements Succession {
+    record Lag(
+            int column,
+            int offset,
+            int rangeWindows,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ageWindows) implements Succession {
+        public Lag(int column, int offset, int rangeWindows) {
+            this(column, offset, rangeWindows, 0);
+        }
+
+        /** The ids of stored tables are made of this. */
+        @Override
+        public String toString() {
+            return "Lag[column=" + column + ", offset=" + offset + ", rangeWindows=" + rangeWindows
+                    + (ageWindows == 0 ? "" : ", ageWindows=" + ageWindows) + "]";
+        }
+
         @Override
         public List<Type> added(List<Type> input) {
             return List.of(input.get(column), Type.BOOLEAN);

@@ -188,7 +188,8 @@ public final class Optimizer {
         Expr wanted = Exprs.and(Lists.filter(timeless, filter -> !onKeys.contains(filter)));
         Expr deleted = wanted == null ? null : Exprs.not(Exprs.test(Op.IS_TRUE, wanted));
         return new Calc(
-                new Rel.Latest(own.whole(latest.input(), onKeys), keys, latest.timeColumn(), deleted),
+                new Rel.Latest(
+                        own.whole(latest.input(), onKeys), keys, latest.timeColumn(), deleted, latest.lateLookUps()),
                 Lists.filter(filters, filter -> !timeless.contains(filter)),
                 columns);
     }

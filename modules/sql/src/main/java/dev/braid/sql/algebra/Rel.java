@@ -13,6 +13,7 @@ import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.plan.Succession;
 import dev.braid.sql.script.Position;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A bag of rows in each window. Equal relations have equal rows. */
@@ -28,6 +29,26 @@ public sealed interface Rel {
     /** A reference to each column. */
     default List<Expr> columnRefs() {
         return Exprs.refs(types());
+    }
+
+    /** The same step over other inputs with the same columns. */
+    default Rel withInputs(UnaryOperator<Rel> change) {
+        return switch (this) {
+            case Scan _, Values _ -> this;
+            case Calc(Rel input, var filters, var columns) -> new Calc(change.apply(input), filters, columns);
+            case Span(Rel input, var bounds, var at) -> new Span(change.apply(input), bounds, at);
+            case Aggregate(Rel input, var keys, var calls, var bounds) ->
+                new Aggregate(change.apply(input), keys, calls, bounds);
+            case Join(var kind, Rel left, Rel right, var match, var calls, var at) ->
+                new Join(kind, change.apply(left), change.apply(right), match, calls, at);
+            case Latest(Rel input, var keys, int time, var deleted, boolean lateLookUps) ->
+                new Latest(change.apply(input), keys, time, deleted, lateLookUps);
+            case TopN(Rel input, var groups, var order, long offset, long limit, var ranking) ->
+                new TopN(change.apply(input), groups, order, offset, limit, ranking);
+            case Sequence(Rel input, var groups, var order, var succession) ->
+                new Sequence(change.apply(input), groups, order, succession);
+            case Union(List<Rel> inputs) -> new Union(Lists.map(inputs, change));
+        };
     }
 
     /** The window's rows of a stream: its own columns, then source, site and region. */
@@ -172,12 +193,17 @@ public sealed interface Rel {
         }
     }
 
-    /** Each key's newest row from before this window, unless that row is {@code deleted}. */
+    /** Each key's newest row from before this window, unless that row is {@code deleted}. See {@link Operator.Latest}. */
     record Latest(
             Rel input,
             List<Integer> keys,
             int timeColumn,
-            @Nullable Expr deleted) implements Rel {
+            @Nullable Expr deleted,
+            boolean lateLookUps) implements Rel {
+        public Latest(Rel input, List<Integer> keys, int timeColumn, @Nullable Expr deleted) {
+            this(input, keys, timeColumn, deleted, false);
+        }
+
         @Override
         public List<Type> types() {
             return input.types();

@@ -30,6 +30,12 @@ public final class RelLineage {
         return !(rel instanceof Rel.Scan) && rel.inputs().stream().allMatch(RelLineage::isLagged);
     }
 
+    /** Whether its rows follow from tables alone. */
+    public static boolean isTable(Rel rel) {
+        return rel instanceof Rel.Latest
+                || (!(rel instanceof Rel.Scan) && rel.inputs().stream().allMatch(RelLineage::isTable));
+    }
+
     /** Whether it has some stream's rows of this second, and no window says how many earlier ones. */
     public static boolean readsThisSecondAlone(Rel rel) {
         return switch (rel) {

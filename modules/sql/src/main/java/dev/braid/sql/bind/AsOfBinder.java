@@ -8,6 +8,7 @@ import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.plan.Succession;
 import dev.braid.sql.algebra.Exprs;
 import dev.braid.sql.algebra.Lists;
+import dev.braid.sql.algebra.Nullability;
 import dev.braid.sql.algebra.Rel;
 import dev.braid.sql.algebra.Rel.Calc;
 import dev.braid.sql.algebra.RelLineage;
@@ -128,6 +129,8 @@ final class AsOfBinder {
                 || keys.stream()
                         .anyMatch(key -> !key.left().type().equals(key.right().type())))
             throw at.refuse("an ASOF JOIN with a stream needs a key, of one type on both sides");
+        Nullability.checkTime(left, time.left(), at);
+        Nullability.checkTime(right, time.right(), at);
         Rel matched = orLatest(inThisSecond());
         return kind == JoinKind.LEFT ? matched : Calc.filter(matched, List.of(isMatched()));
     }
@@ -205,6 +208,39 @@ final class AsOfBinder {
                     Exprs.shift(column, left.width()),
                     Exprs.shift(column, nearest.width())));
         return Calc.project(both, List.copyOf(columns));
+    }
+
+    /**
+     * The join that {@link #orLatest} makes, for rows that may be late. Any other stays as it is. A late row's table can have a row from after
+     * it, which is no partner, and which may have replaced a nearer one than has come late beside it.
+     */
+    static Rel forLateRows(Rel.Join join) {
+        if (!(join.left() instanceof Calc nearest
+                && nearest.input() instanceof Rel.Sequence carried
+                && carried.succession() instanceof Succession.Carry
+                && join.right() instanceof Rel.Latest table)) return join;
+        int width = nearest.width();
+        Expr ownTime = carried.columnRefs().get(carried.order().getFirst().column());
+        Rel both = Rel.Join.on(
+                join.kind(),
+                Calc.project(carried, Lists.concat(List.of(ownTime), nearest.columns())),
+                table,
+                Lists.map(Exprs.conjuncts(join.match().condition()), sameKey -> Exprs.shift(sameKey, 1)),
+                join.at());
+        var columns = new ArrayList<>(both.columnRefs().subList(1, both.width()));
+        int ofSecond = width - carried.groups().size() - table.width();
+        Expr tablesTime = columns.get(width + table.timeColumn());
+        Op op = carried.order().get(1).descending() ? Op.GREATER : Op.GREATER_OR_EQUAL;
+        Expr isEarlier = Exprs.test(op, both.columnRefs().getFirst(), tablesTime);
+        Expr isOutdated = Exprs.test(Op.GREATER, tablesTime, columns.get(ofSecond + table.timeColumn()));
+        columns.subList(width, columns.size()).replaceAll(column -> onlyIf(isEarlier, column));
+        columns.subList(ofSecond, ofSecond + table.width())
+                .replaceAll(column -> onlyIf(Exprs.not(Exprs.test(Op.IS_TRUE, isOutdated)), column));
+        return Calc.project(both, List.copyOf(columns));
+    }
+
+    private static Expr onlyIf(Expr condition, Expr value) {
+        return Expr.call(Op.CASE, value.type(), condition, value, new Expr.Literal(null, value.type()));
     }
 
     private Expr isMatched() {

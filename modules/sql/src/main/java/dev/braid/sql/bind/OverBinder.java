@@ -8,6 +8,7 @@ import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.plan.Succession;
 import dev.braid.sql.algebra.Exprs;
 import dev.braid.sql.algebra.Lists;
+import dev.braid.sql.algebra.Nullability;
 import dev.braid.sql.algebra.Rel;
 import dev.braid.sql.algebra.Rel.Calc;
 import dev.braid.sql.algebra.RelLineage;
@@ -114,6 +115,7 @@ final class OverBinder {
             throw SqlNodes.refuse(
                     window,
                     "with a RANGE, the order begins with a stream's own ts, a column that holds THIS_SECOND(), or a bound of a TUMBLE or HOP, ascending");
+        Nullability.checkTime(rows, over.sorted().getFirst(), SqlNodes.at(window));
         return WindowBinder.seconds(Literals.intervalMillis(SqlNodes.first(from)), rows, SqlNodes.at(from));
     }
 

@@ -9,6 +9,7 @@ import dev.braid.operators.plan.Succession;
 import dev.braid.sql.algebra.Costs;
 import dev.braid.sql.algebra.Exprs;
 import dev.braid.sql.algebra.Lists;
+import dev.braid.sql.algebra.Nullability;
 import dev.braid.sql.algebra.Rel;
 import dev.braid.sql.algebra.Rel.Calc;
 import dev.braid.sql.algebra.RelLineage;
@@ -107,6 +108,7 @@ final class WindowBinder {
                     argument("LONGEST"),
                     "sessions look back twice their greatest length and a gap, which may be " + Costs.MAX_WINDOW_SECONDS
                             + " seconds at most");
+        Nullability.checkTime(input.rel(), input.rel().columnRefs().get(time), SqlNodes.at(argument("TIMECOL")));
         List<Integer> keys = arguments.containsKey("KEY") ? columns("KEY") : List.of();
         return new Relation(
                 new Rel.Sequence(input.rel(), keys, List.of(new SortKey(time, false, false)), sessions),

@@ -129,7 +129,8 @@ final class Distributor {
         Scope scope = broadcast ? Scope.GLOBAL : input.meetingPlace(latest.keys());
         PlanStep gathered = input.isUnionOfSites() ? gathered(input, scope) : input.movedTo(scope);
         List<SortKey> newestFirst = List.of(new SortKey(latest.timeColumn(), true, false));
-        return span(gathered, 1, 1).then(new Operator.Latest(0, latest.keys(), newestFirst, latest.deleted()));
+        return span(gathered, 1, 1)
+                .then(new Operator.Latest(0, latest.keys(), newestFirst, latest.deleted(), latest.lateLookUps()));
     }
 
     /** Its sites send straight to this scope, so that their trios can keep a table of it, and late rows reach that. */
