@@ -26,7 +26,8 @@ Requests that wait together are saved together only if they arrived within 750 m
 | Store the condition, for held requests to test | No. A plan may hold a fixed table. |
 | **By key, a tombstone; by a condition, a trace** | Chosen. |
 
-A `DELETE` of one whole key writes a tombstone that is numbered 750 ms before its arrival, whether or not it finds the row. That needs no reading by the loser, so no race is left. It also needs no planning.
+A `DELETE` of one whole key writes a tombstone with its own number, whether or not it finds the row. That needs no reading by the loser, and no planning.
+I first numbered it 750 ms earlier, so that its count could not miss a racing `INSERT`. `DrawnChangesTest` broke that in 2 of 10 seeds: on a busy table, an `INSERT`'s number is raised by as much.
 
 Any other `DELETE` leaves a trace. An `INSERT` that reads a later trace is refused, and a tenant's trace concerns only its own rows. A batch whose reading is a second old reads again before it is sent for another window.
 A `DELETE` whose own reading was slow has met a fault that may have held others too, so it saves its trace first, and reads once those windows are sealed.
@@ -42,3 +43,8 @@ or a batch of over 256 KiB, which doesn't read again. Reading again before every
 | Ask a majority of the catalog | No. Changes must go on without one. |
 | Ask most of the table trio before saving | Right, but it can delay the window of a change. |
 | **Ask them meanwhile, and hold only the answer** | Chosen. A `DROP` is acknowledged once most of them have it. They also say whether they still have the table. |
+
+## The check
+
+In the simulator, 27 seeds of `DrawnChangesTest` made 10,912 changes through kills, pauses and cuts, of which 9,162 were acknowledged. No read or window was wrong.
+Twelve seeds with `-Dbraid.conditions=true` didn't meet the race above. A test in `ChangeOrderTest` aims at it, and is expected to fail.

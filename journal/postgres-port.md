@@ -26,3 +26,8 @@ A transaction's changes are one script, sent at its commit. But a `DELETE`'s rep
 pgJDBC sends its machine's time zone unasked, and libpq its terminal's encoding. Refusing those would keep them out, so the port reports UTC and UTF-8 back, as it always has. Asked for in any other way, they are refused.
 
 Scripts keep a lexer of their own, since stored texts must keep their meaning and Calcite reads them too. A new script is refused where the two would differ.
+
+## The check
+
+`checks/tables/drawn-conversations.py` found a difference from PostgreSQL 15 in 47 of 200 conversations with 0.5. After the fixes it found two more: the tag of `SHOW`, and `'1.5'::bigint`, which DuckDB rounds.
+Then none of 10,000 differed. Of those, 8,085 ran alike to their end. Nearly all others ended at a refusal, most for reading a table after changing it.

@@ -8,15 +8,21 @@ import dev.braid.client.RowValues;
 import dev.braid.frame.Field;
 import dev.braid.frame.JsonRows;
 import dev.braid.frame.Rows;
+import dev.braid.frame.SameRows;
 import dev.braid.frame.Schema;
 import dev.braid.frame.Type;
+import dev.braid.wire.Digest;
+import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -61,14 +67,20 @@ public final class TableCommand extends CommandGroup {
                             description = "The zone of times that name none. Default: UTC.")
                     ZoneId zone)
             throws IOException {
-        Schema columns = columnsOf(cluster.get("tables/" + Connection.escape(name)));
+        JsonNode table = cluster.get("tables/" + Connection.escape(name));
+        Schema columns = columnsOf(table);
+        List<Integer> key = table.path("primary_key")
+                .valueStream()
+                .map(column -> columns.indexOf(column.asText()))
+                .toList();
+        var firstWithKey = new HashMap<Digest, Integer>();
         var rows = new Rows(columns);
         try (InputStream bytes = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
             TextInput.read(
-                    file.toString(),
-                    bytes,
-                    new Csv(columns, new TextValues(timePattern, zone, true)),
-                    row -> RowValues.append(rows, row));
+                    file.toString(), bytes, Csv.ofTable(columns, new TextValues(timePattern, zone, true)), row -> {
+                        RowValues.append(rows, row);
+                        dropIfRepeated(rows, key, firstWithKey);
+                    });
         }
 
         List<String> objects = IntStream.range(0, rows.size())
@@ -88,6 +100,17 @@ public final class TableCommand extends CommandGroup {
             System.out.writeBytes((row + "\n").getBytes(StandardCharsets.UTF_8));
         System.out.flush();
         return 0;
+    }
+
+    /** Looks at the last row. One that differs from an earlier one with its key would replace that unnoticed, so it is refused. */
+    static void dropIfRepeated(Rows rows, List<Integer> key, Map<Digest, Integer> firstWithKey) {
+        int last = rows.size() - 1;
+        if (!(firstWithKey.putIfAbsent(SameRows.digestOf(rows, last, key), last) instanceof Integer first)) return;
+        byte[] earlier = JsonRows.object(rows, first);
+        if (!Arrays.equals(earlier, JsonRows.object(rows, last)))
+            throw new MalformedException(
+                    "an earlier row has the same key: " + new String(earlier, StandardCharsets.UTF_8));
+        rows.truncate(last);
     }
 
     private static Schema columnsOf(JsonNode table) {

@@ -208,6 +208,7 @@ class PostgresClientsTest {
                                 .executeQuery())
                         .hasMessageContaining("'1.5' is no bigint");
             assertThatThrownBy(() -> ask("SELECT n FROM rules WHERE n = '1.5'")).hasMessageContaining("without quotes");
+            assertThatThrownBy(() -> ask("SELECT '1.5'::bigint")).hasMessageContaining("is no bigint");
 
             for (String start : List.of("SELECT n FROM", "DELETE FROM")) {
                 var described = prepare(client, start + " rules WHERE n = ? AND ? < since AND note LIKE ?")

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change goes to the table that its sender meant, and undoes nothing that came after it. */
 class ChangeOrderTest extends TableScenario {
@@ -70,6 +71,22 @@ class ChangeOrderTest extends TableScenario {
             sql("DELETE FROM owners " + condition);
             heal.run();
             assertThat(rowsAfter(8)).as("cut after %d ms", millis).doesNotContain("11");
+        }
+    }
+
+    /** See journal/order-of-changes.md. */
+    @Test
+    @ExpectedToFail("Each reads before the other is saved, and closing that costs every such DELETE a second")
+    void anInsertWhoseCutHealsDuringALaterDeleteByAConditionBringsNothingBack() {
+        for (int tries = 0; tries < 300; tries++) {
+            int millis = tries * 30 % 1010;
+            Runnable heal = cutOff();
+            Requests.begin(cluster, troubled, "POST sql", "INSERT INTO owners VALUES (2, 11)");
+            world.runFor(Duration.ofMillis(1200));
+            heal.run();
+            world.runFor(Duration.ofMillis(millis));
+            sql("DELETE FROM owners WHERE v = 11");
+            assertThat(rowsAfter(3)).as("healed %d ms before", millis).doesNotContain("11");
         }
     }
 
@@ -131,7 +148,7 @@ class ChangeOrderTest extends TableScenario {
         }
         lost.forEach(member -> cluster.machine(member).start());
         world.runFor(Duration.ofSeconds(15));
-        Requests.ok(cluster, sound, "POST nodes/" + lost.getFirst() + "/accept-loss?force=true", "");
+        Requests.ok(cluster, sound, "POST nodes/" + lost.getFirst() + "/accept-loss?force=true&trio=_tables", "");
         for (int tries = 0; tries < 2; tries++)
             assertThat(Requests.send(cluster, sound, "POST sql", "INSERT INTO owners VALUES (2, 20)")
                             .status())

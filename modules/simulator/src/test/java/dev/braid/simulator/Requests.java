@@ -13,13 +13,13 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.TreeMap;
 
 /** An operator's requests in a scripted test. */
 final class Requests {
     private Requests() {}
 
-    /** The line is a method and a path, with one parameter at most. */
+    /** The line is a method and a path, with any parameters. */
     static Control.Response send(SimulatedCluster cluster, NodeId at, String line, String body) {
         List<Control.Response> responses = begin(cluster, at, line, body);
         cluster.world.runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(30));
@@ -28,12 +28,11 @@ final class Requests {
 
     /** The same, without waiting. The list gets the answer. */
     static List<Control.Response> begin(SimulatedCluster cluster, NodeId at, String line, String body) {
-        String[] parts = line.split("[ ?=]");
+        String[] parts = line.split("[ ?=&]");
+        var parameters = new TreeMap<String, String>();
+        for (int i = 2; i < parts.length; i += 2) parameters.put(parts[i], parts[i + 1]);
         var request = new Control.Request(
-                parts[0],
-                List.of(parts[1].split("/")),
-                parts.length > 2 ? Map.of(parts[2], parts[3]) : Map.of(),
-                body.getBytes(StandardCharsets.UTF_8));
+                parts[0], List.of(parts[1].split("/")), parameters, body.getBytes(StandardCharsets.UTF_8));
         var responses = new ArrayList<Control.Response>();
         SimulatedCluster.Running node = cluster.running(at);
         node.loop().schedule(0, () -> node.member().control().handle(request, responses::add));

@@ -15,7 +15,7 @@ import java.util.Set;
  * Numbers a request's changes by when it arrived, so that one which was held up can't undo what its client did next. They still follow
  * every saved change to their keys, or else are {@linkplain #isOvertaken overtaken}, so a wrong clock can only get them refused.
  *
- * <p>A row's number need not say when it was changed: a deletion has that of the row which it removes. So a batch's id has its writer and its
+ * <p>A row's number need not say when it was changed: a deletion by a condition has that of the row which it removes. So a batch's id has its writer and its
  * {@link #date}. See journal/order-of-changes.md.
  */
 public final class ChangeOrder {
@@ -30,7 +30,6 @@ public final class ChangeOrder {
 
     private final TableDefinition table;
     private final long writer;
-    private final long arrivedMillis;
     private final long date;
     private final List<Integer> keyColumns;
     private final long laterFromNumber;
@@ -43,7 +42,6 @@ public final class ChangeOrder {
     ChangeOrder(TableDefinition table, long writer, long arrivedMillis, long doubtMillis) {
         this.table = table;
         this.writer = writer;
-        this.arrivedMillis = arrivedMillis;
         keyColumns = table.key().stream()
                 .map(column -> TableDefinition.FIRST_COLUMN + column)
                 .toList();
@@ -85,11 +83,6 @@ public final class ChangeOrder {
     /** The latest that the request can have arrived, as a number. */
     long date() {
         return date;
-    }
-
-    /** It beats the changes that surely came before the request, and none that races with it. */
-    long numberOfEarlierChanges() {
-        return numberAt(arrivedMillis - CONCURRENT_MILLIS);
     }
 
     /** Whether a later request has changed the key of one of these changes, inserted the row that it deletes, or may have meant to delete its row. */

@@ -28,6 +28,7 @@ import dev.braid.sql.script.Script;
 import dev.braid.sql.script.Statement;
 import dev.braid.sql.script.StreamSyntax;
 import dev.braid.sql.stage.Stager;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -307,6 +308,8 @@ final class Declarations {
         var seen = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         for (String name : relation.names()) {
             columns.add(name.startsWith("EXPR$") ? "column" + (columns.size() + 1) : name);
+            if (!StandardCharsets.UTF_8.newEncoder().canEncode(name))
+                throw select.at().refuse("a column's name has half of a surrogate pair");
             if (!seen.add(columns.getLast()))
                 throw select.at().refuse("two columns are called " + name + "; rename one with AS");
         }

@@ -9,24 +9,12 @@ import dev.braid.wire.Digest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Follows the rows that a script deletes by their keys, so that the table is read once for any number of such statements. */
 final class NamedRows {
-    /** See {@link TableDefinition#ORDER}. */
-    record Order(long number, long writer, long step) {
-        static Optional<Order> at(Rows rows, int row, int column) {
-            return Optional.of(new Order(
-                    rows.longs(column).get(row),
-                    rows.longs(column + 1).get(row),
-                    rows.longs(column + 2).get(row)));
-        }
-    }
-
     private final TableDefinition table;
-    private final Map<Digest, Optional<Order>> byKey = new HashMap<>();
+    private final Map<Digest, Boolean> byKey = new HashMap<>();
     private int followed;
 
     NamedRows(TableDefinition table) {
@@ -37,11 +25,10 @@ final class NamedRows {
     void find(List<TableChange> statements, Supplier<Rows> present, Rows changes) {
         forget();
         for (TableChange statement : statements)
-            if (statement instanceof TableChange.DeleteKey(Rows key)) byKey.put(keyOf(key, 0), Optional.empty());
+            if (statement instanceof TableChange.DeleteKey(Rows key)) byKey.put(keyOf(key, 0), false);
         if (byKey.isEmpty()) return;
         Rows rows = present.get();
-        for (int row = 0; row < rows.size(); row++)
-            byKey.replace(keyOf(rows, row), Order.at(rows, row, table.columns().size()));
+        for (int row = 0; row < rows.size(); row++) byKey.replace(keyOf(rows, row), true);
         followed = changes.size();
     }
 
@@ -53,18 +40,15 @@ final class NamedRows {
         return byKey.containsKey(keyOf(key, 0));
     }
 
-    /** After the edit's changes so far. Null if there is no such row. */
-    @Nullable
-    Order orderOf(Rows key, Rows changes) {
+    /** After the edit's changes so far. */
+    boolean has(Rows key, Rows changes) {
         List<Integer> keyColumns = Lists.map(table.key(), column -> TableDefinition.FIRST_COLUMN + column);
         for (; followed < changes.size(); followed++)
             if (!ChangeOrder.isTrace(changes, followed))
                 byKey.replace(
                         SameRows.digestOf(changes, followed, keyColumns),
-                        changes.longs(TableDefinition.LIVE).get(followed) == 0
-                                ? Optional.empty()
-                                : Order.at(changes, followed, TableDefinition.NUMBER));
-        return byKey.getOrDefault(keyOf(key, 0), Optional.empty()).orElse(null);
+                        changes.longs(TableDefinition.LIVE).get(followed) != 0);
+        return byKey.getOrDefault(keyOf(key, 0), false);
     }
 
     private Digest keyOf(Rows rows, int row) {

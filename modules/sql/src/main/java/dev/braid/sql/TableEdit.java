@@ -295,15 +295,13 @@ public final class TableEdit implements TableView {
         return selected.size();
     }
 
-    /** Any row with the key meets the condition, so this also beats the insertions that came before it and are still on their way. */
+    /** Any row with the key meets the condition, so it is ordered like an insertion, and beats earlier ones that are still on their way. */
     private int deleteKey(Rows key) {
-        NamedRows.Order seen = namedRows.orderOf(key, changes);
-        if (seen != null && seen.number() >= changeOrder.numberOfEarlierChanges())
-            begin(changes, seen.number(), seen.writer(), seen.step(), false);
-        else begin(changes, changeOrder.numberOfEarlierChanges(), writer, 0, false);
+        boolean wasThere = namedRows.has(key, changes);
+        begin(changes, changeOrder.number(), writer, -changes.size(), false);
         for (int column = 0; column < table.columns().size(); column++)
             changes.column(TableDefinition.FIRST_COLUMN + column).addFrom(key.column(column), 0);
-        return seen == null ? 0 : 1;
+        return wasThere ? 1 : 0;
     }
 
     /** Adds a change with a row's own order. One that is not live has only the key. */

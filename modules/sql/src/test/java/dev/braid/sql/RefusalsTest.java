@@ -37,6 +37,7 @@ class RefusalsTest {
             CREATE QUERY q AS SELECT n ^# 1 FROM m | this character can't stand
             ^/* off /* yearly */ CREATE VIEW v AS SELECT n FROM m; --*/ | has another /*
             CREATE TABLE t (k BIGINT PRIMARY KEY); DELETE FROM t WHERE k < ^10 // 2 | can't follow
+            CREATE QUERY q AS ^SELECT n AS U&"\\D800" FROM m | surrogate
             CREATE VIEW v AS ^DELETE FROM m | expected a SELECT
             CREATE TABLE t (n BIGINT NOT NULL) AS VALUES (1), ^(NULL) | NOT NULL
             CREATE TABLE t (n BIGINT) AS VALUES (^1.5) | expected BIGINT

@@ -16,8 +16,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,25 +35,40 @@ public final class Csv implements Format {
             CsvMapper.builder().enable(CsvParser.Feature.WRAP_AS_ARRAY).build();
 
     /** @param spaced whether a space follows each separator, as when a person typed the file */
-    private record Header(char separator, boolean spaced, List<String> names, int line) {}
+    private record Header(char separator, boolean spaced, List<String> cells, int line) {}
 
     private final Schema schema;
     private final TextValues values;
 
+    /** The names that a header may have or lack, whatever the columns are. */
+    private final List<String> implicit;
+
+    /** Those that several columns would have without their punctuation. */
+    private final Set<String> sharedNames = new HashSet<>();
+
+    /** For a stream, to whose rows Braid adds some columns. */
     public Csv(Schema schema, TextValues values) {
+        this(schema, values, StreamDefinition.IMPLICIT_COLUMNS);
+    }
+
+    private Csv(Schema schema, TextValues values, List<String> implicit) {
         this.schema = schema;
         this.values = values;
+        this.implicit = implicit;
+        var seen = new HashSet<String>();
+        for (Field field : schema.fields()) if (!seen.add(plain(field.name()))) sharedNames.add(plain(field.name()));
+    }
+
+    public static Csv ofTable(Schema columns, TextValues values) {
+        return new Csv(columns, values, List.of());
     }
 
     @Override
     public void read(BufferedReader text, Sink sink) throws IOException {
         Header header = findHeader(text);
-        int[] positions = schema.fields().stream()
-                .mapToInt(field -> header.names().indexOf(plain(field.name())))
-                .toArray();
         ObjectReader reader = reader(header.separator());
         if (header.spaced()) reader = reader.with(CsvParser.Feature.TRIM_SPACES);
-        Records.Handler<List<String>> handler = cells -> readRow(cells, header, positions, sink);
+        Records.Handler<List<String>> handler = new RowReader(header.cells(), sink)::read;
         if (sink.isLive()) {
             readLive(new Lines(text, header.line()), reader, sink, handler);
             return;
@@ -96,52 +114,98 @@ public final class Csv implements Format {
             }
     }
 
-    private void readRow(List<String> cells, Header header, int[] positions, Sink sink) throws IOException {
-        if (cells.stream().allMatch(String::isBlank)) return;
-        if (plain(cells.getFirst()).equals(header.names().getFirst())
-                && cells.stream().map(Csv::plain).toList().equals(header.names())) return;
-        boolean overflows = cells.stream().skip(header.names().size()).anyMatch(cell -> !cell.isBlank());
-        if (overflows || Arrays.stream(positions).anyMatch(position -> position >= cells.size()))
-            throw new MalformedException("it has " + cells.size() + " values, and the header has "
-                    + header.names().size());
-        var row = new ArrayList<@Nullable Object>();
-        for (int c = 0; c < positions.length; c++)
-            row.add(positions[c] < 0 ? null : values.parse(schema.field(c), cells.get(positions[c])));
-        sink.row(row);
+    /** Reads each row by the last header, since files may be joined. */
+    private final class RowReader {
+        private final Sink sink;
+        private List<String> header = List.of();
+        private int[] positions = {};
+
+        /** That of a column whose values can't be its name, or -1 if all are text. */
+        private int tellingPosition;
+
+        RowReader(List<String> header, Sink sink) {
+            this.sink = sink;
+            follow(header);
+        }
+
+        private void follow(List<String> cells) {
+            List<String> names = namesOf(cells);
+            header = cells;
+            positions = schema.fields().stream()
+                    .mapToInt(field -> names.indexOf(nameOf(field.name())))
+                    .toArray();
+            tellingPosition = IntStream.range(0, positions.length)
+                    .filter(c -> positions[c] >= 0 && !schema.field(c).type().equals(Type.VARCHAR))
+                    .map(c -> positions[c])
+                    .findFirst()
+                    .orElse(-1);
+        }
+
+        void read(List<String> cells) throws IOException {
+            if (cells.stream().allMatch(String::isBlank)) return;
+            if (isNewHeader(cells)) {
+                follow(cells);
+                return;
+            }
+            boolean overflows = cells.stream().skip(header.size()).anyMatch(cell -> !cell.isBlank());
+            if (overflows || Arrays.stream(positions).anyMatch(position -> position >= cells.size()))
+                throw new MalformedException("it has " + cells.size() + " values, and the header has " + header.size());
+            var row = new ArrayList<@Nullable Object>();
+            for (int c = 0; c < positions.length; c++)
+                row.add(positions[c] < 0 ? null : values.parse(schema.field(c), cells.get(positions[c])));
+            sink.row(row);
+        }
+
+        private boolean isNewHeader(List<String> cells) {
+            if (tellingPosition < 0) {
+                if (asWritten(cells).equals(asWritten(header)))
+                    throw new MalformedException(
+                            "it could be a row, or the header again; take it out, and INSERT it if it is a row");
+                return false;
+            }
+            String telling = tellingPosition < cells.size() ? cells.get(tellingPosition) : "";
+            return (telling.isEmpty() || !Character.isDigit(telling.charAt(0))) && isHeader(namesOf(cells));
+        }
+
+        private static List<String> asWritten(List<String> cells) {
+            return cells.stream()
+                    .map(cell -> cell.replace("\uFEFF", "").strip())
+                    .sorted()
+                    .toList();
+        }
     }
 
     private Header findHeader(BufferedReader text) throws IOException {
-        List<String> needed = schema.fields().stream()
-                .filter(field -> !field.added())
-                .map(Field::name)
-                .filter(name -> !StreamDefinition.IMPLICIT_COLUMNS.contains(name))
-                .toList();
-        List<String> missing = needed;
+        List<String> needed = absentFrom(List.of()), missing = needed;
         for (int number = 1; number <= MOST_TITLE_LINES && text.readLine() instanceof String line; number++)
             for (char separator : ",;\t|".toCharArray()) {
-                List<String> cells = cells(line, separator);
-                List<String> names = cells.stream().map(Csv::plain).toList();
-                List<String> absent = needed.stream()
-                        .filter(name -> !names.contains(plain(name)))
-                        .toList();
-                if (absent.size() < missing.size()) missing = absent;
-                if (!absent.isEmpty() && !mayLeaveOut(absent, names)) continue;
+                List<String> cells = cells(line, separator), names = namesOf(cells);
+                if (absentFrom(names).size() < missing.size()) missing = absentFrom(names);
+                if (!isHeader(names)) continue;
                 for (Field field : schema.fields())
-                    if (Collections.frequency(names, plain(field.name())) > 1)
+                    if (Collections.frequency(names, nameOf(field.name())) > 1)
                         throw new MalformedException("line " + number + ": two columns are named " + field.name());
                 boolean spaced = cells.size() > 1 && cells.stream().skip(1).allMatch(cell -> cell.startsWith(" "));
-                return new Header(separator, spaced, names, number);
+                return new Header(separator, spaced, cells, number);
             }
         throw new MalformedException("no header line names the columns " + String.join(", ", needed) + "; "
                 + String.join(", ", missing) + " not found");
     }
 
-    /** Optional text may be left out, unless the header has some other name, which could be a misspelling of it. */
-    private boolean mayLeaveOut(List<String> absent, List<String> names) {
-        List<String> known = Stream.concat(
-                        schema.fields().stream().map(Field::name), StreamDefinition.IMPLICIT_COLUMNS.stream())
-                .map(Csv::plain)
+    private List<String> absentFrom(List<String> names) {
+        return schema.fields().stream()
+                .filter(field -> !field.added())
+                .map(Field::name)
+                .filter(name -> !implicit.contains(name) && !names.contains(nameOf(name)))
                 .toList();
+    }
+
+    /** Optional text may be left out, unless the header has some other name, which could be a misspelling of it. */
+    private boolean isHeader(List<String> names) {
+        List<String> absent = absentFrom(names);
+        if (absent.isEmpty()) return true;
+        List<String> known = namesOf(Stream.concat(schema.fields().stream().map(Field::name), implicit.stream())
+                .toList());
         return names.stream().allMatch(name -> name.isEmpty() || known.contains(name))
                 && absent.stream()
                         .map(name -> schema.field(schema.indexOf(name)))
@@ -159,6 +223,15 @@ public final class Csv implements Format {
 
     private static ObjectReader reader(char separator) {
         return CSV.readerFor(String[].class).with(CsvSchema.emptySchema().withColumnSeparator(separator));
+    }
+
+    private String nameOf(String cell) {
+        String plain = plain(cell);
+        return sharedNames.contains(plain) ? cell.strip().toLowerCase(Locale.ROOT) : plain;
+    }
+
+    private List<String> namesOf(List<String> cells) {
+        return cells.stream().map(this::nameOf).toList();
     }
 
     /** So that {@code "RTT us"} names {@code rtt_us}. */

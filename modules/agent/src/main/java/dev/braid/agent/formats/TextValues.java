@@ -6,6 +6,7 @@ import dev.braid.wire.MalformedException;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.Year;
 import java.time.ZoneId;
@@ -17,6 +18,7 @@ import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -121,10 +123,13 @@ public final class TextValues {
     }
 
     private Instant instant(String text, boolean counts) {
-        TemporalAccessor time = times.parse(text);
+        TemporalAccessor time = times.parse(times.equals(UNAMBIGUOUS) && !text.contains(":") ? text + " 0:00" : text);
         ZoneId named = time.query(TemporalQueries.zoneId());
         if (time.query(TemporalQueries.offset()) != null) return Instant.from(time);
-        var local = LocalDateTime.from(time);
+        boolean isBareDate = time.query(TemporalQueries.localTime()) == null
+                && Arrays.stream(ChronoField.values())
+                        .noneMatch(field -> field.isTimeBased() && time.isSupported(field));
+        LocalDateTime local = isBareDate ? LocalDate.from(time).atStartOfDay() : LocalDateTime.from(time);
         ZoneId where = named != null ? named : zone;
         List<ZoneOffset> offsets = where.getRules().getValidOffsets(local);
         if (offsets.size() == 1 || !counts) return local.atZone(where).toInstant();
@@ -167,9 +172,7 @@ public final class TextValues {
                 || COMPACT_TIME.matcher(text).matches())
             throw new MalformedException(
                     text + " looks like a date; give its form, as in --time-pattern yyyyMMddHHmmss");
-        if (number.scale() < 0)
-            throw new MalformedException(
-                    text + " has lost its last digits, as happens in a spreadsheet; save the column as text");
+        if (number.scale() < 0) throw lostDigits(text);
         return number.movePointRight(3 - 3 * ((digits - 9) / 3)).longValue();
     }
 
@@ -178,9 +181,19 @@ public final class TextValues {
             throw new MalformedException(
                     text
                             + " could have a decimal mark or a thousands mark; write it with no thousands mark, and a point for decimals");
-        if (PLAIN.matcher(text).matches()) return new BigDecimal(text);
         var grouped = GROUPED.matcher(text);
-        return plainNumber((grouped.matches() ? text.replace(grouped.group(1), "") : text).replace(',', '.'));
+        BigDecimal number = PLAIN.matcher(text).matches()
+                ? new BigDecimal(text)
+                : plainNumber((grouped.matches() ? text.replace(grouped.group(1), "") : text).replace(',', '.'));
+        // Programs write a round number as 1e+05. A spreadsheet cuts one short by itself only from 12 digits on.
+        boolean isRound = number.precision() == 1 && wholeDigits(number) < 12;
+        if (number.scale() < 0 && !isRound && type.kind() != Type.Kind.DOUBLE) throw lostDigits(text);
+        return number;
+    }
+
+    private static MalformedException lostDigits(String text) {
+        return new MalformedException(
+                text + " has lost its last digits, as happens in a spreadsheet; save the column as text");
     }
 
     private static boolean bool(String text) {

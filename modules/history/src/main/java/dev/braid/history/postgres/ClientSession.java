@@ -325,7 +325,8 @@ final class ClientSession {
             Command command = Command.of(written);
             return command instanceof Command.Show(String name)
                     ? new Bound.Answered(
-                            source, new Portal(Answer.ofTexts(name, List.of(transaction.show(name))), formats))
+                            source,
+                            new Portal(Answer.ofTexts(name, List.of(transaction.show(name))), formats, _ -> "SHOW"))
                     : new Bound.Commanding(command);
         }
         transaction.requireUnfailed();

@@ -166,6 +166,7 @@ record ClientStatement(List<String> tokens) {
                 sql.append(Values.quote(settings.apply(Settings.unquoted(tokens.get(at + 2)))));
                 at += 4;
             } else {
+                refuseRoundingCast(at);
                 String token = tokens.get(at++);
                 sql.append(parameterOf(token) == 0 ? token : "(" + arguments.get(parameterOf(token) - 1) + ")");
             }
@@ -251,6 +252,15 @@ record ClientStatement(List<String> tokens) {
             respelled.set(end, "))");
         } else if (!spells(function, "generate_series") && !spells(function, "unnest")) return;
         respelled.set(aliasAt, tokens.get(aliasAt) + "(" + tokens.get(aliasAt) + ")");
+    }
+
+    /** DuckDB reads {@code '1.5'::int} as 2. */
+    private void refuseRoundingCast(int at) {
+        if (!spells(at + 1, ":", ":") || spells(at + 4, "[") || !tokens.get(at).startsWith("'")) return;
+        for (ClientType type : List.of(ClientType.INT2, ClientType.INT4, ClientType.INT8))
+            if (type.names.stream().anyMatch(name -> spells(at + 3, name))) {
+                var _ = new Argument(type.oid, textOf(tokens.get(at))).inQuestion();
+            }
     }
 
     /** DuckDB would round such a cast to three places. */

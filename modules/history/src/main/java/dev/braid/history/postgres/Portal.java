@@ -4,6 +4,7 @@ import dev.braid.history.job.Answer;
 import dev.braid.wire.WireReader;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /** An answer on its way to the client, which may take it a few rows at a time. */
 final class Portal {
@@ -12,10 +13,17 @@ final class Portal {
     private final Answer answer;
     private final List<Integer> formats;
     private final WireReader values;
+    private final IntFunction<String> tag;
     private int sent;
     private boolean isDescribed;
 
     Portal(Answer answer, List<Integer> formats) {
+        this(answer, formats, count -> "SELECT " + count);
+    }
+
+    /** @param tag that of its last reply, by the rows in it */
+    Portal(Answer answer, List<Integer> formats, IntFunction<String> tag) {
+        this.tag = tag;
         this.answer = answer;
         this.formats = formats;
         values = new WireReader(answer.values());
@@ -71,6 +79,6 @@ final class Portal {
                 }
             });
         if (sent < answer.rowCount()) wire.send('s');
-        else wire.send('C', out -> Wire.writeText(out, "SELECT " + count));
+        else wire.complete(tag.apply(count));
     }
 }

@@ -23,7 +23,7 @@ public record TableDefinition(
     }
 
     /**
-     * What decides between the changes of one key. The highest number counts, and then the least writer and step. A deletion has those of
+     * What decides between the changes of one key. The highest number counts, and then the least writer and step. A deletion by a condition has those of
      * the row that it deletes, and comes first because it is not live.
      */
     public static final List<Field> ORDER = List.of(

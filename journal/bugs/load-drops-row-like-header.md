@@ -1,0 +1,13 @@
+# `table load` dropped a row that resembled the header
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Under `host`, the rows `HOST` and `host.` were missing.
+
+**Cause.** A repeated header was known by its letters alone.
+
+**Fix.** A later line is a header only if some column is not text, so that it can't be a row. Otherwise one that is spelt just like the header is refused, and any other is a row.
+
+**Test.** `CsvTest.aFileLoadsExactly`.
+
+**Cost.** None known.
