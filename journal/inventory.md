@@ -19,6 +19,8 @@ The former member is guarded like any other holder, and `site trios` names it.
 
 A drain can't refuse, since it is also what one does to a slow node. It waits for what is on its way out, and says what else the disk is needed for.
 
+`checks/campaigns/disks.py` draws an operator's steps on real nodes, and destroys each disk that the commands release.
+
 ## Results wait for history
 
 The first idea was to hold a query's results from the first window that is in no file. On an empty disk that is 30 days ago, and the node would try to compute all of them again.

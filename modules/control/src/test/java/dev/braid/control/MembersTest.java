@@ -6,9 +6,11 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.world.Machine;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -242,6 +244,36 @@ class MembersTest {
         rig.machine(members().getFirst()).kill();
         rig.run(10);
         revoke(members().getLast(), "leaked");
+    }
+
+    @Test
+    void twoRecoveriesAtOnceEndInOneCatalog() {
+        rig = Rig.formed(1, Maps.topology(7, 3, 1));
+        List<NodeId> lost = members();
+        lost.forEach(member -> rig.machine(member).kill());
+        rig.run(10);
+        List<Peer> live = rig.live();
+        List<Integer> statuses = new ArrayList<>();
+        for (List<Peer> pair : List.of(live.subList(0, 2), live.reversed().subList(0, 2))) {
+            String body = "{\"members\": [\"" + pair.getFirst().id + "\", \"" + pair.getLast().id + "\"]}";
+            var request = new Control.Request(
+                    "POST",
+                    List.of("catalog", "recover"),
+                    Map.of("force", "true"),
+                    body.getBytes(StandardCharsets.UTF_8));
+            rig.machine(pair.getFirst().id)
+                    .run(() -> pair.getFirst().control.handle(request, answer -> statuses.add(answer.status())));
+        }
+        rig.await("both answers", 40, () -> statuses.size() == 2);
+        assertThat(statuses).containsOnly(200);
+        rig.run(2);
+        assertThat(live.stream().map(peer -> peer.control.catalog().members()).distinct())
+                .hasSize(1);
+        revoke(live.getFirst().id, "one");
+        revoke(live.getLast().id, "two");
+        rig.run(5);
+        for (Peer peer : live)
+            assertThat(peer.control.catalog().revokedTokens()).containsExactly("one", "two");
     }
 
     private Rig.Answer recover(NodeId at, String... names) {

@@ -1,5 +1,6 @@
 package dev.braid.control.api;
 
+import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.Control;
 import dev.braid.control.catalog.Draft;
@@ -70,8 +71,12 @@ final class CatalogRecovery {
         for (NodeId member : members)
             if (unheard.contains(member))
                 throw new Refusal(409, member + " did not answer, and every new member must be running");
-        var draft = new Draft(base.state(), base.version() + LEAP);
-        draft.skipQueryIds(LEAP);
+        // Each node leaps by another amount, so that of two recoveries at once, one replaces the other.
+        List<NodeId> nodes =
+                base.state().topology().nodes().stream().map(Node::id).toList();
+        long leap = LEAP * (2 + nodes.indexOf(context.channel().self()));
+        var draft = new Draft(base.state(), base.version() + leap);
+        draft.skipQueryIds(leap);
         draft.members.clear();
         draft.members.addAll(members);
         draft.placer = members.getFirst();
