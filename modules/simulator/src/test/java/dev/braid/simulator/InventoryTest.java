@@ -144,7 +144,7 @@ class InventoryTest extends TableScenario {
         }
         world.runFor(Duration.ofSeconds(30));
         String order = "POST nodes/" + lost.getFirst().name() + "/accept-loss";
-        assertThat(answer(order + "?force=true", "")).contains("trio s0 has given up");
+        assertThat(answer(order + "?force=true", "")).contains("trio s0 has given up", "The table trio waits too");
         assertThat(answer(order + "?force=true", "")).contains("does not show");
         assertThat(answer(order + "?trio=_tables", "")).contains("would lose all its rows");
     }

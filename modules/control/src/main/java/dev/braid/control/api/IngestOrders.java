@@ -57,13 +57,19 @@ final class IngestOrders {
 
     void acceptLoss(Call call) {
         List<String> meant = triosToGiveUp(call);
+        boolean tablesWait = !meant.contains(Topology.TABLES)
+                && context.ingest().trios().stream()
+                        .anyMatch(state -> state.trio().equals(Topology.TABLES) && !state.ready());
+        String ofTables = tablesWait
+                ? ". The table trio waits too, and is left as it is; the runbook says how to keep its rows"
+                : "";
         if (!call.isForced())
             throw new Refusal(
                     409,
                     (meant.contains(Topology.TABLES)
                                     ? "every table with a primary key would lose all its rows"
                                     : "the trio of " + call.name() + " would give up all its batches until now")
-                            + ", even on disks that come back later. Force it if you are sure");
+                            + ", even on disks that come back later. Force it if you are sure" + ofTables);
         context.ingest()
                 .acceptLoss(
                         meant,
@@ -74,7 +80,7 @@ final class IngestOrders {
                                         call.name() + " does not show ingest-history-lost for "
                                                 + Objects.requireNonNullElse(call.parameter("trio"), "a site's trio"));
                             call.confirm("trio " + String.join(", ", trios)
-                                    + " has given up its earlier windows, and takes batches again");
+                                    + " has given up its earlier windows, and takes batches again" + ofTables);
                         }));
     }
 
