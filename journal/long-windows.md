@@ -16,6 +16,7 @@ The one difference is that **a sum can't take a change twice,** and baselines ha
 A table that every slice has whole was seeded once for each slice. And one share served any lateness; panes are summed from the delayed log, and the lateness is in their id.
 
 Panes pass only to the next version of their own query. Sharing them, as a `LATEST` is shared, would make a new query's first month depend on who else ran, and `braid run` could not agree with it.
+The exception is [panes that fill a `LATEST`](bugs/latest-of-a-long-window-differs.md), which depends on that anyway.
 A long aggregate also shares no calls and takes no filters from the query around it, so that editing the rest keeps the id. A replacement that would lose a month's sums is refused, where a short window would only say `partial`.
 
 The price is that all three members run the site stage once more for their shares, and rewrite those each minute.

@@ -29,6 +29,13 @@ final class KeptTables {
             return use.table();
         }
 
+        /** Panes are a query's own, unless they fill a LATEST that both read. */
+        boolean isSharedWith(StageTable wanted) {
+            return !table().isOfPanes()
+                    || wanted.fills().stream()
+                            .anyMatch(id -> use.in(reader.plan()).fills().contains(id));
+        }
+
         boolean serves(StageTable latest) {
             return latest.canRead(use.definition(reader.plan()));
         }
@@ -56,7 +63,7 @@ final class KeptTables {
         Optional<Table> own = own().filter(fits).map(Kept::table).min(OLDEST_FIRST);
         if (own.isPresent() && !mayMove) return own;
         boolean needsProof = own.isPresent() || hasLostATable();
-        return ofAnyQuery(window)
+        return ofAnyQuery(latest, window)
                 .filter(kept -> own.isEmpty() || OLDEST_FIRST.compare(kept.table(), own.get()) < 0)
                 .filter(fits)
                 .filter(kept -> !needsProof || (kept.reader().isOpen() && leavesNoneOut(kept.reader(), trios)))
@@ -68,7 +75,7 @@ final class KeptTables {
 
     /** The oldest table of its definition that 0.4 kept for one filter alone. */
     Optional<Kept> keptInPart(StageTable latest, long window) {
-        return ofAnyQuery(window)
+        return ofAnyQuery(latest, window)
                 .filter(kept ->
                         kept.table().firstWindow() <= window && !kept.table().isStandIn())
                 .filter(kept -> kept.use().in(kept.reader().plan()).id().equals(latest.id()) && !kept.serves(latest))
@@ -85,13 +92,13 @@ final class KeptTables {
     }
 
     /** A change takes effect whole, so the versions that it ends keep their tables for all that it starts. */
-    private Stream<Kept> ofAnyQuery(long window) {
+    private Stream<Kept> ofAnyQuery(StageTable latest, long window) {
         return Stream.concat(
                         state.catalog().queries().stream(),
                         draft.queries.stream().filter(version -> version.id() >= state.nextQueryId()))
                 .filter(version -> !version.tables().isEmpty() && keepsTablesAt(version, window))
                 .flatMap(KeptTables::of)
-                .filter(kept -> !kept.table().isOfPanes());
+                .filter(kept -> kept.isSharedWith(latest));
     }
 
     private static Stream<Kept> of(Query version) {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each LATEST of a new version its table: the one with that definition, if some query keeps it, and otherwise an empty one. A long
- * window has only its own query's past, so it gets the panes of the version before, or new ones from the version's first input on. See
+ * window that fills no LATEST has only its own query's past, so it gets the panes of the version before, or new ones from the version's first input on. See
  * journal/one-table.md.
  */
 public final class TableChoice {

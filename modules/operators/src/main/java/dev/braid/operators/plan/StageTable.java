@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -17,9 +18,10 @@ import java.util.stream.Stream;
  * @param ownId the same, but with any {@linkplain PlaceFilters filters on places}, as 0.4 kept the table
  * @param deleted names the condition under which it drops a key, and is empty if it drops none
  * @param regional whether each region has just the keys of its own sites
- *
+ * @param fills for panes, the ids of the plan's LATEST tables that their sums reach
  */
-public record StageTable(String id, String ownId, String deleted, int stage, int operator, boolean regional) {
+public record StageTable(
+        String id, String ownId, String deleted, int stage, int operator, boolean regional, Set<String> fills) {
 
     private static final String PANES = "panes-";
 
@@ -29,7 +31,7 @@ public record StageTable(String id, String ownId, String deleted, int stage, int
     public static List<StageTable> all(QueryPlan plan) {
         List<StageTable> tables = FOUND.get(plan);
         if (tables == null) {
-            tables = List.copyOf(find(plan));
+            tables = find(plan);
             FOUND.put(plan, tables);
         }
         return tables;
@@ -50,7 +52,7 @@ public record StageTable(String id, String ownId, String deleted, int stage, int
                         && edgesBelow(stage, operators, operator).anyMatch(Stage.Edge::sameRegion);
                 if (!(operators.get(operator) instanceof Operator.Latest latest)) {
                     String id = PANES + Digest.of(lineages.get(operator) + " " + plan.latenessWindows());
-                    tables.add(new StageTable(id, id, "", index, operator, regional));
+                    tables.add(new StageTable(id, id, "", index, operator, regional, Set.of()));
                     continue;
                 }
                 Provenance rows = lineages.get(latest.input()).settled();
@@ -58,10 +60,33 @@ public record StageTable(String id, String ownId, String deleted, int stage, int
                 String ownId = idOf(plan, index, latest);
                 String id = lifted.equals(plan) ? ownId : idOf(lifted, index, latest);
 
-                tables.add(new StageTable(id, ownId, rows.text(latest.deleted()), index, operator, regional));
+                tables.add(new StageTable(id, ownId, rows.text(latest.deleted()), index, operator, regional, Set.of()));
             }
         }
-        return tables;
+        return tables.stream()
+                .map(table -> table.isOfPanes() ? table.withFills(plan, tables) : table)
+                .toList();
+    }
+
+    private StageTable withFills(QueryPlan plan, List<StageTable> tables) {
+        var reached = new ArrayList<BitSet>();
+        var reachedOutputs = new BitSet();
+        for (Stage each : plan.stages()) {
+            List<Operator> operators = Program.decode(each.program()).operators();
+            var here = new BitSet();
+            if (reached.size() == stage) here.set(operator);
+            for (int index = 0; index < operators.size(); index++)
+                if (operators.get(index) instanceof Operator.Input(int edge)
+                        ? reachedOutputs.get(each.inputs().get(edge).from())
+                        : operators.get(index).reads().stream().anyMatch(here::get)) here.set(index);
+            reachedOutputs.set(reached.size(), here.get(operators.size() - 1));
+            reached.add(here);
+        }
+        Set<String> filled = tables.stream()
+                .filter(table -> !table.isOfPanes() && reached.get(table.stage).get(table.operator))
+                .map(StageTable::id)
+                .collect(Collectors.toUnmodifiableSet());
+        return new StageTable(id, ownId, deleted, stage, operator, regional, filled);
     }
 
     public static boolean namesPanes(String id) {
