@@ -67,6 +67,7 @@ class AgentProcessTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             jsonl | {"target":"::1","rtt_us":1,"ttl":57}~{"target":"::1","rtt_us":2,"other":1}
+            csv   | ts,target,rtt_us,TTL~,::1,1,57~,::1,2,
             """)
     void aGainedColumnGetsItsValuesOrTheAgentStops(String format, String text) throws Exception {
         schema = gaining(Measurements.SCHEMA, "price DECIMAL(18, 2), ttl BIGINT");

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** A table with a header that names the columns, in any order. The header shows the separator, and may follow a title. */
 public final class Csv implements Format {
     private static final int MOST_TITLE_LINES = 20;
+    private static final int MOST_NAMES = 1000;
 
     /** A quote that is never closed holds up this many lines at most. */
     private static final int MOST_LINES_OF_LIVE_ROW = 50;
@@ -46,6 +48,8 @@ public final class Csv implements Format {
     /** Those that several columns would have without their punctuation. */
     private final Set<String> sharedNames = new HashSet<>();
 
+    private final Set<String> headerNames = ConcurrentHashMap.newKeySet();
+
     /** For a stream, to whose rows Braid adds some columns. */
     public Csv(Schema schema, TextValues values) {
         this(schema, values, StreamDefinition.IMPLICIT_COLUMNS);
@@ -61,6 +65,11 @@ public final class Csv implements Format {
 
     public static Csv ofTable(Schema columns, TextValues values) {
         return new Csv(columns, values, List.of());
+    }
+
+    @Override
+    public boolean hasPassedOver(String column) {
+        return headerNames.contains(nameOf(column));
     }
 
     @Override
@@ -131,6 +140,7 @@ public final class Csv implements Format {
         private void follow(List<String> cells) {
             List<String> names = namesOf(cells);
             header = cells;
+            if (headerNames.size() < MOST_NAMES) headerNames.addAll(names);
             positions = schema.fields().stream()
                     .mapToInt(field -> names.indexOf(nameOf(field.name())))
                     .toArray();
