@@ -114,6 +114,15 @@ class SameLatestTest extends ScriptScenario {
         assertThat(send("POST sql", counting("q", TABLE))).isEqualTo(409);
     }
 
+    @Test
+    void soIsOneWhoseWiderTableAnotherQueryHasJustBegun() {
+        start(TABLE);
+        String wider = "LATEST((SELECT ts, target, rtt_us FROM measurements), DESCRIPTOR(ts), DESCRIPTOR(target))";
+        run(counting("trial", wider));
+
+        assertThat(send("POST sql", counting("q", wider))).isEqualTo(409);
+    }
+
     private void assertThatNoVersionFollows() {
         long last = cluster.catalog().queries().getLast().id();
         world.runFor(Duration.ofSeconds(20));

@@ -290,19 +290,18 @@ public final class TableChoice {
     private boolean wouldEmptyATable(QueryPlan plan, List<TableUse> uses) {
         if (follows == null) return false;
         for (TableUse old : ending(plan))
-            for (TableUse use : uses)
-                if (!old.table().isStandIn()
-                        && use.in(plan).id().equals(old.in(follows.plan()).id())
-                        && use.table().firstWindow() > old.table().firstWindow()) return true;
-        List<StageTable.Outline> ended = ending(plan).stream()
-                .filter(use -> !use.table().isOfPanes())
-                .map(use -> StageTable.outline(follows.plan(), use.stage(), use.operator()))
-                .toList();
-        return !ended.isEmpty()
-                && uses.stream()
-                        .filter(use -> !use.table().isKeyed() && !use.table().isOfPanes() && isNew(use.table()))
-                        .map(use -> StageTable.outline(plan, use.stage(), use.operator()))
-                        .anyMatch(outline -> ended.stream().anyMatch(outline::resembles));
+            for (TableUse use : uses) {
+                Table table = use.table();
+                if (old.table().isOfPanes() || table.isOfPanes() || table.isKeyed()) continue;
+                if (kept.own().anyMatch(own -> own.table().equals(table))) continue;
+                boolean isYounger =
+                        isNew(table) || table.firstWindow() > old.table().firstWindow();
+                if (isYounger
+                        && StageTable.outline(plan, use.stage(), use.operator())
+                                .resembles(StageTable.outline(follows.plan(), old.stage(), old.operator())))
+                    return true;
+            }
+        return false;
     }
 
     /** Whether panes end, and new ones lack some of the time that both look back on. */
