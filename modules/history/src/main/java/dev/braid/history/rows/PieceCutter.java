@@ -25,7 +25,7 @@ final class PieceCutter {
     static boolean cut(RowPast past, Piece piece, Path whole, Span span, Path part) throws IOException {
         var reader = new ParquetReader(whole);
         if (!reader.hasNotes() || !(streamWhenWritten(past, piece) instanceof Schema stream)) return false;
-        Schema columns = RawColumns.of(stream);
+        Schema columns = RawColumns.of(stream, piece.version());
         if (reader.columns() != columns.size() + past.place().size()) return false;
         PieceNotes all = PieceNotes.decode(reader.notes());
         var notes = new PieceNotes();

@@ -25,6 +25,11 @@ public final class RawColumns {
 
     /** The stream's own, then the source, the other fields and the arrival. Files have the site and region as well. */
     public static Schema of(Schema stream) {
+        return of(stream, LAYOUT);
+    }
+
+    public static Schema of(Schema stream, long layout) {
+        boolean hasOtherFields = layout == LAYOUT;
         var fields = new ArrayList<Field>();
         for (Field field : stream.fields()) {
             boolean clashes = List.of(LATE, ARRIVAL, OTHER_FIELDS)
@@ -32,18 +37,15 @@ public final class RawColumns {
             fields.add(new Field(
                     clashes ? field.name() + "_" : field.name(),
                     field.type(),
-                    field.nullable() || (!fields.isEmpty() && field.type().equals(Type.TIMESTAMP))));
+                    field.nullable()
+                            || (hasOtherFields
+                                    && !fields.isEmpty()
+                                    && field.type().equals(Type.TIMESTAMP))));
         }
         fields.add(new Field("source", Type.VARCHAR, false));
-        fields.add(new Field(OTHER_FIELDS, Type.VARCHAR, true));
+        if (hasOtherFields) fields.add(new Field(OTHER_FIELDS, Type.VARCHAR, true));
         fields.add(new Field(ARRIVAL, Type.TIMESTAMP, true));
         return new Schema(List.copyOf(fields));
-    }
-
-    public static Schema of(Schema stream, long layout) {
-        return new Schema(of(stream).fields().stream()
-                .filter(field -> layout == LAYOUT || !field.name().equals(OTHER_FIELDS))
-                .toList());
     }
 
     /** As questions see them. */
