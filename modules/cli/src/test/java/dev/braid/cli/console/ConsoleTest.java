@@ -280,6 +280,23 @@ class ConsoleTest {
     }
 
     @Test
+    void aTabOnAnotherNodeFollowsTheLogin() throws Exception {
+        ConsolePage first = openAsAnalyst();
+        ConsolePage second = open(site.url(1), "token=" + site.tenantToken("read", "aurora"));
+        first.await(".top:has-text('aurora')");
+        assertThat(first.page.locator("body").innerText()).doesNotContain("Anomalies");
+        second.press("Sign out");
+        first.await("#token");
+    }
+
+    @Test
+    void aPageUnderAnotherHostNameHearsTwoNodes() {
+        ConsolePage tab = open(site.url(0).replace("127.0.0.1", "localhost"), "token=" + analyst);
+        tab.await(".gateways:text-is('2 gateways')");
+        tab.awaitSecondsAhead(0);
+    }
+
+    @Test
     void signingOutWorksWhileThePagesNodeIsDown() throws Exception {
         ConsolePage tab = openAsAnalyst();
         site.kill(0);
