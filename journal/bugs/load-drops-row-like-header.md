@@ -6,8 +6,8 @@
 
 **Cause.** A repeated header was known by its letters alone.
 
-**Fix.** A later line is a header only if some column is not text, so that it can't be a row. Otherwise one that is spelt just like the header is refused, and any other is a row.
+**Fix.** A later line is a header only if some column is not text, so that it can't be a row. Otherwise one that has the header's names is refused, and any other is a row.
 
-**Test.** `CsvTest.aFileLoadsExactly`.
+**Test.** `CsvTest.aFileThatCouldBeMisreadIsRefused`.
 
 **Cost.** None known.

@@ -6,8 +6,8 @@
 
 **Cause.** Such a tenant's tokens are named by a hash, which only `braid token` computed.
 
-**Fix.** `TokenNames` has the mapping, for the command and the API too. What looks like a key or a damaged token is still refused. A tenant that is called like a role needs `--name`, since it would share the staff's.
+**Fix.** `braid token` prints the name by which to revoke such a token. The first fix, which hashed any other text, [was undone](revoking-a-slip-succeeds.md). A tenant that is called like a role needs `--name`, since it would share the staff's.
 
-**Test.** `OperationsTest.aTenantIsRevokedByItsOwnName`.
+**Test.** The script of this name.
 
 **Cost.** None.

@@ -33,7 +33,7 @@ public final class RevokeCommand implements Tool {
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (token != null) {
-            String name = TokenNames.entryFor(token);
+            String name = TokenNames.withoutSecret(token);
             if (!TokenNames.isName(name)) throw new MalformedException("give a token, its id or its name");
             if (undo) return cluster.change("DELETE", "revocations/" + Connection.escape(name), "");
             cluster.change("POST", "revocations", Connection.object().put("token", name));

@@ -87,7 +87,7 @@ public final class TokenCommand implements Tool {
                 .limitedTo(streams, tenant);
         System.out.println(new Tokens(cluster.secrets()).sign(token));
         if (name != null) System.err.println("The token's id is " + token.id() + ".");
-        else if (tenant != null && !TokenNames.entryFor(tenant).equals(token.name()))
+        else if (tenant != null && !tenant.equals(token.name()))
             System.err.println("To revoke it, use the name " + token.name() + ".");
         return 0;
     }

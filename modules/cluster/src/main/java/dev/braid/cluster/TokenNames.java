@@ -18,9 +18,6 @@ public final class TokenNames {
     /** A token's first 24 characters encode its id, which has 16 digits after a length. */
     private static final Pattern TOKEN = Pattern.compile(PREFIX + "([\\w-]{24})");
 
-    /** As a key or a damaged token has. Revoking that as a tenant's name would seem to work, and end nothing. */
-    private static final Pattern SECRET = Pattern.compile(PREFIX + "|\\p{Graph}{40}");
-
     private TokenNames() {}
 
     public static boolean isName(String text) {
@@ -31,16 +28,6 @@ public final class TokenNames {
     public static String ofTenant(String tenant) {
         if (isName(tenant) && !tenant.equals(COMMAND_LINE)) return tenant;
         return "tenant-" + UUID.nameUUIDFromBytes(tenant.getBytes(StandardCharsets.UTF_8));
-    }
-
-    /** The entry that revokes a token, an id, a name or a tenant. For any other text, it is no {@linkplain #isName name}. */
-    public static String entryFor(String text) {
-        String given = withoutSecret(text);
-        // A name that was pasted with a blank must not pass for some tenant's.
-        boolean isTenant = !isName(given.strip())
-                && !given.isBlank()
-                && !SECRET.matcher(given).find();
-        return isTenant && !given.contains("\uFFFD") ? ofTenant(given) : given;
     }
 
     /** The id of the token in this text, such as a pasted header; or the text itself, if it holds none. */

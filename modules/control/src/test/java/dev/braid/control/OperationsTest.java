@@ -560,12 +560,12 @@ class OperationsTest {
     }
 
     @Test
-    void aTenantIsRevokedByItsOwnName() {
-        for (String tenant : List.of("Acme Networks", "Télécom")) {
-            rig.ok("POST", "revocations", "{\"token\": \"" + tenant + "\"}");
-            assertThat(rig.catalog().revokedTokens()).containsExactly(TokenNames.ofTenant(tenant));
-            rig.ok("DELETE", "revocations/" + tenant, "");
-        }
+    void aSlipIsNotRevokedAsIfItWereATenant() {
+        for (String slip : List.of("0123456789abcdef)", "bob,carol", "Acme Networks"))
+            assertThat(rig.request("POST", "revocations", "{\"token\": \"" + slip + "\"}")
+                            .status())
+                    .isEqualTo(400);
+        assertThat(rig.catalog().revokedTokens()).isEmpty();
     }
 
     @Test

@@ -168,20 +168,13 @@ public final class Csv implements Format {
 
         private boolean isNewHeader(List<String> cells) {
             if (tellingPosition < 0) {
-                if (asWritten(cells).equals(asWritten(header)))
+                if (Set.copyOf(namesOf(cells)).equals(Set.copyOf(namesOf(header))))
                     throw new MalformedException(
                             "it could be a row, or the header again; take it out, and INSERT it if it is a row");
                 return false;
             }
             String telling = tellingPosition < cells.size() ? cells.get(tellingPosition) : "";
             return (telling.isEmpty() || !Character.isDigit(telling.charAt(0))) && isHeader(namesOf(cells));
-        }
-
-        private static List<String> asWritten(List<String> cells) {
-            return cells.stream()
-                    .map(cell -> cell.replace("\uFEFF", "").strip())
-                    .sorted()
-                    .toList();
         }
     }
 

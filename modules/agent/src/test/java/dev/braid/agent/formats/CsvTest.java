@@ -19,7 +19,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CsvTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            host VARCHAR | host/HOST/host. | [HOST][host.]
             a BIGINT, b BIGINT | a,b/1,2/B,A/4,3 | [1, 2][3, 4]
             since TIMESTAMP | since/2027-01-05/5 Jan 2027 | [1799107200000][1799107200000]
             p99 BIGINT, p9_9 BIGINT | p9_9,P99/1,2 | [2, 1]
@@ -35,6 +34,8 @@ class CsvTest {
             id BIGINT | id/8.93102E+14 | line 2: id: 8.93102E+14 has lost
             id BIGINT, n BIGINT | id;n/8,93102E+14;1 | has lost
             host VARCHAR | host/a/host | line 3: it could be a row
+            host VARCHAR | host/HOST/host. | line 2: it could be a row
+            a VARCHAR, b VARCHAR | a,b/1,2/B,A/4,3 | line 3: it could be a row
             rtt_us BIGINT, rttus BIGINT | rtt_us/1 | rttus not found
             """)
     void aFileThatCouldBeMisreadIsRefused(String columns, String file, String reason) {

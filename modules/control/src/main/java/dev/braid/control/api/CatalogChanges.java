@@ -20,7 +20,7 @@ final class CatalogChanges {
     }
 
     void revoke(Call call) {
-        String token = TokenNames.entryFor(ApiJson.text(call.json(), "token"));
+        String token = TokenNames.withoutSecret(ApiJson.text(call.json(), "token"));
         if (token.equals(TokenNames.COMMAND_LINE))
             throw new Refusal(409, "that would lock the operator's commands out; change the cluster's secret instead");
         if (!TokenNames.isName(token)) throw new Refusal(400, "give a token, its id or its name");
@@ -31,7 +31,7 @@ final class CatalogChanges {
     }
 
     void reinstate(Call call) {
-        String token = TokenNames.entryFor(call.name());
+        String token = TokenNames.withoutSecret(call.name());
         context.change(
                 call,
                 draft -> {
