@@ -48,9 +48,9 @@ final class Tenure {
         TopicDescription topic = describe();
         String id = topic.topicId().toString();
         Optional<TopicPosition> lastRun = TopicPosition.parse(writer.spooledPosition())
-                .filter(kept ->
-                        options.topic.equals(kept.topic()) && kept.group().equals(options.group));
+                .filter(kept -> kept.isOf(options.topic, id) && kept.group().equals(options.group));
         TopicPosition position = lastRun.filter(kept -> kept.topicId().equals(id))
+                .map(kept -> new TopicPosition(options.topic, id, kept.group(), kept.reader(), kept.partitions()))
                 .orElse(new TopicPosition(
                         options.topic, id, options.group, UUID.randomUUID().toString(), new TreeMap<>()));
         Map<Integer, Committed> offsets = group.read();

@@ -11,10 +11,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far an agent has read a topic.
  *
+ * @param topic null in the spools of 0.5, which stored only the id
  * @param topicId differs for a topic that was deleted and made again
  * @param reader a random name for the spool that keeps this position
  */
-record TopicPosition(String topic, String topicId, String group, String reader, Map<Integer, Place> partitions) {
+record TopicPosition(
+        @Nullable String topic, String topicId, String group, String reader, Map<Integer, Place> partitions) {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /**
@@ -35,6 +37,11 @@ record TopicPosition(String topic, String topicId, String group, String reader, 
 
     static Optional<TopicPosition> parse(String text) throws JsonProcessingException {
         return text.isEmpty() ? Optional.empty() : Optional.of(JSON.readValue(text, TopicPosition.class));
+    }
+
+    /** Whether it is of this topic, or of an earlier one with that name. */
+    boolean isOf(String name, String id) {
+        return name.equals(topic) || id.equals(topicId);
     }
 
     String text() {
