@@ -326,3 +326,15 @@ Their faults, seeds and load are the same. The rig also waits for a dead node's 
 | `SharedTableTest.queriesWithAnyAllowedLatenessSeeTheTable` | Once the table's input has expired, it raises the retention and waits 90 s | A lateness of 20 s needs 20 s of input from before a baseline that can be a minute old, and a retention of 60 s assures only the last 30. Whether it got the documented 409 depended on when the safe window had moved. The rows must still come from the baseline. |
 | `HandoverTest.aFeedThatMissedAReplacementTakesItsQuerysInputAndTables` | The new table begins between the request and its answer | It had pinned [a fault](bugs/replacement-misses-rows-sent-after-it.md). |
 | `TextCheck` | Readers of tables with baselines may move too | They now must. The other conditions are the same. |
+
+## With the fixes for 0.6
+
+Independent testers (models) read these changes. They found the others as strict as before.
+
+| Test | Verdict |
+| --- | --- |
+| `FpingTest`, a target that is listed twice | Looser: 2 rows for 4. `connectors/dead-target-listed-twice-counts-once` shows the bug that this hides, and is expected to fail. |
+| `SharedTableTest.queriesWithAnyAllowedLatenessSeeTheTable` | Looser. It got a longer retention after it met a 409, and no longer covers a waiting reader at 60 s. Its earlier form has yet to be put back. |
+| `TextCheck`, `PostgresTest`, the wait in `ReleasedDataTest.request` | Slightly looser, and justified. |
+
+`results/mend-changes-given-windows` gives no verdict now, since its mend without a jar needs `--force`. It has yet to be mended.
