@@ -8,4 +8,4 @@
 
 **Test.** `AgentProcessTest.aPipesRoutesAreWithdrawnIfTheAgentStopsFirst`.
 
-**Cost.** One more file in the spool. A pipe that ends still keeps its routes, since that is how recordings are loaded.
+**Cost.** One more file in the spool. See also [a pipe that ends](piped-feed-keeps-routes-at-its-end.md).

@@ -27,8 +27,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -47,6 +49,7 @@ import picocli.CommandLine.Spec;
 public final class AgentCommand implements Tool {
     private static final String STANDARD_INPUT = "-";
     private static final Duration CHECK_PERIOD = Duration.ofMillis(250);
+    private static final long SIGNAL_DELAY_MILLIS = 1000;
 
     @Spec
     CommandSpec spec;
@@ -106,10 +109,11 @@ public final class AgentCommand implements Tool {
     TopicOptions kafka;
 
     private final SendProgress progress = new SendProgress(this::log);
+    private final boolean isStandardInputAFile = Files.isRegularFile(Path.of("/dev/stdin"));
+    private final CountDownLatch signal = new CountDownLatch(1);
     private volatile @Nullable RouteLog routes;
     private volatile @Nullable VouchedInput followedFeed;
     private volatile @Nullable TopicReader topic;
-    private volatile boolean isSignalled;
     private volatile boolean hasSummedUp;
 
     /** Exits with 1 if some rows were skipped, rejected or late, and so count in no result. */
@@ -203,16 +207,26 @@ public final class AgentCommand implements Tool {
                     return null;
                 });
                 supervise(reading, writer, check);
-                if (opened != null && !isSignalled) {
-                    writer.pause();
-                    opened.inputEnded();
+                try {
+                    finish(writer);
+                } finally {
+                    if (opened != null && opened.missedNews() && recordingHasEnded()) opened.inputEnded();
                 }
-                finish(writer);
             } finally {
                 routes = null;
                 followedFeed = null;
             }
         }
+    }
+
+    /** A signal to a whole pipeline ends the pipe too, and that may show first. */
+    private boolean recordingHasEnded() throws InterruptedException {
+        return !isRoutesFeed(inputs.getLast()) && !signal.await(SIGNAL_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Such an input never ends, but is lost. bgpdump reads only archives, so its pipe is a recording. */
+    private boolean isRoutesFeed(String name) {
+        return input.format.equals("ris-live") && (name.equals(STANDARD_INPUT) ? !isStandardInputAFile : isLive(name));
     }
 
     /** Reads on another thread, since a quiet input would keep this one from noticing that sending has stopped. */
@@ -249,6 +263,7 @@ public final class AgentCommand implements Tool {
             }
             if (kafka == null) follow(name, format, coverage);
             else follow(kafka, format, coverage, writer);
+            if (isRoutesFeed(name)) coverage.lose();
             followedFeed = null;
             return;
         }
@@ -326,8 +341,9 @@ public final class AgentCommand implements Tool {
     }
 
     private void closeOnSignal(StreamWriter writer) {
-        isSignalled = true;
         boolean owesSummary = !hasSummedUp;
+        signal.countDown();
+        if (owesSummary) log("stopping");
         try (writer) {
             if (followedFeed instanceof VouchedInput feed) feed.end();
             finish(writer);

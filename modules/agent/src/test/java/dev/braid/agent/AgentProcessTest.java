@@ -12,6 +12,7 @@ import dev.braid.frame.JsonRows;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,8 @@ class AgentProcessTest {
             {"type":"ris_message","data":{"timestamp":1799145600,"peer":"::1","type":"UPDATE","path":[1],\
             "announcements":[{"prefixes":["10.0.0.0/8"]}]}}""";
 
+    private static final String ARCHIVED = "BGP4MP|1799145600|A|::1|1|10.0.0.0/8|1|IGP|::1|0|0||NAG||";
+
     @TempDir
     Path directory;
 
@@ -46,6 +50,9 @@ class AgentProcessTest {
     private volatile Schema schema = RouteChanges.SCHEMA;
     private volatile boolean tellsColumns = true;
     private volatile boolean isRevoked;
+    private volatile boolean holdsLast;
+    private final CountDownLatch lastIsHeld = new CountDownLatch(1);
+    private Redirect input = Redirect.PIPE;
     private HttpServer node;
 
     public static void main(String[] arguments) {
@@ -108,10 +115,41 @@ class AgentProcessTest {
     }
 
     @Test
-    void butNotIfThePipeEndsFirst() throws Exception {
+    void orIfTheFeedsPipeEndsFirst() throws Exception {
         assertThat(endInput(agent(ANNOUNCEMENT, "--format=ris-live"))).isZero();
-        assertThat(endInput(agent("", "--format=ris-live"))).isZero();
+        assertThat(saved).anyMatch(row -> row.contains("withdraw"));
+    }
+
+    @Test
+    void anArchivesPipeKeepsItsRoutes() throws Exception {
+        assertThat(endInput(agent(ARCHIVED, "--format=bgpdump"))).isZero();
+        assertThat(endInput(agent("", "--format=bgpdump"))).isZero();
         assertThat(saved).singleElement().asString().contains("announce");
+    }
+
+    @Test
+    void soDoesAFileOnStandardInput() throws Exception {
+        input = Redirect.from(
+                Files.writeString(directory.resolve("recording"), ANNOUNCEMENT).toFile());
+        for (int run = 0; run < 2; run++)
+            assertThat(start("--format=ris-live").waitFor()).isZero();
+        assertThat(saved).hasSize(2).allMatch(row -> row.contains("announce"));
+    }
+
+    /** A signal to a whole pipeline may show later than the end of the pipe that it has caused. */
+    @Test
+    void aSignalJustAfterThePipesEndCountsAsAStop() throws Exception {
+        Process first = agent(ARCHIVED, "--format=bgpdump");
+        awaitSaved("announce");
+        holdsLast = true;
+        first.outputWriter().close();
+        lastIsHeld.await();
+        first.toHandle().destroy();
+        while (!Files.readString(directory.resolve("log")).contains("stopping")) Thread.sleep(10);
+        holdsLast = false;
+        first.waitFor();
+        assertThat(endInput(agent("", "--format=bgpdump"))).isZero();
+        assertThat(saved).anyMatch(row -> row.contains("withdraw"));
     }
 
     @Test
@@ -131,6 +169,12 @@ class AgentProcessTest {
     }
 
     private Process agent(String text, String... options) throws IOException {
+        Process agent = start(options);
+        agent.outputWriter().append(text.replace('~', '\n')).append('\n').flush();
+        return agent;
+    }
+
+    private Process start(String... options) throws IOException {
         var command = new ArrayList<>(List.of(
                 System.getProperty("java.home") + "/bin/java",
                 "-XX:TieredStopAtLevel=1",
@@ -143,10 +187,10 @@ class AgentProcessTest {
                 "--token-file=" + Files.writeString(directory.resolve("token"), "t")));
         command.addAll(List.of(options));
         Process agent = new ProcessBuilder(command)
+                .redirectInput(input)
                 .redirectError(directory.resolve("log").toFile())
                 .start();
         started.add(agent);
-        agent.outputWriter().append(text.replace('~', '\n')).append('\n').flush();
         return agent;
     }
 
@@ -163,7 +207,10 @@ class AgentProcessTest {
         String declared = exchange.getRequestHeaders().getFirst("Braid-Columns");
         byte[] body = exchange.getRequestBody().readAllBytes();
         if (isRevoked) reply(exchange, 401, "{}");
-        else if (schema.encodesLike(declared)) {
+        else if (holdsLast && Batch.decode(body).last()) {
+            lastIsHeld.countDown();
+            reply(exchange, 503, "{}");
+        } else if (schema.encodesLike(declared)) {
             var rows = new Rows(Schema.parse(declared));
             Batch.decode(body).appendTo(rows);
             for (int row = 0; row < rows.size(); row++)

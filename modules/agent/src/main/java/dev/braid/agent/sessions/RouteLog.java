@@ -44,7 +44,7 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
 
     private final Path file;
 
-    /** Exists from when a run begins to follow a live input until that input has ended. */
+    /** Exists from when a run begins to follow a live input until a recording has been read to its end. */
     private final Path following;
 
     private final LongSupplier nanoTime;
