@@ -1,40 +1,43 @@
 #!/usr/bin/env python3
-"""disks.py [SEED [STEPS [MINUTES]]]: an operator takes drawn steps, obeys only what the commands answer, and never forces one. Each disk that they
-release is destroyed at once. Copying is slow, and nodes crash meanwhile. Tables, raw rows and kept results must then equal the receipts."""
-import collections
+"""disks.py [SEED [STEPS [MINUTES]]]: an operator takes drawn steps, obeys only what the commands answer, and forces nothing but a retired site's
+removal. Each disk that they release is destroyed at once. Copying is slow, and nodes crash meanwhile. Tables, raw rows and kept results must then
+equal the receipts."""
 from rig.asking import *
+from rig.upkeep import Operator
 
 own_network()
 SEED, STEPS, MINUTES = ([int(word) for word in sys.argv[1:]] + [1, 500, 240][len(sys.argv) - 1:])[:3]
+MOST_NODES = {"ams": 5, "hq": 2}
 draw = random.Random(SEED)
 c = Cluster({"ams": dict(nodes=4, consoles=False), "hq": dict(nodes=2, streams=[])},
             """CREATE STREAM s (ts TIMESTAMP NOT NULL, v BIGINT, pad VARCHAR) WITH (retention = '1 d');
-               CREATE QUERY kept WITH (retention = '30 d') AS SELECT v, pad FROM s;""", retention="1m").form()
+               CREATE QUERY kept WITH (retention = '30 d') AS SELECT v, pad FROM s WHERE pad IS NOT NULL;""", retention="1m").form()
 c.must("sql", "CREATE TABLE notes (v BIGINT PRIMARY KEY);")
-rows, notes, tally, numbers = [], [], collections.Counter(), iter(range(10, 10**6))
-running = lambda: sorted(node for site in c.at for node in c.names(site))
-members = lambda: c.api("trios", at=running())[1]["trios"][0]["members"]
+operator = Operator(c)
+rows, notes, tally = {"ams": []}, [], collections.Counter()
+members = lambda: [node for trio in operator.trios("ams") for node in trio]
+spares = lambda site: sorted(set(c.names(site)) - set(members()))
 
 
 def write(count):
-    values = list(range(len(rows), len(rows) + count))
-    batch, status = {"source": "once", "rows": [{"v": v, "pad": noise(4000)} for v in values]}, 421
-    while status == 421:  # A seat has just moved.
-        status, reply = c.send(members(), batch, 120, headers={"Idempotency-Key": str(values[0])})
-    inserted = c.api("sql", f"INSERT INTO notes VALUES ({values[0]})", seconds=120, at=running())
-    if status != 200 or inserted[0] != 200:
-        bug(f"writes get {status} {reply} and {inserted}; {c.problems(running())}")
-    rows.extend(values)
+    """The query takes only rows of ams, since a suspension may leave out another site's last ones."""
+    values = list(range(len(rows["ams"]), len(rows["ams"]) + count))
+    for site in rows:
+        batch = {"source": f"once-{values[0]}", "site": site, "rows": [{"v": v, "pad": noise(4000) if site == "ams" else None} for v in values]}
+        status = 421
+        while status == 421:  # A seat has just moved.
+            status, reply = c.send(operator.trios(site)[0], batch, 120, headers={"Idempotency-Key": str(values[0])})
+        if status != 200:
+            bug(f"{site} answers a batch with {status} {reply}; {c.problems(operator.running())}")
+        rows[site] += values
+    if (inserted := operator.api("sql", f"INSERT INTO notes VALUES ({values[0]})"))[0] != 200:
+        bug(f"an INSERT gets {inserted}; {c.problems(operator.running())}")
     notes.append(values[0])
 
 
-def command(*words):
-    return c.command(*words, "--at", draw.choice([node for node in running() if node not in words]), timeout=700).returncode == 0
-
-
 def swap():
-    node = draw.choice(running())
-    if not eventually(lambda: c.api("ok-to-stop?nodes=" + node, at=running())[1].get("ok"), 4, 0.5):
+    node = draw.choice(operator.running())
+    if not eventually(lambda: operator.api("ok-to-stop?nodes=" + node)[1].get("ok"), 4, 0.5):
         return False
     c.heal()
     if draw.random() < 0.5:
@@ -44,7 +47,7 @@ def swap():
 
 
 def crash():
-    node = draw.choice(running())
+    node = draw.choice(operator.running())
     c.kill(node)
     c.heal()
     time.sleep(draw.choice([1, 1, 15]))
@@ -53,86 +56,100 @@ def crash():
 
 
 def add():
-    site = draw.choice(sorted(c.at))
-    if len(c.names(site)) >= {"ams": 5, "hq": 2}[site]:
-        return None
-    c.add_node(site, node := f"{site}-{next(numbers)}")
-    c.save()
-    need(eventually(lambda: command("nodes", "add", node), 120), node + " was not added")
-    c.form(node)
-    return True
+    site = draw.choice(sorted(MOST_NODES))
+    return bool(operator.add_nodes(site, 1)) if len(c.names(site)) < MOST_NODES[site] else None
 
 
 def remove():
-    site = draw.choice(sorted(c.at))
-    node = draw.choice(sorted(set(c.names(site)) - set(members())) or c.names(site))
-    if len(c.names(site)) == 1:
-        return None
-    if not command("nodes", "remove", node):
-        if c.api(f"nodes/{node}/undrain", "", at=[other for other in running() if other != node])[0] != 404:
-            return False
-    c.kill(node)
-    c.wipe(node)
-    c.site(site)["nodes"] = [each for each in c.site(site)["nodes"] if each["name"] != node]
-    c.save()
-    return True
+    site = draw.choice(sorted(MOST_NODES))
+    return operator.remove_node(site, draw.choice(spares(site) or c.names(site))) if len(c.names(site)) > 1 else None
 
 
 def replace():
-    spares = sorted(set(c.names("ams")) - set(members()))
-    if not spares:
+    if not (free := spares("ams")):
         return None
     old = draw.choice(members())
-    done = command("nodes", "replace", old, "--with", draw.choice(spares))
-    c.api(f"nodes/{old}/undrain", "", at=running())
+    done = operator.command("nodes", "replace", old, "--with", draw.choice(free))
+    operator.api(f"nodes/{old}/undrain", "")
     return done
 
 
-def change_site(site, **settings):
-    before = c.site(site)["consoles"]
-    c.site("ams")["ingest"] = [members()]
-    c.site(site).update(settings)
-    c.save()
-    if not (done := command("site", "add", site)):
-        c.site(site)["consoles"] = before
-    del c.site("ams")["ingest"]
-    c.save()
-    return done
+def list_trios(count):
+    nodes = draw.sample(c.names("ams"), 3 * count)
+    return operator.change_site("ams", ingest=[nodes[k::count] for k in range(count)])
 
 
 def relist():
-    return change_site("ams", ingest=[draw.sample(c.names("ams"), 3)])
+    return list_trios(len(operator.trios("ams"))) if len(c.names("ams")) >= len(members()) else None
+
+
+def add_trio():
+    if len(operator.trios("ams")) > 1:
+        return None
+    operator.add_nodes("ams", 6 - len(c.names("ams")))
+    return list_trios(2)
+
+
+def retire_trio():
+    """Its nodes' disks go as soon as `site trios` no longer names them, and they are removed."""
+    if len(trios := operator.trios("ams")) == 1:
+        return None
+    staying, going = draw.sample(trios, 2)
+    if not operator.change_site("ams", ingest=[staying]):
+        return False
+    c.heal()
+    for node in sorted(set(going) & set(c.names("ams")) - set(staying)):
+        operator.await_("removing " + node, lambda: node not in operator.seated() and operator.remove_node("ams", node))
+    return True
 
 
 def consoles():
-    site = draw.choice(sorted(c.at))
-    return change_site(site, consoles=not c.site(site)["consoles"])
+    site = draw.choice(operator.sites())
+    return operator.set_consoles(site, not c.site(site)["consoles"])
+
+
+def add_site():
+    if len(rows) > 1:
+        return None
+    rows[operator.add_site(region="america", consoles=draw.random() < 0.5)] = []
+    return True
+
+
+def retire_site():
+    if len(rows) == 1:
+        return None
+    site, _ = rows.popitem()
+    c.heal()
+    if set(operator.console_nodes()) <= set(c.names(site)):
+        operator.await_("switching consoles on", lambda: operator.set_consoles("hq", True))
+    operator.switch_off(site)
+    operator.insist("site", "remove", site, "--force")
+    return True
 
 
 def check():
     c.heal()
-    if not any(c.site(site)["consoles"] for site in c.at):
-        need(change_site("hq", consoles=True), "no site got consoles")
-    node = next(c.names(site)[0] for site in c.at if c.site(site)["consoles"])
-    for name, values in {"notes": notes, "s": rows, "kept": rows}.items():
+    need(operator.console_nodes() or operator.set_consoles("hq", True), "no site got consoles")
+    for name, values in {"notes": notes, "s": sum(rows.values(), []), "kept": rows["ams"]}.items():
         question, right = f"SELECT count(*) AS n, sum(v) AS total FROM {name}", (200, [{"n": len(values), "total": sum(values)}])
         time.sleep(1)
-        if (found := ask(c, node, question, 240)) != right:
-            bug(f"{name} gives {found}, and should give {right}; {c.problems(running())}")
+        if (found := ask(c, operator.console_nodes()[0], question, 240)) != right:
+            bug(f"{name} gives {found}, and should give {right}; {c.problems(operator.running())}")
     say("all is there after", sum(tally.values()), "steps:", dict(sorted(tally.items())))
 
 
 for _ in range(10):
     write(200)
 c.await_expiry("ams", "s", this_window())
+WEIGHTS = {swap: 24, crash: 2, add: 6, remove: 4, replace: 2, relist: 2, consoles: 4, add_trio: 1, retire_trio: 2, add_site: 1, retire_site: 2}
 end = time.time() + 60 * MINUTES
 while sum(tally.values()) < STEPS and time.time() < end:
-    step = draw.choices([swap, crash, add, remove, replace, relist, consoles], [12, 1, 3, 2, 1, 1, 2])[0]
+    step = draw.choices(list(WEIGHTS), WEIGHTS.values())[0]
     if (done := step()) is not None:
         tally[step.__name__ + ("" if done else " refused")] += 1
         write(1)
         if sum(tally.values()) % 25 == 0:
             check()
 check()
-need(tally["swap"] and tally["remove"], f"no disk was released: {tally}")
+need(all(tally[step] for step in ("swap", "remove", "retire_trio", "retire_site")), f"some kind of disk was never released: {tally}")
 fine(f"nothing was lost in {sum(tally.values())} steps: {dict(sorted(tally.items()))}")

@@ -17,5 +17,8 @@ for full in c.nodes:
     if not CONTROL: subprocess.run(["fallocate", "-l", str(shutil.disk_usage(full).free - (100 << 20)), full + "/filler"], check=True)
     time.sleep(5)
     wrong += [(full + " is full", "asked at " + node, answer) for node in c.nodes if (answer := ask(node)) != right]
-    if not CONTROL: os.remove(full + "/filler")
+    if CONTROL: continue
+    subprocess.run(["dd", "if=/dev/zero", f"of={full}/filler", "oflag=append", "conv=notrunc", "bs=4096"], capture_output=True)
+    wrong += [(full + " has no byte left", "asked at " + node, answer) for node in c.nodes if (answer := ask(node)) != right]
+    os.remove(full + "/filler")
 conclude(wrong)

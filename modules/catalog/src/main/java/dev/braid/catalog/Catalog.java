@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param safeBeforeWindow no running query needs batches from before this window, except of the trios whose feeds are held
  * @param revokedTokens each matches a token's id or its name
  * @param spansMachines whether nodes have run on different machines at once. If not, it is a trial, in which each node counts as a machine.
+ * @param keptFromWindow earlier batches and results expired under a shorter retention than today's
  */
 public record Catalog(
         long version,
@@ -34,7 +35,8 @@ public record Catalog(
         List<String> revokedTokens,
         List<SharedJob> sharedJobs,
         List<KeyedTable> keyedTables,
-        boolean spansMachines) {
+        boolean spansMachines,
+        long keptFromWindow) {
     public static final long DEFAULT_KEEP_WINDOWS = ClusterFile.DEFAULT_KEEP_WINDOWS;
 
     public Catalog {
@@ -65,7 +67,8 @@ public record Catalog(
                 List.of(),
                 List.of(),
                 List.of(),
-                false);
+                false,
+                0);
     }
 
     /** A first version, in which every trio feeds every window from {@code firstWindow} on. */
@@ -80,6 +83,11 @@ public record Catalog(
                 .toList();
         return new Catalog(
                 1, topology, List.of(), streams, queries, inputs, replicas, DEFAULT_KEEP_WINDOWS, firstWindow);
+    }
+
+    /** The first window that the cluster's retention time covers. A later one that has gone, as for want of room, is a gap. */
+    public long retainedFrom(long presentWindow) {
+        return Math.max(presentWindow - keepWindows, keptFromWindow);
     }
 
     /** These trios all keep their batches from the catalog's own safe window on, and some perhaps from this earlier one. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -73,10 +74,8 @@ public interface Control {
         reply.accept(isCurrent());
     }
 
-    /** Earlier batches may have gone under a shorter retention than today's. Call it only once there is a catalog. */
-    default long expiredBeforeWindow() {
-        return 0;
-    }
+    /** The time, which one wrong clock doesn't move, even if it is this node's. The reply comes within seconds. */
+    void readClock(LongConsumer reply);
 
     /** Whether this node's trios have merged, apart from those of suspended sites to which it only lends a seat. */
     boolean isIngestReady();

@@ -16,6 +16,7 @@ import dev.braid.control.consensus.Members;
 import dev.braid.control.consensus.PlacerElection;
 import dev.braid.control.consensus.QuorumRead;
 import dev.braid.control.consensus.StartupCheck;
+import dev.braid.control.health.ClockCheck;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Health;
 import dev.braid.control.health.ReportBuilder;
@@ -41,6 +42,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -61,6 +63,7 @@ public final class ControlPlane implements Control {
     private final CatalogStore store;
     private final StartupCheck startupCheck;
     private final QuorumRead quorumRead;
+    private final ClockCheck clockCheck;
     private final CatalogAcceptor catalogAcceptor;
     private final PlacerElection election;
     private final Bootstrap bootstrap;
@@ -139,6 +142,7 @@ public final class ControlPlane implements Control {
                                 : store.state().moves().size());
         startupCheck = new StartupCheck(loop, channel, store, dismissal::holds);
         quorumRead = new QuorumRead(loop, channel, store, catalogAcceptor, this::isCurrent);
+        clockCheck = new ClockCheck(loop, channel, store);
         loop.defer(this::tick);
     }
 
@@ -158,8 +162,8 @@ public final class ControlPlane implements Control {
     }
 
     @Override
-    public long expiredBeforeWindow() {
-        return store.state().expiredBeforeWindow();
+    public void readClock(LongConsumer reply) {
+        clockCheck.read(reply);
     }
 
     @Override

@@ -300,6 +300,17 @@ class OperationsTest {
         assertThat(rig.request("POST", "queries?from=-170", "light:extra").status())
                 .isEqualTo(422);
         rig.ok("POST", "queries?from=-60", "light:extra");
+        assertThat(rig.catalog().retainedFrom(window()))
+                .as("questions still count it as owed")
+                .isLessThan(fitsFrom - 50);
+    }
+
+    @Test
+    void aLongerRetentionOwesOnlyWhatTheShorterOneKept() {
+        rig.ok("PUT", "retention", "{\"retention_s\": 60}");
+        rig.run(200);
+        rig.ok("PUT", "retention", "{\"retention_s\": 600}");
+        assertThat(rig.catalog().retainedFrom(window())).isBetween(window() - 60, window() - 50);
     }
 
     @Test

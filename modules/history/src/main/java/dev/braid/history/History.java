@@ -3,6 +3,7 @@ package dev.braid.history;
 import dev.braid.catalog.Catalog;
 import dev.braid.cluster.NodeId;
 import dev.braid.history.ask.Questions;
+import dev.braid.history.ask.Referrals;
 import dev.braid.history.ask.Relations;
 import dev.braid.history.ask.Tables;
 import dev.braid.history.job.Caps;
@@ -82,7 +83,9 @@ public final class History implements AutoCloseable {
         replays = new Replays(logs, rowKeeper, archives);
         questions = new Questions(
                 new Relations(live, archives, tables, archivist::start),
+                cluster,
                 new Sites(cluster, calls, archives, caps),
+                new Referrals(calls, caps),
                 engines,
                 caps);
         orders = new OrderServer(calls, archives, logs.yieldToLiveWork());

@@ -6,10 +6,10 @@ import static dev.braid.history.TestCluster.version;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.braid.catalog.Catalog;
 import dev.braid.catalog.KeyedTable;
 import dev.braid.catalog.LeftOutSpan;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.Table;
 import dev.braid.frame.Batch;
 import dev.braid.frame.BatchParser;
 import dev.braid.frame.Rows;
@@ -147,6 +147,9 @@ class CoverageTest {
         cluster.ownClocksAhead = 30;
         start();
         assertThat(cluster.ask("a", COUNT)).containsExactly("20");
+        assertThat(cluster.ask("a", COUNT + " WHERE ts > now() - INTERVAL '3 s'"))
+                .containsExactly("6");
+
         cluster.clockAhead = 1;
         cluster.ownClocksAhead = -3;
         assertThatThrownBy(() -> cluster.ask("a", COUNT)).hasMessageContaining("has sealed no window");
@@ -159,8 +162,46 @@ class CoverageTest {
         String since = "ts >= '2027-01-01T22:00:05Z'";
         assertThatThrownBy(() -> cluster.ask("a", COUNT)).hasMessageContaining(since);
         assertThat(cluster.ask("a", COUNT + " WHERE " + since)).containsExactly("10");
-        cluster.expiredBefore = START + 5;
+        cluster.amend(List.of(), START + 5);
         assertThat(cluster.ask("a", COUNT)).containsExactly("10");
+    }
+
+    @Test
+    void soAreResults() {
+        cluster.versions(version(1, TestCluster.COLUMNS, START, 0));
+        cluster.readableFrom = START + 5;
+        cluster.start("a");
+        String count = "SELECT count(prefix) FROM pings";
+        String without = "window_time NOT BETWEEN '2027-01-01T22:00:00Z' AND '2027-01-01T22:00:04Z'";
+        assertThatThrownBy(() -> cluster.ask("a", count)).hasMessageContaining(without);
+        assertThat(cluster.ask("a", count + " WHERE " + without)).containsExactly("4");
+        cluster.amend(List.of(), START + 5);
+        assertThat(cluster.ask("a", count)).containsExactly("4");
+    }
+
+    @Test
+    void aNodeThatCanWriteNothingHasAnotherAnswer() throws Exception {
+        cluster.versions(version(1, TestCluster.COLUMNS, START, 0));
+        Files.createFile(directory.resolve("a"));
+        start();
+        assertThat(cluster.ask("a", COUNT)).containsExactly("20");
+        assertThat(cluster.ask("a", "SELECT count(prefix) FROM pings")).containsExactly("9");
+        assertThatThrownBy(() -> cluster.ask("a", "FROM pings", new Asker("acme")))
+                .hasMessage("there is no query or table named pings");
+        cluster.stop("b");
+        assertThatThrownBy(() -> cluster.ask("a", COUNT)).hasMessageContaining("this node can't use its disk");
+    }
+
+    @Test
+    void aTableThatIsMadeAgainMeanwhileIsNotReadByTheOldColumns() {
+        cluster.amend(List.of(table("first", "k VARCHAR")), 0);
+        cluster.tablePage = () -> {
+            cluster.amend(List.of(table("second", "other VARCHAR")), 0);
+            return "{\"rows\":[{\"other\":\"x\"}]}";
+        };
+        cluster.start("a");
+        assertThatThrownBy(() -> cluster.ask("a", "FROM t")).hasMessageContaining("dropped meanwhile");
+        assertThat(cluster.ask("a", "SELECT other FROM t")).containsExactly("x");
     }
 
     @Test
@@ -186,34 +227,22 @@ class CoverageTest {
 
     @Test
     void aTableMayBeLargerThanAnyWindow() {
-        Catalog old = cluster.catalog;
-        Schema columns = Schema.parse("k VARCHAR");
-        var table = new KeyedTable(
-                new TableDefinition(
-                        "t",
-                        columns,
-                        List.of(0),
-                        version(1, "k VARCHAR", START, 0).plan(),
-                        TableDefinition.TenantAccess.READ),
-                null);
-        cluster.catalog = new Catalog(
-                1,
-                old.topology(),
-                List.of(),
-                List.of(),
-                List.of(),
-                old.inputs(),
-                List.of(),
-                60,
-                0,
-                List.of(),
-                List.of(),
-                List.of(table),
-                false);
+        cluster.amend(List.of(table("t", "k VARCHAR")), 0);
         cluster.tablePage =
-                "{\"rows\":[" + ("{\"k\":\"" + "x".repeat(1000) + "\"},").repeat(55_000) + "{\"k\":\"y\"}]}";
+                () -> "{\"rows\":[" + ("{\"k\":\"" + "x".repeat(1000) + "\"},").repeat(55_000) + "{\"k\":\"y\"}]}";
         cluster.start("a");
         assertThat(cluster.ask("a", "SELECT count(*), sum(length(k)) FROM t")).containsExactly("55001|55000001");
+    }
+
+    private static KeyedTable table(String id, String columns) {
+        return new KeyedTable(
+                new TableDefinition(
+                        "t",
+                        Schema.parse(columns),
+                        List.of(0),
+                        version(1, columns, START, 0).plan(),
+                        TableDefinition.TenantAccess.READ),
+                Table.ofShares(id, START));
     }
 
     private void start() {

@@ -240,6 +240,7 @@ class KeepingTest {
         try (var cluster = new TestCluster(directory, version(1, COLUMNS, START, 0))) {
             cluster.next = START + 500;
             cluster.readableFrom = START + 17;
+            cluster.amend(List.of(), START + 17);
             cluster.start("a");
             assertThat(directory).isEmptyDirectory();
             assertHasEachWindowOnce(cluster, "a", START + 17);

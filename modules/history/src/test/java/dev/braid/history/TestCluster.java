@@ -1,6 +1,7 @@
 package dev.braid.history;
 
 import dev.braid.catalog.Catalog;
+import dev.braid.catalog.KeyedTable;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.Node;
@@ -43,6 +44,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -66,9 +68,9 @@ final class TestCluster implements AutoCloseable {
     volatile String endedBecause;
     volatile LongUnaryOperator savedBefore = _ -> Long.MAX_VALUE;
     volatile long ownClocksAhead;
-    volatile long expiredBefore;
+
     volatile boolean awaitsArrivals;
-    volatile String tablePage = "{}";
+    volatile Supplier<String> tablePage = () -> "{}";
 
     /** If set, a window has just this batch. */
     volatile LongFunction<Batch> batches;
@@ -129,6 +131,24 @@ final class TestCluster implements AutoCloseable {
                 2, TOPOLOGY, List.of(), streams, List.of(), inputs, List.of(), catalog.keepWindows(), START);
     }
 
+    void amend(List<KeyedTable> tables, long keptFromWindow) {
+        catalog = new Catalog(
+                2,
+                TOPOLOGY,
+                List.of(),
+                streams,
+                catalog.queries(),
+                catalog.inputs(),
+                List.of(),
+                catalog.keepWindows(),
+                START,
+                List.of(),
+                List.of(),
+                tables,
+                false,
+                keptFromWindow);
+    }
+
     TestLog logOf(String node, String trio) {
         if (!catalog.topology().trio(trio).members().contains(new NodeId(node))) return null;
         return logs.computeIfAbsent(node + trio, _ -> new TestLog(this, trio));
@@ -173,8 +193,9 @@ final class TestCluster implements AutoCloseable {
                         loop,
                         reply -> reply.accept(!oldCatalogs.containsKey(name)),
                         (_, reply) -> reply.accept((next + clockAhead) * 1000),
-                        () -> expiredBefore),
-                new Tables(_ -> CompletableFuture.completedFuture(tablePage.getBytes(StandardCharsets.UTF_8))),
+                        reply -> reply.accept((next + clockAhead) * 1000)),
+                new Tables(
+                        _ -> CompletableFuture.completedFuture(tablePage.get().getBytes(StandardCharsets.UTF_8))),
                 new Link(self),
                 caps,
                 Duration.ofMillis(20));

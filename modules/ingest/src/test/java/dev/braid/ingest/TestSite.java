@@ -234,7 +234,8 @@ final class TestSite {
                         List.of(),
                         List.of(),
                         List.of(),
-                        spansMachines));
+                        spansMachines,
+                        0));
         for (Trio trio : trios) {
             SealedLog log = ingest(node).sealedLog(trio.name());
             if (follows && log != null && reading.get(node).add(trio.name())) {

@@ -232,10 +232,7 @@ public final class RunningNode implements AutoCloseable {
                 live,
                 logs,
                 new LiveCluster(
-                        loop::execute,
-                        control::confirmCatalog,
-                        member.ingest()::readSiteClock,
-                        control::expiredBeforeWindow),
+                        loop::execute, control::confirmCatalog, member.ingest()::readSiteClock, control::readClock),
                 tables,
                 member.messenger(),
                 Caps.forThisMachine(),

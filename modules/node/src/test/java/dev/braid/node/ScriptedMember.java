@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** Stands in for a node's state machines, so that a test decides what the gateway has to tell. */
@@ -116,7 +117,8 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultSeries, C
                 List.of(idOrName),
                 List.of(),
                 List.of(),
-                false);
+                false,
+                0);
         catalogListeners.forEach(listener -> listener.accept(catalog));
     }
 
@@ -169,6 +171,11 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultSeries, C
     @Override
     public SealedLog sealedLog(String trio) {
         return null;
+    }
+
+    @Override
+    public void readClock(LongConsumer reply) {
+        reply.accept(System.currentTimeMillis());
     }
 
     @Override

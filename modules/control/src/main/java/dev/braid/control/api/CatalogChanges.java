@@ -9,6 +9,9 @@ import java.util.Collection;
 
 /** Revokes tokens, and sets the retention. */
 final class CatalogChanges {
+    /** Nodes go on expiring until they hear of a longer retention. */
+    private static final long NOTICE_WINDOWS = 5;
+
     private static final int MOST_REVOKED = 10_000;
 
     static final long LONGEST_KEEP_WINDOWS = 3650L * 24 * 3600;
@@ -50,8 +53,10 @@ final class CatalogChanges {
 
     /** A longer retention doesn't bring back what the shorter one let go. */
     void keep(Draft draft, long windows) {
-        if (windows > draft.keepWindows)
+        if (windows > draft.keepWindows) {
             draft.expiredBeforeWindow = context.state().oldestInput(context.window());
+            draft.keptFromWindow = context.state().catalog().retainedFrom(context.window() + NOTICE_WINDOWS);
+        }
         draft.keepWindows = windows;
     }
 

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param failureScores the nodes that failed lately, kept here so that a new placer remembers them
  * @param forcedSites the suspended sites for which an operator accepts that consoles may disagree at the cut, and tables keep their rows
  * @param failures by id, why versions and shared jobs have failed that are yet to be stopped
- * @param expiredBeforeWindow earlier input may have gone under a shorter retention than today's
+ * @param expiredBeforeWindow earlier input may have gone under a shorter retention than today's, or for want of room
  */
 public record ClusterState(
         Catalog catalog,

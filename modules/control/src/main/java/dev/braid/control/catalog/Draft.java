@@ -62,6 +62,7 @@ public final class Draft {
     public NodeId placer;
 
     public long keepWindows;
+    public long keptFromWindow;
     public long safeBeforeWindow;
     public long expiredBeforeWindow;
     public boolean spansMachines;
@@ -88,6 +89,7 @@ public final class Draft {
         fill(inputs, catalog.inputs());
         fill(replicas, catalog.replicas());
         keepWindows = catalog.keepWindows();
+        keptFromWindow = catalog.keptFromWindow();
         spansMachines = catalog.spansMachines();
         safeBeforeWindow = catalog.safeBeforeWindow();
         fill(revokedTokens, catalog.revokedTokens());
@@ -391,7 +393,8 @@ public final class Draft {
                 List.copyOf(revokedTokens),
                 List.copyOf(sharedJobs),
                 List.copyOf(keyedTables),
-                spansMachines);
+                spansMachines,
+                keptFromWindow);
         return new ClusterState(
                 catalog,
                 placer,

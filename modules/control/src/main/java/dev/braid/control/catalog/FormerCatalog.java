@@ -82,6 +82,7 @@ final class FormerCatalog {
                 in -> new Streams(
                         Fields.readList(in, FormerQueries::readStream),
                         Fields.readList(in, _ -> new Definitions.Definition(in.text(), in.text()))));
+        long expiredBefore = sections.readOr("expired", WireReader::varint, 0L);
         var catalog = new Catalog(
                 version,
                 sections.read("sites", FormerCatalog::readTopology),
@@ -95,7 +96,8 @@ final class FormerCatalog {
                 sections.read("revoked", in -> TokenNames.idsAndNames(Fields.readTexts(in))),
                 List.copyOf(jobs),
                 List.of(),
-                false);
+                false,
+                expiredBefore);
         FormerQueries.Handovers handovers = sections.read("handovers", FormerQueries::readHandovers);
         return new ClusterState(
                 catalog,
@@ -109,7 +111,7 @@ final class FormerCatalog {
                 head.moves(),
                 handovers.all(),
                 head.failureScores(),
-                sections.readOr("expired", WireReader::varint, 0L),
+                expiredBefore,
                 sections.readOr("slice-orders", in -> Fields.readList(in, FormerCatalog::readSliceOrder), List.of()),
                 sections.readOr(
                         "requests",

@@ -56,6 +56,7 @@ final class StateSections {
         parts.put("queries", catalog.queries().stream().map(Query::id).toList());
         parts.put("inputs", catalog.inputs());
         parts.put("keep", catalog.keepWindows());
+        parts.put("kept-from", catalog.keptFromWindow());
         parts.put("safe", catalog.safeBeforeWindow());
         parts.put("revoked", catalog.revokedTokens());
         parts.put(
@@ -147,7 +148,8 @@ final class StateSections {
                 list("revoked", String.class),
                 jobs,
                 list("tables", KeyedTable.class),
-                sections.has("spans-machines") && one("spans-machines", Boolean.class));
+                sections.has("spans-machines") && one("spans-machines", Boolean.class),
+                one(sections.has("kept-from") ? "kept-from" : "expired", Long.class));
     }
 
     /** Also notes its replicas. */

@@ -31,5 +31,7 @@ public enum MessageKind {
     READ_REQUEST,
     READ_REPLY,
     TABLE_CHECK,
-    TABLE_CUSTODY
+    TABLE_CUSTODY,
+    TIME_REQUEST,
+    TIME_REPLY
 }

@@ -11,6 +11,7 @@ import dev.braid.history.job.Job;
 import dev.braid.history.job.QuestionInputs;
 import dev.braid.history.job.Split;
 import dev.braid.history.job.Unanswered;
+import dev.braid.history.link.OnLoop;
 import dev.braid.history.sites.Sites;
 import dev.braid.history.store.Scratch;
 import dev.braid.history.store.Span;
@@ -27,15 +28,24 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
     /** Of the progress of a question that reads raw rows. */
     private static final double SHARE_OF_SITES = 0.9;
 
-    /** Only raw rows can lack room, and no tenant reads those. */
-    Answer answerOrRefer(Job.Text text, Questions.Wanted wanted) throws IOException, InterruptedException {
+    /** A full disk has many ways to fail a question: no directory can be made, no engine unpacked, or no result saved. */
+    Answer answerOrRefer(Referrals.Request request, Referrals referrals) throws IOException, InterruptedException {
+        Unanswered own;
         try {
-            return answer(text, wanted);
+            return answer(request.text(), request.wanted());
         } catch (Unanswered refusal) {
-            if (refusal.why() != Unanswered.Cause.NO_ROOM || asker.isTenant()) throw refusal;
+            boolean mayLackRoom =
+                    refusal.why().status == 503 && !relations.archives().hasRoom();
+            if (refusal.why() != Unanswered.Cause.NO_ROOM && !mayLackRoom) throw refusal;
+            own = refusal;
+        } catch (OnLoop.BusyException e) {
+            throw e;
+        } catch (IOException e) {
+            own = new Unanswered(
+                    Unanswered.Cause.UNAVAILABLE, "this node can't use its disk" + (asker.isTenant() ? "" : ": " + e));
         }
-        Catalog catalog = relations.requireReady();
-        return effort.await(() -> sites.refer(text, relations.live().self(), catalog));
+        seat.leave();
+        return referrals.refer(request, relations.live().view(_ -> false).peers(), own, effort);
     }
 
     Answer answer(Job.Text asked, Questions.Wanted wanted) throws IOException, InterruptedException {

@@ -7,6 +7,7 @@ import dev.braid.history.job.Engines;
 import dev.braid.history.job.Job;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
+import dev.braid.history.sites.LiveCluster;
 import dev.braid.history.sites.Sites;
 import dev.braid.history.store.Scratch;
 import dev.braid.wire.WireReader;
@@ -41,7 +42,9 @@ public final class Questions implements AutoCloseable {
     }
 
     private final Relations relations;
+    private final LiveCluster cluster;
     private final Sites sites;
+    private final Referrals referrals;
     private final Engines engines;
     private final Caps caps;
     private final Map<Question, Asker> open = new HashMap<>();
@@ -55,9 +58,12 @@ public final class Questions implements AutoCloseable {
     private final ExecutorService workers = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("question").factory());
 
-    public Questions(Relations relations, Sites sites, Engines engines, Caps caps) {
+    public Questions(
+            Relations relations, LiveCluster cluster, Sites sites, Referrals referrals, Engines engines, Caps caps) {
         this.relations = relations;
+        this.cluster = cluster;
         this.sites = sites;
+        this.referrals = referrals;
         this.engines = engines;
         this.caps = caps;
     }
@@ -69,18 +75,20 @@ public final class Questions implements AutoCloseable {
 
     /** The same, for an asker that may have less time than others. */
     public Question ask(String sql, Wanted wanted, Asker asker, Duration time) {
-        var text = new Job.Text(sql, relations.live().wallMillis().getAsLong());
+        Duration most = time.compareTo(caps.time()) < 0 ? time : caps.time();
         return admit(
                 asker,
-                time.compareTo(caps.time()) < 0 ? time : caps.time(),
-                inquiry -> inquiry.answerOrRefer(text, wanted));
+                most,
+                inquiry -> inquiry.answerOrRefer(
+                        new Referrals.Request(new Job.Text(sql, cluster.nowMillis()), wanted, asker, most), referrals));
     }
 
-    /** Answers a question that another node has {@linkplain Sites#refer referred} here. */
+    /** Answers a question that another node has {@linkplain Referrals referred} here. */
     public Path answerReferred(WireReader wish, Scratch scratch, Effort effort)
             throws IOException, InterruptedException {
-        var text = new Job.Text(wish.text(), wish.i64());
-        Question question = admit(Asker.STAFF, caps.time(), inquiry -> inquiry.answer(text, Wanted.ROWS));
+        Referrals.Request request = Referrals.Request.read(wish);
+        Question question =
+                admit(request.asker(), request.time(), inquiry -> inquiry.answer(request.text(), request.wanted()));
         try {
             var answer = new WireWriter();
             effort.await(question::await).writeTo(answer);

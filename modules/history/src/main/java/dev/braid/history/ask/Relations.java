@@ -52,13 +52,14 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
     /** Whether the question could read a window that has yet to come, and may well come soon. */
     boolean awaitsWindows(QuestionInputs outline, long nowMillis, Asker asker, Duration patience)
             throws IOException, InterruptedException {
-        for (Past past : live.view(query -> outline.find(query.name()) != null && asker.sees(query.tenantColumn()))
+        for (Past past : live.view(
+                        query -> outline.find(query.name()) != null && asker.sees(query.tenantColumn()), nowMillis)
                 .pasts()
                 .values()) {
             boolean mayCome =
                     !past.ended() && past.awaited().to() - past.awaited().from() <= patience.toSeconds();
             if (mayCome
-                    && awaitedAt(nowMillis, past)
+                    && past.awaited()
                             .overlaps(Objects.requireNonNull(outline.find(past.name()))
                                     .byWindowTime())) return true;
         }
@@ -79,8 +80,9 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
     List<Job.Relation> gather(Wish wish, Scratch scratch, Effort effort) throws IOException, InterruptedException {
         QuestionInputs outline = wish.outline;
         Asker asker = wish.asker;
-        LiveResults.View view = live.view(query ->
-                (outline.listsAll() || outline.find(query.name()) != null) && asker.sees(query.tenantColumn()));
+        LiveResults.View view = live.view(
+                query -> (outline.listsAll() || outline.find(query.name()) != null) && asker.sees(query.tenantColumn()),
+                wish.nowMillis);
         requireReady(view);
         List<Past> pasts =
                 view.pasts().values().stream().filter(past -> !past.isDropped()).toList();
@@ -108,9 +110,10 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
         }
         for (KeyedTable table : keyed) {
             boolean named = outline.find(table.name()) != null;
-            if (named && wish.wanted == Questions.Wanted.ROWS)
+            if (named && wish.wanted == Questions.Wanted.ROWS) {
                 relations.add(tables.withRows(table, asker, scratch.inner(relations.size())));
-            else if (named || outline.listsAll()) relations.add(Tables.withoutRows(table, asker));
+                requireStillNamed(table);
+            } else if (named || outline.listsAll()) relations.add(Tables.withoutRows(table, asker));
         }
         for (StreamDefinition stream : streams)
             if (outline.find(stream.name()) != null || outline.listsAll())
@@ -127,6 +130,13 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
         Set<String> seen = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         relations.removeIf(relation -> !seen.add(relation.name()));
         return relations;
+    }
+
+    /** Rows are fetched by name. No table gets its name back, so they were its own if it has that before and after. */
+    private void requireStillNamed(KeyedTable table) throws IOException, InterruptedException {
+        if (!(requireReady().findTable(table.name()) instanceof KeyedTable now
+                && now.stream().equals(table.stream())))
+            throw Tables.unavailable(table, "it was dropped meanwhile; ask again");
     }
 
     private Job.Relation withRows(
@@ -174,10 +184,6 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
         return relation(past, wish, files, reach, gaps);
     }
 
-    private static Span awaitedAt(long nowMillis, Past past) {
-        return new Span(past.awaited().from(), past.newest().plan().windowAt(nowMillis));
-    }
-
     private static List<Span> gapsOf(Span kept, List<Piece> pieces) {
         return kept.without(pieces.stream().map(Piece::span).toList());
     }
@@ -190,7 +196,7 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
                 files,
                 span,
                 gaps,
-                awaitedAt(wish.nowMillis, past),
+                past.awaited(),
                 wish.asker.asOwner(past.newest().tenantColumn()));
     }
 

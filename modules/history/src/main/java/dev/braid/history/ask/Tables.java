@@ -105,7 +105,7 @@ public record Tables(Function<String, CompletableFuture<byte[]>> page) {
                 asker.asOwner(table.tenantColumn()));
     }
 
-    private static Unanswered unavailable(KeyedTable table, String reason) {
+    static Unanswered unavailable(KeyedTable table, String reason) {
         return new Unanswered(Unanswered.Cause.UNAVAILABLE, "the table " + table.name() + " can't be read: " + reason);
     }
 }

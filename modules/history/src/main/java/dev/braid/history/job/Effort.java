@@ -40,9 +40,18 @@ public final class Effort {
     public <T> T on(EngineProcess engine, Step<T> job) throws IOException, InterruptedException {
         Runnable kill = () -> engine.kill(cancelled());
         stoppedBy(kill, engine::awaitStart);
+        return counted(() -> stoppedBy(kill, job));
+    }
+
+    /** Waits for another node's engines. All of that time counts as work. */
+    public <T> T elsewhere(Step<T> wait) throws IOException, InterruptedException {
+        return counted(() -> await(wait));
+    }
+
+    private <T> T counted(Step<T> work) throws IOException, InterruptedException {
         noteWorkingSince(System.nanoTime());
         try {
-            return stoppedBy(kill, job);
+            return work.run();
         } finally {
             noteWorkingSince(null);
         }

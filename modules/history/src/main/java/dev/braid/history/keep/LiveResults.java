@@ -52,7 +52,12 @@ public record LiveResults(
 
     /** @param wanted picks, by their newest versions, the queries whose pasts it gives */
     public View view(Predicate<Query> wanted) throws IOException, InterruptedException {
-        return OnLoop.await(loop, reply -> reply.complete(look(wanted)));
+        return view(wanted, wallMillis.getAsLong());
+    }
+
+    /** The same, by another clock than this node's. */
+    public View view(Predicate<Query> wanted, long nowMillis) throws IOException, InterruptedException {
+        return OnLoop.await(loop, reply -> reply.complete(look(wanted, nowMillis)));
     }
 
     /** Consecutive windows, or none if the first is no longer kept or can't be had just now. */
@@ -68,7 +73,7 @@ public record LiveResults(
         }
     }
 
-    private View look(Predicate<Query> wanted) {
+    private View look(Predicate<Query> wanted, long nowMillis) {
         Catalog now = catalog.get();
         if (now == null || !now.topology().contains(self))
             return new View(true, false, List.of(), Map.of(), List.of(), 0, null);
@@ -78,7 +83,7 @@ public record LiveResults(
         var pasts = new TreeMap<String, Past>();
         named.forEach((name, versions) -> {
             if (wanted.test(versions.getLast()) && results.feed(name) instanceof ResultSeries feed)
-                pasts.put(name, Past.of(versions, feed, wallMillis.getAsLong()));
+                pasts.put(name, Past.of(versions, feed, now, nowMillis));
         });
         Site here = now.topology().siteOf(self);
         var sites = new ArrayList<>(List.of(here));

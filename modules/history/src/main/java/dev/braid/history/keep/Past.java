@@ -1,5 +1,6 @@
 package dev.braid.history.keep;
 
+import dev.braid.catalog.Catalog;
 import dev.braid.catalog.LeftOutSpan;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
@@ -26,9 +27,11 @@ import java.util.stream.Stream;
  */
 public record Past(List<Query> versions, long firstVersion, Span kept, long readableFrom, Span awaited, boolean ended)
         implements Holding {
+    /** The very oldest windows could expire while a question copies them. */
+    private static final long EXPIRING_WINDOWS = 2;
 
     /** @param named every version with the name, oldest first */
-    public static Past of(List<Query> named, ResultSeries feed, long nowMillis) {
+    public static Past of(List<Query> named, ResultSeries feed, Catalog catalog, long nowMillis) {
         Query newest = named.getLast();
         long next = feed.nextWindow();
         long readableFrom = feed.oldestKeptFor(next - 1);
@@ -41,10 +44,19 @@ public record Past(List<Query> versions, long firstVersion, Span kept, long read
         List<Query> versions =
                 named.stream().filter(version -> version.id() >= first).toList();
         long from = retention == 0
-                ? Math.max(readableFrom, versions.getFirst().firstWindow())
+                ? Math.max(
+                        owedFrom(catalog, readableFrom, next),
+                        versions.getFirst().firstWindow())
                 : Math.max(newest.lineage().fromWindow(), present - retention);
         var awaited = new Span(Math.max(from, next), byClock);
         return new Past(versions, first, new Span(from, next), readableFrom, awaited, ended);
+    }
+
+    /** Windows that were lost or skipped end what consoles can read. They have not expired, so they are a gap. */
+    private static long owedFrom(Catalog catalog, long readableFrom, long next) {
+        long unexpired = next - catalog.keepWindows();
+        if (readableFrom < unexpired) return readableFrom;
+        return Math.max(unexpired + EXPIRING_WINDOWS, Math.min(readableFrom, catalog.keptFromWindow()));
     }
 
     public Query newest() {

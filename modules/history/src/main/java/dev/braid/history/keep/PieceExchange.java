@@ -11,6 +11,7 @@ import dev.braid.history.store.Span;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -116,7 +117,9 @@ public final class PieceExchange {
                 PeerRequests.Kind.PIECE_BYTES,
                 shelf.writeTo(new WireWriter()).text(piece.name()),
                 size);
-        return calls.downloads.fetch(file, copy, Duration.ofSeconds(waitSeconds), MOST_DOWNLOAD_TIME);
+        try (OutputStream out = Files.newOutputStream(copy)) {
+            return calls.downloads.fetch(file, out, Duration.ofSeconds(waitSeconds), MOST_DOWNLOAD_TIME);
+        }
     }
 
     private List<Span> lackingHere(Shelf shelf, Span span) {

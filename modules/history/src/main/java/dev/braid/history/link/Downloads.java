@@ -54,12 +54,12 @@ public final class Downloads {
     }
 
     /** It asks again after one silence, and gives up after two in a row, or once the whole has taken too long. */
-    public Outcome fetch(Remote file, Path copy, Duration silence, Duration mostTime)
+    public Outcome fetch(Remote file, OutputStream out, Duration silence, Duration mostTime)
             throws IOException, InterruptedException {
         long sinceNanos = System.nanoTime();
         var asked = new ArrayDeque<PeerRequests.Call>();
         var arrivalNanos = new ArrayDeque<Long>();
-        try (OutputStream out = Files.newOutputStream(copy)) {
+        try {
             for (long offset = 0; offset < file.size; offset += CHUNK_BYTES) {
                 long nowNanos = System.nanoTime();
                 if (nowNanos - sinceNanos > mostTime.toNanos()) return Outcome.TOO_SLOW;
@@ -71,13 +71,15 @@ public final class Downloads {
                 end(asked.removeFirst());
                 byte[] chunk = reply.bytes();
                 if (chunk.length == 0) return Outcome.GONE;
-                out.write(Zstd.decompress(chunk, CHUNK_BYTES));
+                byte[] bytes = Zstd.decompress(chunk, CHUNK_BYTES);
+                if (bytes.length != Math.min(CHUNK_BYTES, file.size - offset)) return Outcome.GONE;
+                out.write(bytes);
                 arrivalNanos.add(System.nanoTime());
             }
         } finally {
             asked.forEach(this::end);
         }
-        return Files.size(copy) == file.size ? Outcome.WHOLE : Outcome.GONE;
+        return Outcome.WHOLE;
     }
 
     /** It waits for room only if it has nothing under way, or downloads could wait for each other. */

@@ -42,7 +42,7 @@ public record RowPast(StreamDefinition stream, Trio trio, Site site, Span kept, 
         long present = Math.min(Windows.of(nowMillis), log.sealedBefore());
         long from = stream.retentionWindows() > 0
                 ? Math.max(stream.keptFromWindow(), present - stream.retentionWindows())
-                : Math.max(log.oldestKept(), present - catalog.keepWindows());
+                : catalog.retainedFrom(present);
         return new RowPast(
                 stream,
                 trio,
@@ -80,7 +80,7 @@ public record RowPast(StreamDefinition stream, Trio trio, Site site, Span kept, 
     }
 
     boolean hasLost(Piece piece) {
-        return piece.span().to() <= kept.from() - EXPIRY_SLACK_WINDOWS;
+        return piece.span().to() <= (hasRetention() ? kept : inLog()).from() - EXPIRY_SLACK_WINDOWS;
     }
 
     @Override

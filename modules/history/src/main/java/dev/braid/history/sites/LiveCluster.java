@@ -6,25 +6,24 @@ import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.LongConsumer;
 
 /** What an answer may not take from one node's own catalog and clock. Each call waits for the loop. */
 public record LiveCluster(
         Executor loop,
         Consumer<Consumer<Boolean>> catalogCheck,
         BiConsumer<String, Consumer<Long>> siteClock,
-        LongSupplier expiry) {
+        Consumer<LongConsumer> checkedClock) {
     /** Whether this node's catalog now has every change that was made before the call. */
     public boolean confirmCatalog() throws IOException, InterruptedException {
         return OnLoop.<Boolean>await(loop, reply -> catalogCheck.accept(reply::complete));
     }
 
-    long presentWindowAt(String trio) throws IOException, InterruptedException {
-        return Windows.of(OnLoop.<Long>await(loop, reply -> siteClock.accept(trio, reply::complete)));
+    public long nowMillis() throws IOException, InterruptedException {
+        return OnLoop.<Long>await(loop, reply -> checkedClock.accept(reply::complete));
     }
 
-    /** Earlier batches may have gone under a shorter retention than today's. */
-    long expiredBeforeWindow() throws IOException, InterruptedException {
-        return OnLoop.<Long>await(loop, reply -> reply.complete(expiry.getAsLong()));
+    long presentWindowAt(String trio) throws IOException, InterruptedException {
+        return Windows.of(OnLoop.<Long>await(loop, reply -> siteClock.accept(trio, reply::complete)));
     }
 }

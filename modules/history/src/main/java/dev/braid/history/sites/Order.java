@@ -9,14 +9,13 @@ import dev.braid.history.link.PeerRequests;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.DoubleConsumer;
 
 /** Has another node's {@link OrderServer} make a file. The request is sent again and again until that is ready, which keeps the work alive. */
-final class Order implements AutoCloseable {
+public final class Order implements AutoCloseable {
     private static final Duration SILENCE = OrderServer.POLL_TIME.plusMillis(2500);
 
     /** How a reply begins. After it come the progress, the file's size, or the cause and reason. */
@@ -31,14 +30,14 @@ final class Order implements AutoCloseable {
     private final NodeId peer;
     private final Caps caps;
 
-    Order(PeerRequests calls, NodeId peer, Caps caps) {
+    public Order(PeerRequests calls, NodeId peer, Caps caps) {
         this.calls = calls;
         this.peer = peer;
         this.caps = caps;
     }
 
     /** Returns the file's size, once it is ready. */
-    long place(PeerRequests.Kind kind, WireWriter wish, DoubleConsumer progress) throws InterruptedException {
+    public long place(PeerRequests.Kind kind, WireWriter wish, DoubleConsumer progress) throws InterruptedException {
         WireWriter request = new WireWriter().i64(id).raw(wish.toBytes());
         // One that has begun is given longer, since its replies queue behind others' results.
         for (Duration wait = SILENCE; ; wait = SILENCE.plus(caps.patience())) {
@@ -53,12 +52,12 @@ final class Order implements AutoCloseable {
         }
     }
 
-    void download(long size, Path file) throws IOException, InterruptedException {
+    public void download(long size, OutputStream out) throws IOException, InterruptedException {
         var result = new Downloads.Remote(peer, PeerRequests.Kind.ORDER_BYTES, new WireWriter().i64(id), size);
-        switch (calls.downloads.fetch(result, file, SILENCE.plus(caps.patience()), caps.time())) {
+        switch (calls.downloads.fetch(result, out, SILENCE.plus(caps.patience()), caps.time())) {
             case WHOLE -> {}
             case GONE, SILENCE -> throw silent();
-            case TOO_SLOW -> throw PartMaker.tooLarge(Files.size(file));
+            case TOO_SLOW -> throw PartMaker.tooSlow(size, caps.time());
         }
     }
 

@@ -107,20 +107,11 @@ public record PartMaker(
                 reply -> reply.complete(Objects.requireNonNull(logs.catalog().get())));
     }
 
-    /** The windows that the trio should have. Without a retention that is more than it keeps, if its log was lost. */
+    /** The windows that the trio should have. Its log expires by the site's clock, even while it seals nothing. */
     private Span owedBy(RowPast past) throws IOException, InterruptedException {
         if (past.hasRetention()) return past.kept();
-        long unexpired = Math.max(
-                cluster.presentWindowAt(past.trio().name()) - past.keepWindows() + CLOCK_SLACK_WINDOWS,
-                cluster.expiredBeforeWindow());
-        long opened = catalog().inputs().stream()
-                .filter(feed -> feed.trio().equals(past.trio().name()))
-                .mapToLong(feed -> feed.firstWindowOf(past.stream().name()))
-                .min()
-                .orElse(Long.MAX_VALUE);
-        return new Span(
-                Math.min(past.kept().from(), Math.max(opened, unexpired)),
-                past.kept().to());
+        long unexpired = cluster.presentWindowAt(past.trio().name()) - past.keepWindows() + CLOCK_SLACK_WINDOWS;
+        return past.kept().since(Math.min(past.logFrom(), unexpired));
     }
 
     private Path attempt(PartRequest order, long sealedBefore, Scratch scratch, Effort effort)
@@ -217,10 +208,16 @@ public record PartMaker(
     }
 
     static Unanswered tooLarge(long mostBytes) {
+        return tooMuch("over " + (mostBytes >> 20) + " MiB of raw rows would have to be sent");
+    }
+
+    static Unanswered tooSlow(long bytes, Duration time) {
+        return tooMuch(Math.ceilDiv(bytes, 1 << 20) + " MiB of rows could not be sent in " + time.toSeconds() + " s");
+    }
+
+    private static Unanswered tooMuch(String problem) {
         return new Unanswered(
-                Cause.TOO_COSTLY,
-                "over " + (mostBytes >> 20)
-                        + " MiB of raw rows would have to be sent; filter or sum them in the SELECT whose FROM is just the stream");
+                Cause.TOO_COSTLY, problem + "; filter or sum them in the SELECT whose FROM is just the stream");
     }
 
     private RowPast pastOf(PartRequest order) throws IOException, InterruptedException {

@@ -2,11 +2,8 @@ package dev.braid.history.sites;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.TrioInput;
-import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
-import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
-import dev.braid.history.job.Answer;
 import dev.braid.history.job.Caps;
 import dev.braid.history.job.Job;
 import dev.braid.history.job.Split;
@@ -17,13 +14,11 @@ import dev.braid.history.rows.RowPast;
 import dev.braid.history.store.Archives;
 import dev.braid.history.store.Scratch;
 import dev.braid.history.store.Shelf;
-import dev.braid.wire.WireReader;
-import dev.braid.wire.WireWriter;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,12 +36,8 @@ import java.util.stream.Collectors;
 public final class Sites {
     private static final long MOST_BYTES = 1L << 30;
 
-    private static final int MOST_REFERRALS = 3;
-
     /** Those that another member may not share. */
     private static final Set<Cause> OF_ONE_MEMBER = Set.of(Cause.UNAVAILABLE, Cause.LACKS_A_SPAN, Cause.BEHIND);
-
-    private static final Set<Cause> OF_ONE_CONSOLE_NODE = Set.of(Cause.UNAVAILABLE, Cause.NO_ROOM, Cause.BUSY);
 
     private final LiveCluster cluster;
     private final PeerRequests calls;
@@ -118,29 +109,6 @@ public final class Sites {
         return files;
     }
 
-    /** Has another console node answer an analyst's whole question. Those of this site are tried first. */
-    public Answer refer(Job.Text text, NodeId self, Catalog catalog) throws IOException, InterruptedException {
-        Site home = catalog.topology().siteOf(self);
-        List<NodeId> others = catalog.topology().sites().stream()
-                .filter(Site::consoles)
-                .sorted(Comparator.comparing(site -> !site.equals(home)))
-                .flatMap(site -> site.nodes().stream().map(Node::id))
-                .filter(node -> !node.equals(self))
-                .limit(MOST_REFERRALS)
-                .toList();
-        WireWriter wish = new WireWriter().text(text.sql()).i64(text.nowMillis());
-        for (NodeId other : others)
-            try (var order = new Order(calls, other, caps);
-                    Scratch scratch = archives.newScratch()) {
-                Path file = scratch.file("answer");
-                order.download(order.place(PeerRequests.Kind.QUESTION, wish, _ -> {}), file);
-                return Answer.readFrom(new WireReader(Files.readAllBytes(file)));
-            } catch (Unanswered refusal) {
-                if (!OF_ONE_CONSOLE_NODE.contains(refusal.why())) throw refusal;
-            }
-        throw noRoom();
-    }
-
     private record Gathering(
             Job.Text text,
             Catalog catalog,
@@ -203,12 +171,13 @@ public final class Sites {
                     part.columns(),
                     part.bounds(),
                     insists);
-            try (var order = new Order(calls, member, caps)) {
+            try (var order = new Order(calls, member, caps);
+                    OutputStream out = Files.newOutputStream(file)) {
                 long size = order.place(PeerRequests.Kind.PART, request.toWire(), this::note);
                 if (gathering.bytes.addAndGet(size - countedBytes) > gathering.mostBytes)
                     throw gathering.mostBytes < MOST_BYTES ? noRoom() : PartMaker.tooLarge(MOST_BYTES);
                 countedBytes = size;
-                order.download(size, file);
+                order.download(size, out);
                 note(1);
             }
         }

@@ -111,7 +111,8 @@ class FencedStreamsTest {
                         List.of(),
                         List.of(job),
                         List.of(),
-                        false),
+                        false,
+                        0),
                 NODE);
     }
 
