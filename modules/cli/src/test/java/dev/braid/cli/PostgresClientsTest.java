@@ -178,7 +178,7 @@ class PostgresClientsTest {
         try (Connection client = connect(analyst, "options=-c%20default_transaction_read_only=on")) {
             assertThatThrownBy(() -> client.createStatement().execute("DELETE FROM notes"))
                     .hasMessageContaining("read-only");
-            client.createStatement().execute("SET statement_timeout = '50 ms'");
+            client.createStatement().execute("SET statement_timeout = '0.05 s'");
             assertThatThrownBy(() ->
                             client.createStatement().execute("SELECT sum(hash(range)) FROM range(9000000000000000)"))
                     .hasMessageContaining("statement_timeout");
@@ -219,6 +219,9 @@ class PostgresClientsTest {
                                 described.getParameterTypeName(3)))
                         .containsExactly("int8", "timestamptz", "text");
             }
+            assertThat(prepare(client, "DELETE FROM rules WHERE since < ?", "2027-01-02t09:00:00z")
+                            .executeUpdate())
+                    .isZero();
             assertThat(prepare(client, "DELETE FROM rules WHERE n = ANY(?)", "{}")
                             .executeUpdate())
                     .isZero();

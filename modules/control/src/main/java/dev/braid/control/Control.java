@@ -19,7 +19,6 @@ public interface Control {
      * An operator's request. The path is what follows {@code /v1/}, split at slashes; the body is JSON or SQL.
      *
      * @param allowed whether its token is still good, by this node's newest catalog
-     * @param waitedNanos since it was read from its socket
      */
     record Request(
             String method,
@@ -28,7 +27,7 @@ public interface Control {
             byte[] body,
             Caller caller,
             BooleanSupplier allowed,
-            long waitedNanos) {
+            Turn turn) {
         public Request(
                 String method,
                 List<String> path,
@@ -36,13 +35,23 @@ public interface Control {
                 byte[] body,
                 Caller caller,
                 BooleanSupplier allowed) {
-            this(method, path, parameters, body, caller, allowed, 0);
+            this(method, path, parameters, body, caller, allowed, Turn.ALONE);
         }
 
         /** From a node, which needs no token. */
         public Request(String method, List<String> path, Map<String, String> parameters, byte[] body) {
             this(method, path, parameters, body, Caller.NODE, () -> true);
         }
+    }
+
+    /**
+     * Where a request waited before it was handed over.
+     *
+     * @param connection a random number that the requests of one connection share, or 0
+     * @param waitedNanos how long ago it may have reached this machine
+     */
+    record Turn(int connection, long waitedNanos) {
+        public static final Turn ALONE = new Turn(0, 0);
     }
 
     /** The answer, with an HTTP status and a JSON body. */

@@ -21,7 +21,8 @@ record ControlEndpoint(Backend backend, Doorkeeper doorkeeper, Quotas quotas) {
         Map<String, String> parameters = exchange.request().uncheckedParameters();
         exchange.header(HttpHeaderNames.CACHE_CONTROL, "no-store");
         quotas.readBody(exchange, pass.token(), Control.mostBodyBytes(path), (body, place) -> {
-            Control.Request request = request(pass, method, List.copyOf(path), parameters, body, 0);
+            var turn = new Control.Turn(exchange.connectionId(), exchange.waitedNanos());
+            Control.Request request = request(pass, method, List.copyOf(path), parameters, body, turn);
             Consumer<Control.Response> reply = response -> {
                 place.release();
                 exchange.reply(response.status(), Json.CONTENT_TYPE, response.json());
@@ -36,12 +37,11 @@ record ControlEndpoint(Backend backend, Doorkeeper doorkeeper, Quotas quotas) {
     }
 
     /** {@code POST /v1/sql}, for a client of another protocol. */
-    CompletableFuture<Control.Response> runScript(String token, String script, long waitedNanos) {
+    CompletableFuture<Control.Response> runScript(String token, String script, Control.Turn turn) {
         List<String> path = List.of("sql");
         Doorkeeper.Pass pass = doorkeeper.admit(token, Right.toCall("POST", path));
         Quotas.Hold place = quotas.request(pass.token());
-        Control.Request request =
-                request(pass, "POST", path, Map.of(), script.getBytes(StandardCharsets.UTF_8), waitedNanos);
+        Control.Request request = request(pass, "POST", path, Map.of(), script.getBytes(StandardCharsets.UTF_8), turn);
         var reply = new CompletableFuture<Control.Response>();
         backend.control().handle(request, response -> {
             place.release();
@@ -56,7 +56,7 @@ record ControlEndpoint(Backend backend, Doorkeeper doorkeeper, Quotas quotas) {
             List<String> path,
             Map<String, String> parameters,
             byte[] body,
-            long waitedNanos) {
+            Control.Turn turn) {
         return new Control.Request(
                 method,
                 path,
@@ -64,7 +64,7 @@ record ControlEndpoint(Backend backend, Doorkeeper doorkeeper, Quotas quotas) {
                 body,
                 quotas.callerOf(pass.token()),
                 () -> doorkeeper.stillAdmits(pass),
-                waitedNanos);
+                turn);
     }
 
     private static Control.Response refusal(int status, String error) {

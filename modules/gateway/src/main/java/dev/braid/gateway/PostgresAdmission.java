@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /** Gives a client of PostgreSQL's protocol what its token would get from {@code POST /v1/select} and {@code POST /v1/sql}. */
@@ -32,6 +33,7 @@ record PostgresAdmission(
     @Override
     public Visit admit(String text) {
         Quotas.Hold connection = onLoop(() -> quotas.openSession(reader(text)));
+        int id = ThreadLocalRandom.current().nextInt();
         return new Visit() {
             @Override
             public Question ask(String sql, Questions.Wanted wanted) {
@@ -60,7 +62,8 @@ record PostgresAdmission(
             @Override
             public List<Long> change(String script, long waitedNanos) {
                 long arrivedNanos = System.nanoTime() - waitedNanos;
-                return deletions(onLoop(() -> control.runScript(text, script, System.nanoTime() - arrivedNanos))
+                return deletions(onLoop(() ->
+                                control.runScript(text, script, new Control.Turn(id, System.nanoTime() - arrivedNanos)))
                         .join());
             }
 

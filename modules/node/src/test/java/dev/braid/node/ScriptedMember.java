@@ -36,6 +36,8 @@ import java.util.stream.IntStream;
 
 /** Stands in for a node's state machines, so that a test decides what the gateway has to tell. */
 final class ScriptedMember implements Ingest, Replicas, Results, ResultSeries, Control, Routes {
+    final List<Control.Turn> turns = new CopyOnWriteArrayList<>();
+    volatile Consumer<Control.Response> heldReply;
     static final StreamDefinition PINGS = StreamDefinition.withDefaultGraces(
             "pings", Schema.of(new Field("ts", Type.TIMESTAMP, false), new Field("rtt_us", Type.BIGINT, true)));
 
@@ -259,6 +261,11 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultSeries, C
 
     @Override
     public void handle(Control.Request request, Consumer<Control.Response> reply) {
+        turns.add(request.turn());
+        if (request.path().equals(List.of("held"))) {
+            heldReply = reply;
+            return;
+        }
         String echo = "{\"echo\":\"" + request.method() + " " + request.path() + " " + request.parameters() + " "
                 + new String(request.body(), StandardCharsets.UTF_8) + "\"}";
         reply.accept(new Control.Response(200, echo.getBytes(StandardCharsets.UTF_8)));

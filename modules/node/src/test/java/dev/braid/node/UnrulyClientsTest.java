@@ -7,6 +7,7 @@ import static dev.braid.node.TestNode.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.braid.control.Control;
 import dev.braid.gateway.http.HttpLimits;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.node.shell.Sockets;
@@ -274,6 +275,30 @@ class UnrulyClientsTest {
         node.onLoop(() -> node.member.unanswered.getFirst().accept(receipt));
         assertThat(wire.reply().body()).startsWith("{\"saved\":2,");
         for (int i = 0; i < 100; i++) assertThat(wire.reply().body()).startsWith("{\"saved\":1,");
+    }
+
+    @Test
+    void aPipelinedRequestIsDatedByWhenItCameAndTheNextOneAfresh() throws Exception {
+        node = new TestNode(directory);
+        Wire wire = connect().request("GET", "/v1/held", READ, "");
+        TestNode.await("the first waits", () -> node.member.heldReply != null);
+        wire.request("GET", "/v1/nodes", READ, "");
+        node.call("GET", "/v1/nodes", READ, "");
+        // This one stays in the socket.
+        wire.request("GET", "/v1/nodes", READ, "");
+        node.call("GET", "/v1/nodes", READ, "");
+        Thread.sleep(300);
+        node.member.turns.clear();
+        node.onLoop(() -> node.member.heldReply.accept(new Control.Response(200, new byte[0])));
+        for (int i = 0; i < 3; i++) assertThat(wire.reply().status()).isEqualTo(200);
+        assertThat(node.member.turns).hasSize(2).allMatch(turn -> turn.waitedNanos() >= 300_000_000);
+
+        for (int pass = 0; pass < 5; pass++) node.call("GET", "/v1/nodes", READ, "");
+        long sentNanos = System.nanoTime();
+        wire.request("GET", "/v1/nodes", READ, "").reply();
+        assertThat(node.member.turns.getLast().waitedNanos()).isLessThan(System.nanoTime() - sentNanos);
+        assertThat(node.member.turns.getLast().connection())
+                .isEqualTo(node.member.turns.getFirst().connection());
     }
 
     @Test

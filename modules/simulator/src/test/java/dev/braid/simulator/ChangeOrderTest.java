@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cluster.NodeId;
+import dev.braid.control.Caller;
 import dev.braid.control.Control;
 import dev.braid.world.Machine;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +52,38 @@ class ChangeOrderTest extends TableScenario {
         world.after(Duration.ofMillis(200), cluster.machine(troubled)::resume);
         sql("INSERT INTO owners VALUES (1, 12)");
         assertThat(rowsAfter(10)).isEqualTo("1=12");
+    }
+
+    @Test
+    void pipelinedChangesFollowEachOtherButLoseToANewerOne() {
+        world.runFor(Duration.ofSeconds(5));
+        sql("INSERT INTO owners VALUES (1, 12)");
+        List<Integer> statuses = Stream.of(
+                        "INSERT INTO owners VALUES (2, 20)",
+                        "INSERT INTO owners VALUES (2, 21)",
+                        "DELETE FROM owners WHERE v = 21",
+                        "INSERT INTO owners VALUES (2, 22)",
+                        "INSERT INTO owners VALUES (1, 11)")
+                .map(this::afterWaitingThreeSeconds)
+                .toList();
+        assertThat(statuses).containsExactly(200, 200, 200, 200, 503);
+        assertThat(rowsAfter(3)).isEqualTo("1=12 2=22");
+    }
+
+    private int afterWaitingThreeSeconds(String script) {
+        var request = new Control.Request(
+                "POST",
+                List.of("sql"),
+                Map.of(),
+                script.getBytes(StandardCharsets.UTF_8),
+                Caller.NODE,
+                () -> true,
+                new Control.Turn(7, 3_000_000_000L));
+        var answers = new ArrayList<Control.Response>();
+        SimulatedCluster.Running node = cluster.running(troubled);
+        node.loop().schedule(0, () -> node.member().control().handle(request, answers::add));
+        world.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(30));
+        return answers.getFirst().status();
     }
 
     @Test

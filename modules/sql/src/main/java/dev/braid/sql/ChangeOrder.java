@@ -50,6 +50,11 @@ public final class ChangeOrder {
         laterFromNumber = numberAt(arrivedMillis + CONCURRENT_MILLIS);
     }
 
+    /** A writer's lower half is its connection, if it has one. Those requests are served in turn, so none overtakes another, whatever their dates. */
+    public static long writer(long random, int connection) {
+        return connection == 0 ? random : (random << 32) | Integer.toUnsignedLong(connection);
+    }
+
     private static long numberAt(long millis) {
         long window = Windows.of(millis), perMilli = TableDefinition.firstNumber(1) / Windows.LENGTH_MILLIS;
         return TableDefinition.firstNumber(window) + (millis - Windows.startMillis(window)) * perMilli;
@@ -66,10 +71,11 @@ public final class ChangeOrder {
     /** It must be given all saved changes from the window of the arrival on. */
     void follow(Batch batch, Rows saved) {
         Digest id = Objects.requireNonNull(batch.oneOff()).id();
+        boolean isEarlier = (int) id.high() == (int) writer;
         for (int row = 0; row < saved.size() && id.high() != writer; row++) {
             long other = saved.longs(TableDefinition.NUMBER).get(row);
-            if (other < laterFromNumber) number = Math.max(number, other + 1);
-            if (Math.max(other, id.low()) < laterFromNumber) continue;
+            if (isEarlier || other < laterFromNumber) number = Math.max(number, other + 1);
+            if (isEarlier || Math.max(other, id.low()) < laterFromNumber) continue;
             if (concernsAllTenants(saved, row)) wasDeletedFromLater = true;
             else if (isTrace(saved, row)) tenantsThatDeletedLater.add(tenantOf(saved, row));
             else if (other > TRACE_NUMBER) laterKeys.add(SameRows.digestOf(saved, row, keyColumns));

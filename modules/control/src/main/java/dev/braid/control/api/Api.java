@@ -94,7 +94,7 @@ public final class Api {
 
     private Call call(long id, Control.Request request, Consumer<Control.Response> reply) {
         long now = context.loop().nanos();
-        return new Call(id, request, reply, arrivals.date(request.waitedNanos()), now + Seconds.nanos(CHANGE_SECONDS));
+        return new Call(id, request, reply, arrivals.date(request.turn()), now + Seconds.nanos(CHANGE_SECONDS));
     }
 
     public void handle(Control.Request request, Consumer<Control.Response> reply) {

@@ -1,5 +1,6 @@
 package dev.braid.control.api;
 
+import dev.braid.control.Control;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.table.Arrival;
 import dev.braid.platform.Loop;
@@ -27,16 +28,15 @@ final class ArrivalClock {
         tick();
     }
 
-    /** Of a request that was read from its socket so long ago. */
-    Arrival date(long waitedNanos) {
+    Arrival date(Control.Turn turn) {
         noteStall();
-        long earliest = loop.nanos() - waitedNanos, wakingLeft = WAKING_NANOS;
+        long earliest = loop.nanos() - turn.waitedNanos(), wakingLeft = WAKING_NANOS;
         for (Stall stall : newestFirst) {
             wakingLeft -= Math.max(0, earliest - stall.endedNanos);
             if (wakingLeft < 0) break;
             earliest = Math.min(earliest, stall.endedNanos - stall.lengthNanos);
         }
-        return new Arrival(earliest, loop.nanos());
+        return new Arrival(earliest, loop.nanos(), turn.connection());
     }
 
     private void tick() {

@@ -1,9 +1,13 @@
 package dev.braid.control.table;
 
-/** When a request reached its node. If the node stood still, it may have lain in a socket for all of that time. */
-public record Arrival(long earliestNanos, long latestNanos) {
+/**
+ * When a request reached its node. It may have lain in a socket while the node stood still, or served the requests before it.
+ *
+ * @param connection as in {@link dev.braid.control.Control.Turn}
+ */
+public record Arrival(long earliestNanos, long latestNanos, int connection) {
     public static Arrival at(long nanos) {
-        return new Arrival(nanos, nanos);
+        return new Arrival(nanos, nanos, 0);
     }
 
     public long doubtMillis() {
@@ -11,6 +15,6 @@ public record Arrival(long earliestNanos, long latestNanos) {
     }
 
     Arrival and(Arrival other) {
-        return new Arrival(Math.min(earliestNanos, other.earliestNanos), Math.max(latestNanos, other.latestNanos));
+        return new Arrival(Math.min(earliestNanos, other.earliestNanos), Math.max(latestNanos, other.latestNanos), 0);
     }
 }

@@ -12,6 +12,7 @@ import dev.braid.operators.QueryLimitException;
 import dev.braid.operators.plan.TableDefinition;
 import dev.braid.platform.Loop;
 import dev.braid.sql.Amount;
+import dev.braid.sql.ChangeOrder;
 import dev.braid.sql.TableEdit;
 import dev.braid.sql.TableView;
 import dev.braid.sql.TenantParts;
@@ -110,11 +111,12 @@ final class TableSession {
         this.requests = requests;
         wantsRows = requests.getFirst().isRead();
         this.reply = reply;
-        writer = node.loop().random().nextLong();
+
         Arrival arrival = requests.stream()
                 .map(TableAccess.Request::arrival)
                 .reduce(Arrival::and)
                 .orElseThrow();
+        writer = ChangeOrder.writer(node.loop().random().nextLong(), arrival.connection());
         arrivedNanos = arrival.earliestNanos();
         doubtMillis = arrival.doubtMillis();
         timeout = node.loop()

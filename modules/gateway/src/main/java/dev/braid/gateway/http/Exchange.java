@@ -60,6 +60,16 @@ public final class Exchange {
         return request;
     }
 
+    /** A random number that the requests of one connection share. */
+    public int connectionId() {
+        return connection.id();
+    }
+
+    /** How long ago the request, which has just been received, may have reached this machine. */
+    public long waitedNanos() {
+        return connection.waitedNanos();
+    }
+
     public boolean secure() {
         return connection.server.secure();
     }

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +50,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** What has come, and the conversation could not take yet. */
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
 
+    private ReadDates dates = new ReadDates();
+    private int id = ThreadLocalRandom.current().nextInt();
     private @Nullable ByteBuf output;
     private boolean flushDue;
     private boolean consuming;
@@ -89,6 +92,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         silentSeconds = 0;
         var bytes = (ByteBuf) message;
+        dates.read(bytes.readableBytes(), System.nanoTime());
         boolean isLarge = bytes.readableBytes() >= LARGE_READ_BYTES;
         try {
             consume(input.isReadable() ? input.discardReadBytes().writeBytes(bytes) : bytes);
@@ -96,6 +100,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             bytes.release();
         }
         if (isLarge && conversation.newest() instanceof Exchange upload && !upload.received()) loop.loop.hurryClients();
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        dates.endPass(System.nanoTime());
     }
 
     @Override
@@ -241,6 +250,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }
 
+    int id() {
+        return id;
+    }
+
+    long waitedNanos() {
+        return System.nanoTime() - dates.arrivedNanos();
+    }
+
     boolean isClosing() {
         return closing;
     }
@@ -352,6 +369,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (!hasMoved() && paused != conversation.isHoldingBack()) {
             paused = !paused;
             channel.config().setAutoRead(!paused);
+            if (paused) dates.setBehind(true);
+            else
+                loop.loop.afterPendingInput(() -> {
+                    if (!hasMoved()) dates.setBehind(paused);
+                });
         }
     }
 
@@ -407,6 +429,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         var arrived = new HttpConnection(next, channel);
         arrived.conversation = conversation.handOver(arrived);
         arrived.input = input;
+        arrived.dates = dates;
+        arrived.id = id;
         arrived.trusted = trusted;
         arrived.paused = paused;
         arrived.posting = posting;

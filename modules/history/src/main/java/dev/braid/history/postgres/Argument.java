@@ -28,8 +28,9 @@ record Argument(int oid, @Nullable String text) {
     static final int UNTYPED = 0;
 
     private static final int MOST_DIGITS = 400;
-    private static final Pattern TIME =
-            Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)(?:[ T](\\d\\d:\\d\\d[\\d:.]*))? ?(?:UTC|(Z|[+-][\\d:]+))?");
+    private static final Pattern TIME = Pattern.compile(
+            "(\\d{4}-\\d\\d-\\d\\d)(?:[ T](\\d\\d:\\d\\d[\\d:.]*))? ?(?:UTC|(Z|[+-][\\d:]+))?",
+            Pattern.CASE_INSENSITIVE);
     private static final Pattern FRACTION = Pattern.compile("(?=.*[.eE])[+-]?+\\.?\\d[\\d.]*+([eE][+-]?\\d+)?");
     private static final Pattern ITEM = Pattern.compile(
             "\\G\\s*+(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"\\s*+|([^\"\\\\{},]++))(?:,|}\\z)", Pattern.DOTALL);
@@ -167,7 +168,7 @@ record Argument(int oid, @Nullable String text) {
 
     /** PostgreSQL passes over the offset of a type that has none. */
     private static LocalDateTime time(String text, boolean inUtc) {
-        Matcher parts = TIME.matcher(text);
+        Matcher parts = TIME.matcher(text.toUpperCase(Locale.ROOT));
         if (!parts.matches()) throw new DateTimeException(text);
         var local = LocalDateTime.parse(parts.group(1) + "T" + Objects.requireNonNullElse(parts.group(2), "00:00"));
         return inUtc && parts.group(3) != null

@@ -46,7 +46,7 @@ final class ClientSession {
     private volatile @Nullable Question running;
     private volatile @Nullable Unanswered dismissal;
 
-    /** When the messages that are being served began to be read. */
+    /** When the messages that are being served began to arrive. */
     private long arrivedNanos;
 
     ClientSession(Wire wire, Visit visit, Settings settings, Semaphore memory) {
@@ -75,7 +75,7 @@ final class ClientSession {
             greet(key);
             boolean awaitsSync = false, isPipelined = false;
             for (char type; (type = wire.readType()) != 'X'; ) {
-                if (!isPipelined) arrivedNanos = System.nanoTime();
+                if (!isPipelined) arrivedNanos = wire.arrivedNanos();
                 ByteBuffer message = wire.readContent(Questions.MOST_SQL_BYTES);
                 if (awaitsSync && type != 'S') continue;
                 awaitsSync = !attempt(type, message);

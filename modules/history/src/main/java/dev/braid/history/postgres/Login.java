@@ -33,7 +33,7 @@ sealed interface Login {
 
     static Login of(Socket socket, Logins admission, @Nullable Supplier<SSLContext> tls) throws IOException {
         socket.setSoTimeout(SILENCE_MILLIS);
-        var wire = new Wire(socket);
+        var wire = new Wire(socket, socket);
         ByteBuffer message = wire.readContent(MOST_BYTES);
         if (message.duplicate().getInt() == GSS_REQUEST) {
             wire.sendByte('N');
@@ -43,7 +43,7 @@ sealed interface Login {
         if (asksForTls) {
             wire.sendByte(tls == null ? 'N' : 'S');
             // A new wire, so that nothing that came in the clear counts as encrypted.
-            if (tls != null) wire = new Wire(secure(socket, tls.get()));
+            if (tls != null) wire = new Wire(secure(socket, tls.get()), socket);
             message = wire.readContent(MOST_BYTES);
         }
         int code = message.getInt();

@@ -19,7 +19,7 @@ record Settings(Map<String, String> changed) {
     static final Settings DEFAULTS = new Settings(Map.of());
 
     private static final String ON = "on|true|yes|1", OFF = "off|false|no|0", ANY = ".*";
-    private static final Pattern DURATION = Pattern.compile("(\\d{1,9}) ?(ms|s|min|h|d|)");
+    private static final Pattern DURATION = Pattern.compile("(\\d{1,9}(?:\\.\\d{1,9})?) ?(ms|s|min|h|d|)");
     private static final int MOST_CHARACTERS = 200;
 
     /** @param accepted a pattern, in which case doesn't count */
@@ -85,16 +85,16 @@ record Settings(Map<String, String> changed) {
     @Nullable
     Long timeoutMillis() {
         Matcher parts = DURATION.matcher(get("statement_timeout").toLowerCase(Locale.ROOT));
-        long count = parts.matches() ? Long.parseLong(parts.group(1)) : 0;
+        double count = parts.matches() ? Double.parseDouble(parts.group(1)) : 0;
         if (count == 0) return null;
-        return count
-                * switch (parts.group(2)) {
-                    case "s" -> 1000;
-                    case "min" -> 60_000;
-                    case "h" -> 3_600_000;
-                    case "d" -> 86_400_000;
-                    default -> 1;
-                };
+        int unit = switch (parts.group(2)) {
+            case "s" -> 1000;
+            case "min" -> 60_000;
+            case "h" -> 3_600_000;
+            case "d" -> 86_400_000;
+            default -> 1;
+        };
+        return (long) Math.ceil(count * unit);
     }
 
     static String unquoted(String word) {

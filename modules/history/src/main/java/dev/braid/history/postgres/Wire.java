@@ -29,11 +29,14 @@ final class Wire {
 
     private final List<Withheld> withheld = new ArrayList<>();
     private int withheldBytes;
+    private final DatedInput input;
     private final DataInputStream in;
     private final DataOutputStream out;
 
-    Wire(Socket socket) throws IOException {
-        in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+    /** @param bare the same socket, beneath any TLS */
+    Wire(Socket socket, Socket bare) throws IOException {
+        input = new DatedInput(socket.getInputStream(), bare.getInputStream());
+        in = new DataInputStream(new BufferedInputStream(input));
         out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
     }
 
@@ -112,6 +115,11 @@ final class Wire {
         }
     }
 
+    /** The earliest that what was last read can have reached this machine. */
+    long arrivedNanos() {
+        return input.arrivedNanos();
+    }
+
     boolean hasInput() throws IOException {
         return in.available() > 0;
     }
@@ -138,6 +146,7 @@ final class Wire {
     }
 
     void flush() throws IOException {
+        input.noteIfEmpty();
         release();
         out.flush();
     }
