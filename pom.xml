@@ -8,6 +8,7 @@
   <description>A wide-area stream processor</description>
 
   <modules>
+    <module>modules/testing</module>
     <module>modules/lambdas</module>
     <module>modules/wire</module>
     <module>modules/platform</module>
@@ -152,12 +153,6 @@
       <scope>test</scope>
     </dependency>
     <dependency>
-      <groupId>org.junit-pioneer</groupId>
-      <artifactId>junit-pioneer</artifactId>
-      <version>2.3.0</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
@@ -225,6 +220,22 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>tested</id>
+      <activation>
+        <file>
+          <exists>src/test/java</exists>
+        </file>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>dev.braid</groupId>
+          <artifactId>braid-testing</artifactId>
+          <version>${project.version}</version>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
     <profile>
       <id>named-lambdas</id>
       <activation>

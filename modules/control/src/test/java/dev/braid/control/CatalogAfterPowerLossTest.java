@@ -4,16 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.world.Machine;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the catalog can vouch for when all of some nodes have restarted. */
 class CatalogAfterPowerLossTest {
     @Test
-    @ExpectedToFail("A member that has restarted can't tell its disk from an old one, and so waits for the third")
+    @ExpectedToFail(
+            because = "A member that has restarted can't tell its disk from an old one, and so waits for the third",
+            with = "expected: 200 but was: 503")
     void twoOfThreeMembersThatReturnAfterAPowerLossTakeChanges() {
         Rig rig = Rig.formed(1, Maps.topology(1, 3, 1));
         List<Machine> members =
@@ -53,7 +55,9 @@ class CatalogAfterPowerLossTest {
     }
 
     @Test
-    @ExpectedToFail("A site that can reach no member takes its own newest catalog for the current one")
+    @ExpectedToFail(
+            because = "A site that can reach no member takes its own newest catalog for the current one",
+            with = "the revoked token gets in")
     void aSiteThatRestartsWhileCutOffAcceptsNoTokenThatWasRevokedMeanwhile() {
         Rig rig = Rig.formed(1, Maps.topology(7, 3, 1));
         Site far = rig.catalog().topology().sites().stream()

@@ -3,12 +3,12 @@ package dev.braid.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.frame.Batch;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Trouble at the site makes no source late, and holds no window for a source that it didn't touch. */
 class AvailabilityTest {
@@ -27,7 +27,9 @@ class AvailabilityTest {
     }
 
     @Test
-    @ExpectedToFail("A refusal that names nobody may have been of its batch, so it gets the long wait")
+    @ExpectedToFail(
+            because = "A refusal that names nobody may have been of its batch, so it gets the long wait",
+            with = "less than: 1520L")
     void aSlowClockHoldsNoWindowPastItsDeadlineWhileMembersTurnRequestsAway() {
         site.addProbes(9, false);
         Probe slow = site.run(3000).addProbe(0, false);
@@ -190,7 +192,9 @@ class AvailabilityTest {
 
     @Test
     @ExpectedToFail(
-            "While a member loses requests, its lag passes for that of a probe which fails over with every batch")
+            because =
+                    "While a member loses requests, its lag passes for that of a probe which fails over with every batch",
+            with = "less than: 8L")
     void aClockThatStepsBackHoldsWindowsOnlyForTheFailoverGrace() {
         long window = stepBackAmidRefusals(2700);
         assertThat(site.worstDelayMillis(window + 14)).isLessThan(8);

@@ -5,20 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Store;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import dev.braid.world.World;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Receipts and deadlines, when two things go wrong at once. */
 class CoincidingFaultsTest {
     private final TestSite site = new TestSite(1).start().run(3000);
 
     @Test
-    @ExpectedToFail("Disks from after the third member left look just as they did then")
+    @ExpectedToFail(
+            because = "Disks from after the third member left look just as they did then",
+            with = "expected: 1 but was: 0")
     void twoOldDisksNeverPassForAnEmptySecond() {
         site.follows = false;
         site.machine(2).kill();
@@ -37,7 +39,9 @@ class CoincidingFaultsTest {
     }
 
     @Test
-    @ExpectedToFail("Release 0.2 may have acknowledged both, and kept no record of that")
+    @ExpectedToFail(
+            because = "Release 0.2 may have acknowledged both, and kept no record of that",
+            with = "size: 1 but was: 2")
     void onlyOneOfTwoOverlappingBatchesThatRelease02SavedCounts() {
         var upgraded = new TestSite(1);
         long from = upgraded.world.millis() + 2000;
@@ -73,7 +77,9 @@ class CoincidingFaultsTest {
 
     @Test
     @ExpectedToFail(
-            "A live probe whose offers were all lost may back off for as long, so the site waits failover_grace")
+            because =
+                    "A live probe whose offers were all lost may back off for as long, so the site waits failover_grace",
+            with = "less than: 2000L")
     void aProbeThatDiesAsAllAreCutOffForHalfASecondMakesNoWindowLate() {
         site.addProbes(30, false).forEach(probe -> probe.failoverMillis = 500);
         long window = site.run(3000).runToPhase(900).window();
@@ -83,7 +89,9 @@ class CoincidingFaultsTest {
     }
 
     @Test
-    @ExpectedToFail("A live probe may take all the time that it has declared, which is 2.5 s at a slow site")
+    @ExpectedToFail(
+            because = "A live probe may take all the time that it has declared, which is 2.5 s at a slow site",
+            with = "less than: 2000L")
     void aProbeOfASlowSiteThatDiesWithANodeMakesNoWindowLate() {
         site.addProbes(30, false).forEach(probe -> probe.failoverMillis = 2500);
         long window = site.run(3000).runToPhase(600).window();

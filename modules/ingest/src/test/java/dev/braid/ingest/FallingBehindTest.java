@@ -3,6 +3,7 @@ package dev.braid.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.frame.Batch;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.util.List;
@@ -11,7 +12,6 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source that is still sending is waited for if the site has put it behind, and not if it has fallen behind by itself. */
 class FallingBehindTest {
@@ -233,7 +233,9 @@ class FallingBehindTest {
     }
 
     @Test
-    @ExpectedToFail("Their hedges leave a node with no senders, and the site is then 4 s behind for 16 s")
+    @ExpectedToFail(
+            because = "Their hedges leave a node with no senders, and the site is then 4 s behind for 16 s",
+            with = "less than: 1000L")
     void soDoesOneWhoseProbesStayWhereTheyLastGotAReceipt() {
         getRidOfManySlowClocks(5, false);
     }

@@ -2,9 +2,9 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.testing.ExpectedToFail;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While the gateways refuse requests, a source that keeps trying is waited for, and a dead one is not. */
 class RefusalsTest {
@@ -60,7 +60,9 @@ class RefusalsTest {
     }
 
     @Test
-    @ExpectedToFail("A connection that was dropped unread may have been the silent probe's")
+    @ExpectedToFail(
+            because = "A connection that was dropped unread may have been the silent probe's",
+            with = "less than: 10500L")
     void aProbeThatDiesAmidRefusalsThatNameNobodyCostsTheFailoverGrace() {
         long window = site.run(3000).window();
         probes.getFirst().die();

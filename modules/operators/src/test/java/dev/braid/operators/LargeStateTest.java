@@ -21,6 +21,7 @@ import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.vector.Limits;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireWriter;
 import java.lang.management.ManagementFactory;
@@ -39,7 +40,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What only shows with many keys or many windows. */
 class LargeStateTest {
@@ -93,7 +93,9 @@ class LargeStateTest {
     }
 
     @Test
-    @ExpectedToFail("A late row must lose to a newer deletion, so every deleted key is kept")
+    @ExpectedToFail(
+            because = "A late row must lose to a newer deletion, so every deleted key is kept",
+            with = "less than: 1048576L")
     void deletedKeysLeaveALatestTable() {
         assertThat(deleteMostKeys().stateBytes()).isLessThan(1 << 20);
     }

@@ -2,10 +2,10 @@ package dev.braid.overlay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.testing.ExpectedToFail;
 import java.util.HashMap;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The worst of 32 random networks: a cable with a third to spare is cut, and most detours are capped too. */
 class CutOfAFullCableTest {
@@ -18,7 +18,9 @@ class CutOfAFullCableTest {
     }
 
     @Test
-    @ExpectedToFail("For its first second, the cut of a full cable looks like a jam")
+    @ExpectedToFail(
+            because = "For its first second, the cut of a full cable looks like a jam",
+            with = "less than: 2000L")
     void everyFrameIsOnTime() {
         assertThat(WORST_MILLIS).isLessThan(2000);
     }

@@ -1,12 +1,14 @@
 package dev.braid.results;
 
+import dev.braid.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rig's consoles check every window that they are shown. */
 class DisputeTest {
     @Test
-    @ExpectedToFail("The first copy of a frame is used at once, and the second is compared with it later")
+    @ExpectedToFail(
+            because = "The first copy of a frame is used at once, and the second is compared with it later",
+            with = "window .* expected: .*total")
     void noConsoleIsShownAWindowOnWhichTwinsDisagree() {
         Rig rig = new Rig(2).start(30);
         rig.run(10);

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.Caller;
 import dev.braid.control.Control;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.world.Machine;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -21,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change goes to the table that its sender meant, and undoes nothing that came after it. */
 class ChangeOrderTest extends TableScenario {
@@ -80,7 +80,7 @@ class ChangeOrderTest extends TableScenario {
                 () -> true,
                 new Control.Turn(7, 3_000_000_000L));
         var answers = new ArrayList<Control.Response>();
-        SimulatedCluster.Running node = cluster.running(troubled);
+        var node = cluster.running(troubled);
         node.loop().schedule(0, () -> node.member().control().handle(request, answers::add));
         world.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(30));
         return answers.getFirst().status();
@@ -113,7 +113,9 @@ class ChangeOrderTest extends TableScenario {
 
     /** See journal/order-of-changes.md. */
     @Test
-    @ExpectedToFail("Each reads before the other is saved, and closing that costs every such DELETE a second")
+    @ExpectedToFail(
+            because = "Each reads before the other is saved, and closing that costs every such DELETE a second",
+            with = "healed .* not to contain")
     void anInsertWhoseCutHealsDuringALaterDeleteByAConditionBringsNothingBack() {
         for (int tries = 0; tries < 300; tries++) {
             int millis = tries * 30 % 1010;

@@ -4,18 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.simulator.client.Console;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Results and logs after a forced override, or once a table has outgrown the heap. */
 class LastResortsTest extends TableScenario {
     @Test
-    @ExpectedToFail("Only the lost site could give that window again, and the force is an order to go on without it")
+    @ExpectedToFail(
+            because = "Only the lost site could give that window again, and the force is an order to go on without it",
+            with = "consoles-disagree")
     void consolesAgreeAfterAForcedSuspension() {
         start("measurements");
         feed("s2");
@@ -34,7 +36,9 @@ class LastResortsTest extends TableScenario {
     }
 
     @Test
-    @ExpectedToFail("No disk has those batches any more, so a window that is computed again lacks them")
+    @ExpectedToFail(
+            because = "No disk has those batches any more, so a window that is computed again lacks them",
+            with = "consoles-disagree")
     void consolesAgreeAfterATrioHasStoppedWaitingForItsLostDisks() {
         start("measurements");
         feed("s2");
@@ -63,7 +67,9 @@ class LastResortsTest extends TableScenario {
     }
 
     @Test
-    @ExpectedToFail("An eighth of the trio's share is merged in the heap, and the log is kept until that fits")
+    @ExpectedToFail(
+            because = "An eighth of the trio's share is merged in the heap, and the log is kept until that fits",
+            with = "to be true but was false")
     void aTableThatOutgrowsTheHeapLetsTheLogExpire() {
         start("measurements");
         cluster.heapBytes = 4 << 20;

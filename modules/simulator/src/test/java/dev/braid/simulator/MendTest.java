@@ -13,6 +13,7 @@ import dev.braid.replica.Replicas;
 import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.client.Console;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
@@ -30,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stopped query that is replaced goes on where it stopped, and that costs nothing else. */
 public class MendTest extends TableScenario {
@@ -254,7 +254,9 @@ public class MendTest extends TableScenario {
     }
 
     @Test
-    @ExpectedToFail("Its trio waits for it, since another member restarted as it died")
+    @ExpectedToFail(
+            because = "Its trio waits for it, since another member restarted as it died",
+            with = "waiting for window .* greater than")
     void norDoesItWaitForTheOneThatDied() {
         mendAfterRestartsAndADeath(_ -> {});
     }

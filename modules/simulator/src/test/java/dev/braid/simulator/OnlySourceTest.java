@@ -3,17 +3,19 @@ package dev.braid.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site's only source may die without holding up the others' results. */
 class OnlySourceTest extends TableScenario {
     @Test
-    @ExpectedToFail("The site takes the silence for an outage of its own, and waits for outage_grace")
+    @ExpectedToFail(
+            because = "The site takes the silence for an outage of its own, and waits for outage_grace",
+            with = "the next window, 30 s later")
     void theDeathOfASitesOnlySourceDoesNotHoldUpAGlobalQueryForMinutes() {
         start("measurements");
         feed("s0");

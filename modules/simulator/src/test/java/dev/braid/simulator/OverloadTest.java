@@ -19,6 +19,7 @@ import dev.braid.simulator.client.Traffic;
 import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.RememberingPlanner;
 import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import dev.braid.world.World;
@@ -31,7 +32,6 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries that pass a limit as they run. Nodes have tiny heaps, so that a few thousand rows a second are too many. */
 class OverloadTest {
@@ -246,7 +246,9 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
     }
 
     @Test
-    @ExpectedToFail("A site stage can't be split, and its tables can't be spilled")
+    @ExpectedToFail(
+            because = "A site stage can't be split, and its tables can't be spilled",
+            with = "this element did: costly")
     void aProtectedQueryGetsPastABurstThatItsSiteStageHasNoRoomFor() {
         burstPastASiteStagesRoom();
         world.runFor(Duration.ofSeconds(60));

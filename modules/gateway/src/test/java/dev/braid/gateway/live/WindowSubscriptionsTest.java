@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.platform.Loop;
 import dev.braid.results.ResultWindow;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import dev.braid.world.World;
@@ -16,7 +17,6 @@ import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WindowSubscriptionsTest {
     private static final long FIRST = Windows.of(World.START_MILLIS);
@@ -110,7 +110,7 @@ class WindowSubscriptionsTest {
     }
 
     @Test
-    @ExpectedToFail("A process that stands still sends nothing")
+    @ExpectedToFail(because = "A process that stands still sends nothing", with = "equal to: 1000L")
     void soDoesOneThatStandsStillForLonger() {
         assertThat(longestSilenceMillis(0, 1500)).isLessThanOrEqualTo(1000);
     }
