@@ -135,7 +135,7 @@ paths:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Error"}
     post:
-      summary: Runs any SQL that declares no stream and adds no column
+      summary: Runs any SQL that declares or drops no stream, adds no column, and drops no table with a primary key
       x-role: analyst
       parameters:
         - $ref: "#/components/parameters/dry_run"
@@ -285,6 +285,8 @@ paths:
     get:
       summary: Gives the links, detours and replicas
       x-role: read
+      parameters:
+        - {name: site, in: query, description: "Only this site's links.", schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Error"}
@@ -292,6 +294,8 @@ paths:
     get:
       summary: Gives the routes between nodes
       x-role: read
+      parameters:
+        - {name: site, in: query, description: "Only this site's links.", schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Error"}
@@ -331,7 +335,7 @@ paths:
     parameters:
       - $ref: "#/components/parameters/name"
     delete:
-      summary: Removes a node that is drained and in no trio
+      summary: Removes a node that is drained or dead, and in no trio
       x-role: admin
       parameters:
         - $ref: "#/components/parameters/force"
