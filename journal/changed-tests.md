@@ -337,4 +337,10 @@ Independent testers (models) read these changes. They found the others as strict
 | `SharedTableTest.queriesWithAnyAllowedLatenessSeeTheTable` | Looser. It got a longer retention after it met a 409, and no longer covers a waiting reader at 60 s. Its earlier form has yet to be put back. |
 | `TextCheck`, `PostgresTest`, the wait in `ReleasedDataTest.request` | Slightly looser, and justified. |
 
-`results/mend-changes-given-windows` gives no verdict now, since its mend without a jar needs `--force`. It has yet to be mended.
+## Tables and mends, later in 0.6
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `results/mend-changes-given-windows` | Forces the mend whose jar is gone, and allows a gap only after that 409 | It gave no verdict once such a mend was refused. |
+| `tables/waiting-reader-fills-latest-from-young-panes` | Accepts a 409 that creates no query | [The input has expired](bugs/lateness-keeps-same-latest-apart.md). |
+| Two cases of `HandoverTest`, `TableIdentityTest.aTableWithOtherColumnsStartsEmpty`, and the simulator's drawn replacements | Add `force=true` | They mean to start another table, which [now needs it](bugs/recomputed-column-empties-latest.md). |

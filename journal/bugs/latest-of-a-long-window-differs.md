@@ -10,4 +10,4 @@
 
 **Test.** `LatestOfPanesTest`, for panes with shares and with a baseline.
 
-**Cost.** None. Readers with different lateness still differ, since the lateness is in the id of panes.
+**Cost.** None. Readers with different lateness were [mended later](lateness-keeps-same-latest-apart.md).

@@ -24,7 +24,10 @@ def restart(**environment):
 
 def mend(name, console, gap):
     had = {event["window"]: event["rows"] for event in console.windows}
-    first = c.must("queries", f"CREATE OR REPLACE QUERY {name} AS SELECT COUNT(*) AS after_mend FROM measurements;")["queries"][0]["first_window"]
+    text = f"CREATE OR REPLACE QUERY {name} AS SELECT COUNT(*) AS after_mend FROM measurements;"
+    status, reply = c.api("queries", text)
+    gap = gap and status == 409 and "jar" in reply["error"]  # Only a mend that had to be forced may leave one.
+    first = (reply if status == 200 else c.must("queries?force=true" if gap else "queries", text))["queries"][0]["first_window"]
     c.windows("ams-2", name, first, first + 3)
     for node in c.nodes:
         again = c.windows_in_time(node, name, min(had), first + 3, 8)

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""A query reads a LATEST of a long window's counts, and a later one with an allowed lateness reads the same. No row is late, so both must show one table.
+"""A query reads a LATEST of a long window's counts, and a later one with an allowed lateness reads the same. No row is late, so both must show one table,
+unless the later one is refused because the input has expired.
 --control allows no lateness."""
 from rig import *
 
@@ -13,7 +14,11 @@ Probe(c, c.nodes, "p", lambda: [{"k": 1}], "s")
 c.await_expiry("a", "s", this_window() + 10)
 c.must("retention", {"retention_s": 600}, "PUT")
 time.sleep(10)
-say(c.must("queries", TEXT % ("later_reader" + " WITH (allowed_lateness = '2 s')" * (not CONTROL))))
+status, reply = c.api("queries", TEXT % ("later_reader" + " WITH (allowed_lateness = '2 s')" * (not CONTROL)))
+if status == 409 and not CONTROL:
+    need("no longer kept" in str(reply), reply)
+    conclude(len(c.must("queries")["queries"]) != 1 and "the refused query exists")
+need(status == 200, reply)
 window = this_window() + 40
 events = {name: c.windows("a-1", name, window, window)[window] for name in ("first_reader", "later_reader")}
 say(events, c.problems())

@@ -35,7 +35,7 @@ public final class QueryCommand extends CommandGroup {
             @Option(
                             names = "--force",
                             description =
-                                    "Mends a stopped query even if it must skip windows for want of a function's jar.")
+                                    "Goes ahead even if a LATEST table would start empty, or a mend must skip windows for want of a function's jar.")
                     boolean force)
             throws IOException {
         String path = (streams ? "sql" : "queries") + "?force=" + force + (from == null ? "" : "&from=" + from);

@@ -401,7 +401,7 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
         create(table(100_000));
         for (int tenth = 0; tenth < 10; tenth++) {
             world.runFor(Duration.ofMillis(5000 - world.millis() % 1000 + 100 * tenth));
-            long first = submit(table(tenth));
+            long first = submit("POST queries?force=true", table(tenth));
             run(2);
             assertThat(feeds()).isNotEmpty().allSatisfy(feed -> {
                 assertThat(feed.firstWindow()).isEqualTo(first);
@@ -472,7 +472,7 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
         submit(table(0).replace("always", "off"));
         run(5);
         long sent = Windows.of(world.millis());
-        long first = submit(table(1));
+        long first = submit("POST queries?force=true", table(1));
         long begun = cluster.catalog().queries().reversed().stream()
                 .filter(version -> version.name().equals("q"))
                 .findFirst()
@@ -632,8 +632,12 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
 
     /** Returns the first window of the script's first query. */
     private long submit(String script) {
+        return submit("POST queries", script);
+    }
+
+    private long submit(String line, String script) {
         Consumer<JsonNode> acknowledged = texts.sent(script);
-        JsonNode answer = request("POST queries", script);
+        JsonNode answer = request(line, script);
         acknowledged.accept(answer);
         return answer.path("queries").path(0).path("first_window").asLong();
     }

@@ -6,22 +6,20 @@ import dev.braid.simulator.check.ResultCheck;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each reader fills its own copy of a LATEST of sums, so all must have the same panes below it. */
 class LatestOfPanesTest extends ScriptScenario {
+    private static final String WAITING = " WITH (allowed_lateness = '3 s')";
+
     @ParameterizedTest
     @ValueSource(strings = {"seen", "counted"})
     void aLaterReaderFillsItFromTheSameLongWindow(String rows) {
-        String query = """
-                CREATE QUERY %s AS WITH totals AS (
-                  SELECT THIS_SECOND() AS ts, FAMILY(target) AS target, COUNT(*) AS n
-                  FROM HOP(TABLE %s, DESCRIPTOR(ts), INTERVAL '5' SECOND, INTERVAL '2' HOUR) GROUP BY FAMILY(target))
-                SELECT SUM(n) AS n FROM %s""";
         start("measurements");
-        run(query.formatted("old", rows, latest("totals")));
+        run(totals("old", rows));
         fill(6);
-        run(query.formatted("young", rows, latest("totals")));
+        run(totals("young", rows));
         fill(2);
 
         long window = now() + 6;
@@ -33,5 +31,86 @@ class LatestOfPanesTest extends ScriptScenario {
         world.machines().forEach(Machine::start);
         assertThat(countOf("young", now() + 20)).isEqualTo(sum);
         new ResultCheck(cluster, sources, deliveries).run();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "seen, true, young",
+        "seen, false, young",
+        "counted, true, young",
+        "counted, false, young",
+        "seen, false, q",
+        "counted, false, q"
+    })
+    void soDoesOneWithAnotherLateness(String rows, boolean waits, String name) {
+        start("measurements");
+        fill(2);
+        world.runFor(Duration.ofSeconds(5));
+        run(totals("old" + (waits ? "" : WAITING), rows));
+        fill(6);
+        world.runFor(Duration.ofSeconds(70));
+
+        run(totals(name + (waits ? WAITING : ""), rows));
+        fill(2);
+
+        long window = now() + 16;
+        assertThat(countOf(name, window)).isPositive().isEqualTo(countOf("old", window));
+        new ResultCheck(cluster, sources, deliveries).run();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"seen", "counted"})
+    void aReaderThatMovesToTheTableOfOneWithAnotherLatenessSumsItsPanesAgain(String rows) {
+        start("measurements");
+        long past = now();
+        fill(3);
+        run(totals("young", rows));
+        fill(1);
+
+        ok("POST queries?from=" + past, totals("old" + WAITING, rows));
+
+        long window = now() + 30;
+        assertThat(countOf("young", window)).isPositive().isEqualTo(countOf("old", window));
+        long last = cluster.catalog().queries().getLast().id();
+        world.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.catalog().queries().getLast().id()).isEqualTo(last);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"seen", "counted"})
+    void soDoesOneThatIsJoinedByAQueryWithOlderPanes(String rows) {
+        start("measurements");
+        run(totals("old" + WAITING, rows).replace(latest("totals"), "totals"));
+        fill(3);
+        run(totals("young", rows));
+        fill(3);
+
+        run(totals("old" + WAITING, rows));
+
+        long window = now() + 30;
+        assertThat(countOf("young", window)).isPositive().isEqualTo(countOf("old", window));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"seen", "counted"})
+    void onceTheInputHasExpiredOnlyAReaderWithTheSameLatenessIsTaken(String rows) {
+        start("measurements");
+        run(totals("old", rows));
+        fill(2);
+        expire();
+
+        assertThat(send("POST sql", totals("young" + WAITING, rows))).isEqualTo(409);
+
+        run(totals("young", rows));
+        long window = now() + 6;
+        assertThat(countOf("young", window)).isPositive().isEqualTo(countOf("old", window));
+    }
+
+    private static String totals(String name, String rows) {
+        return """
+                CREATE OR REPLACE QUERY %s AS WITH totals AS (
+                  SELECT THIS_SECOND() AS ts, FAMILY(target) AS target, COUNT(*) AS n
+                  FROM HOP(TABLE %s, DESCRIPTOR(ts), INTERVAL '5' SECOND, INTERVAL '2' HOUR) GROUP BY FAMILY(target))
+                SELECT SUM(n) AS n FROM %s""".formatted(name, rows, latest("totals"));
     }
 }

@@ -123,6 +123,35 @@ class SameLatestTest extends ScriptScenario {
         assertThat(send("POST sql", counting("q", wider))).isEqualTo(409);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ts, target, rtt_us * 3 AS v FROM measurements",
+                "ts, target, source AS v FROM measurements",
+                "ts, PREFIX(target, 32, 128) AS target, rtt_us * 2 AS v FROM measurements",
+                "MAX(ts) AS ts, target, SUM(rtt_us) AS v FROM measurements GROUP BY target"
+            })
+    void soIsOneThatComputesItOtherwiseUnlessItIsForced(String rows) {
+        String table = "LATEST((SELECT %s), DESCRIPTOR(ts), DESCRIPTOR(target))";
+        start(table.formatted("ts, target, rtt_us * 2 AS v FROM measurements"));
+        fill(1);
+
+        assertThat(send("POST sql", counting("q", table.formatted(rows)))).isEqualTo(409);
+        assertThat(countOf("q")).isPositive();
+
+        ok("POST sql?force=true", counting("q", table.formatted(rows)));
+        assertThat(countOf("q")).isZero();
+    }
+
+    @Test
+    void aTableOfOtherThingsNeedsNoForce() {
+        start(TABLE);
+
+        run(counting("q", "LATEST((SELECT ts, prefix FROM route_changes), DESCRIPTOR(ts), DESCRIPTOR(prefix))"));
+
+        assertThat(countOf("q")).isZero();
+    }
+
     private void assertThatNoVersionFollows() {
         long last = cluster.catalog().queries().getLast().id();
         world.runFor(Duration.ofSeconds(20));

@@ -117,6 +117,24 @@ class SiteRepairTest extends TableScenario {
     }
 
     @Test
+    void soItDoesIfTheSiteIsSuspendedAgainBeforeItsFirstWindow() {
+        start(
+                DERIVED_TABLE
+                        + " t LEFT JOIN (SELECT DISTINCT target FROM LAGGED(TABLE measurements, DESCRIPTOR(ts), INTERVAL '10' SECOND)) l ON t.target = l.target");
+        fillAndExpire();
+        request("POST queries", "CREATE QUERY plain AS SELECT COUNT(*) AS n FROM measurements");
+        run(5);
+        request("POST sites/s2/suspend?force=true", "");
+        run(20);
+        request("POST sites/s2/resume", "");
+        await(() -> newest().leftOutSites().isEmpty(), 20);
+        assertThat(newest().firstWindow()).isGreaterThan(Windows.of(world.millis()));
+        request("POST sites/s2/suspend", "");
+        run(30);
+        assertThat(newest().leftOutSites()).isEmpty();
+    }
+
+    @Test
     void aForcedSuspensionThatMustWaitStaysForced() {
         forceASuspensionThatMustWait(() -> {});
     }

@@ -115,7 +115,7 @@ class TableIdentityTest extends TableScenario {
     void aTableWithOtherColumnsStartsEmpty() {
         start(TABLE);
         fill();
-        assertThat(send("POST queries", query("n", DERIVED_TABLE))).isEqualTo(200);
+        assertThat(send("POST queries force=true", query("n", DERIVED_TABLE))).isEqualTo(200);
         assertThat(keysAfter(8)).isZero();
     }
 

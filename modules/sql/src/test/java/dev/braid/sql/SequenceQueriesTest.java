@@ -169,6 +169,36 @@ class SequenceQueriesTest {
                 .hasMessageContaining("THIS_SECOND()");
     }
 
+    @Test
+    void anAsOfJoinLooksAheadToTheEndOfASlidingWindow() throws SQLException {
+        try (var data = new TestData(1, 12)) {
+            agree(data, """
+                    SELECT m.ts, t.c FROM m ASOF LEFT JOIN (
+                      SELECT window_end, site, COUNT(*) AS c FROM HOP(TABLE r, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '3' SECOND)
+                      GROUP BY window_end, site) t ON m.site = t.site AND m.ts < t.window_end""", """
+                    SELECT m.ts, t.c FROM m LEFT JOIN (
+                      SELECT site, COUNT(*) AS c FROM r WHERE ts // 1000 BETWEEN @ - 2 AND @ GROUP BY site) t ON m.site = t.site
+                    WHERE m.ts // 1000 = @""");
+        }
+    }
+
+    @Test
+    void orToThatOfARowsOwnWindowButNeverToAnotherSeconds() throws SQLException {
+        String text = """
+                SELECT a.ts, t.c FROM %s a ASOF LEFT JOIN (
+                  SELECT window_end, site, COUNT(*) AS c FROM TUMBLE(TABLE r, DESCRIPTOR(ts), INTERVAL '3' SECOND)
+                  GROUP BY window_end, site) t ON a.site = t.site AND a.ts < t.window_end""";
+        try (var data = new TestData(1, 12)) {
+            agree(data, text.formatted("TUMBLE(TABLE m, DESCRIPTOR(ts), INTERVAL '3' SECOND)"), """
+                    SELECT m.ts, t.c FROM m LEFT JOIN (
+                      SELECT site, COUNT(*) AS c FROM r WHERE ts // 3000 * 3 + 2 = @ GROUP BY site) t ON m.site = t.site
+                    WHERE m.ts // 3000 * 3 + 2 = @""");
+        }
+        for (String left : List.of("m", "TUMBLE(TABLE m, DESCRIPTOR(ts), INTERVAL '6' SECOND)"))
+            assertThatThrownBy(() -> Agreement.plan("CREATE QUERY q AS " + text.formatted(left)))
+                    .hasMessageContaining("THIS_SECOND()");
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {

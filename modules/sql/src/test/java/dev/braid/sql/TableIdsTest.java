@@ -82,8 +82,7 @@ class TableIdsTest {
 
         StageTable table = StageTable.all(plan).getFirst();
 
-        assertThat(StageTable.outline(plan, table.stage(), table.operator()).toString())
-                .hasSizeLessThan(10_000);
+        assertThat(table.keySources(plan)).containsExactly("r.k");
         assertThat(idsOf(view + " SELECT * FROM v23", "SELECT * FROM " + TABLE)).doesNotContain(table.id());
     }
 

@@ -21,6 +21,7 @@ import dev.braid.control.lifecycle.PlannedScript;
 import dev.braid.control.lifecycle.Reruns;
 import dev.braid.control.lifecycle.ScriptEditor;
 import dev.braid.control.placer.Sizing;
+import dev.braid.control.table.TableChoice;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.Stage;
 import java.util.ArrayList;
@@ -76,7 +77,7 @@ final class QueryChanges {
             context.change(
                     call,
                     draft -> {
-                        checkReplacements(call, script);
+                        checkReplacements(call, draft, script);
                         firstId.set(draft.nextQueryId());
                         context.placer().scripts().apply(context.state(), draft, script, from, refusals::add);
                     },
@@ -92,15 +93,27 @@ final class QueryChanges {
     }
 
     /** Sending a running query's own text again changes nothing, so anyone may. */
-    private void checkReplacements(Call call, PlannedScript script) {
+    private void checkReplacements(Call call, Draft draft, PlannedScript script) {
         for (Planner.Declaration declaration : script.declarations()) {
             if (!(declaration instanceof Planner.DeclaredQuery declared) || !declared.replace()) continue;
             for (Query old : context.state().existingQueries())
                 if (old.name().equals(declared.name()) && !staysAsItIs(old, declared)) {
                     checkProtection(call, old);
-                    if (!call.isForced()) Reruns.checkHasItsFunctions(old);
+                    if (call.isForced()) continue;
+                    Reruns.checkHasItsFunctions(old);
+                    checkKeepsItsTables(draft, old, declared);
                 }
         }
+    }
+
+    private void checkKeepsItsTables(Draft draft, Query old, Planner.DeclaredQuery declared) {
+        var tables = new TableChoice(context.view(), context.state(), draft, old);
+        if (tables.wouldEmptyATable(tables.planOf(declared)))
+            throw new Refusal(
+                    409,
+                    "a LATEST table of " + old.name()
+                            + " would start empty, since the new text changes its columns, its key, or which rows reach it, as a filter inside it does;"
+                            + " keep the table as it was, or add --force and send its rows again");
     }
 
     private boolean staysAsItIs(Query query, Planner.DeclaredQuery declared) {

@@ -91,14 +91,22 @@ final class KeptTables {
         return follows != null && StopReasons.isStateLost(follows.stoppedBecause());
     }
 
-    /** A change takes effect whole, so the versions that it ends keep their tables for all that it starts. */
     private Stream<Kept> ofAnyQuery(StageTable latest, long window) {
+        return at(window).filter(kept -> kept.isSharedWith(latest));
+    }
+
+    /** Those of the versions that have no end, or wait for a mend. */
+    Stream<Kept> lasting() {
+        return at(Query.OPEN - 1);
+    }
+
+    /** A change takes effect whole, so the versions that it ends keep their tables for all that it starts. */
+    private Stream<Kept> at(long window) {
         return Stream.concat(
                         state.catalog().queries().stream(),
                         draft.queries.stream().filter(version -> version.id() >= state.nextQueryId()))
                 .filter(version -> !version.tables().isEmpty() && keepsTablesAt(version, window))
-                .flatMap(KeptTables::of)
-                .filter(kept -> kept.isSharedWith(latest));
+                .flatMap(KeptTables::of);
     }
 
     private static Stream<Kept> of(Query version) {

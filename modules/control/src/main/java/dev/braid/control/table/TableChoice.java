@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,7 @@ public final class TableChoice {
     private final @Nullable Query follows;
     private final List<TableUse> resolved;
     private final KeptTables kept;
+    private final PanesBelowTables panes;
 
     /** {@code follows} is the version that the new one replaces, mends, renews or is a feed of. */
     public TableChoice(ClusterView view, ClusterState state, Draft draft, @Nullable Query follows) {
@@ -81,6 +83,7 @@ public final class TableChoice {
             ClusterView view, ClusterState state, Draft draft, @Nullable Query follows, @Nullable Query model) {
         resolved = model == null ? List.of() : model.tables();
         kept = new KeptTables(view, state, draft, follows);
+        panes = new PanesBelowTables(kept);
         this.view = view;
         this.state = state;
         this.draft = draft;
@@ -119,9 +122,10 @@ public final class TableChoice {
     /** How it would begin with older tables than its query has. Null if there are none, or they are not exact for its sites. */
     private @Nullable Start moved(QueryPlan planned, List<String> trios, long firstWindow, long inputFromWindow) {
         if (follows == null || follows.isRegionalFeed() || !follows.trios().equals(trios)) return null;
-        if (StageTable.all(planned).stream()
-                .allMatch(latest -> kept.readBy(latest, trios, firstWindow, true)
-                        .equals(kept.readBy(latest, trios, firstWindow, false)))) return null;
+        if (!panes.areShort(follows, firstWindow)
+                && StageTable.all(planned).stream()
+                        .allMatch(latest -> kept.readBy(latest, trios, firstWindow, true)
+                                .equals(kept.readBy(latest, trios, firstWindow, false)))) return null;
         if (!(choose(new Wish(planned, trios, firstWindow, true), inputFromWindow) instanceof Start start)) return null;
         Query moved = follows.with(start.plan()).withTables(start.tables());
         return follows.sitesLackingInTables().containsAll(moved.sitesLackingInTables())
@@ -133,16 +137,45 @@ public final class TableChoice {
 
     private Outcome choose(Wish wish, long inputFromWindow) {
         QueryPlan planned = wish.plan();
-        long firstWindow = wish.firstWindow();
         for (StageTable latest : StageTable.all(planned))
             if (obstacleTo(latest, wish) instanceof String reason) return new Obstacle(reason);
         List<TableUse> uses = tablesFor(wish, inputFromWindow);
-        if (wouldEmptyATable(planned, uses))
-            return new Obstacle(
-                    "a LATEST table of " + Objects.requireNonNull(follows).name()
-                            + " would start empty, since the new text gives it more or fewer columns, or changes which rows reach it, as a filter inside it does;"
-                            + " keep the table as it was, or drop the query first and send its rows again");
+        Outcome outcome = start(wish, uses, inputFromWindow);
+        if (!(outcome instanceof Start start)) return outcome;
+        Map<TableUse, Long> sums = panes.toSumAgain(planned, start.tables(), wish.mayMove());
+        return sums.isEmpty() ? outcome : startSumming(wish, uses, inputFromWindow, sums);
+    }
 
+    /** @param sums for some of its panes, the window from which new ones take their place */
+    private Outcome startSumming(Wish wish, List<TableUse> uses, long inputFromWindow, Map<TableUse, Long> sums) {
+        QueryPlan plan = wish.plan();
+        long oldest = Collections.min(sums.values());
+        if (oldest < BaselineChoice.keptFrom(view, state, plan, wish.trios())
+                && oldest < state.catalog().historyWholeFrom(Windows.of(view.millis()), plan))
+            return new Obstacle(
+                    "a query with another allowed_lateness fills the same LATEST table from a long window, whose input since window "
+                            + oldest
+                            + " is no longer kept, so it can't be summed again; give both the same lateness, or drop that query first");
+        var changed = new ArrayList<>(uses);
+        sums.forEach((old, from) -> changed.replaceAll(use -> use.isAt(old.stage(), old.operator())
+                ? TableUse.of(use.in(plan), emptyTable(use.in(plan), plan, from, from))
+                : use));
+        return readingFrom(oldest, start(wish, List.copyOf(changed), inputFromWindow));
+    }
+
+    private static Outcome readingFrom(long window, Outcome outcome) {
+        return outcome instanceof Start start
+                ? new Start(
+                        start.plan(),
+                        start.inputFromWindow(),
+                        Math.min(window, start.replayFromWindow()),
+                        start.tables())
+                : outcome;
+    }
+
+    private Outcome start(Wish wish, List<TableUse> uses, long inputFromWindow) {
+        QueryPlan planned = wish.plan();
+        long firstWindow = wish.firstWindow();
         if (wouldLosePanes(planned, uses, firstWindow))
             return new Obstacle(
                     "a long window of " + Objects.requireNonNull(follows).name()
@@ -164,12 +197,9 @@ public final class TableChoice {
             return new Obstacle(
                     "the query can't have regional feeds, since only checkpoints have the older rows of its LATEST table;"
                             + " leave the option out, or drop the queries that read that table and send its rows again");
-        Outcome outcome =
-                new BaselineChoice(view, state, follows, plan, wish.trios()).start(uses, firstWindow, inputFromWindow);
-        return outcome instanceof Start start
-                ? new Start(
-                        plan, start.inputFromWindow(), Math.min(filledFrom, start.replayFromWindow()), start.tables())
-                : outcome;
+        return readingFrom(
+                filledFrom,
+                new BaselineChoice(view, state, follows, plan, wish.trios()).start(uses, firstWindow, inputFromWindow));
     }
 
     private @Nullable String obstacleTo(StageTable latest, Wish wish) {
@@ -286,21 +316,21 @@ public final class TableChoice {
                 : new Table(latest.id(), first, Math.min(first, inputFromWindow), null);
     }
 
-    /** Whether a table ends, and one that users would take for the same begins, or has begun since. */
-    private boolean wouldEmptyATable(QueryPlan plan, List<TableUse> uses) {
+    /** Whether a new text leaves a LATEST for a younger one whose key comes from some of the same columns, so that users would take it for the same. */
+    public boolean wouldEmptyATable(QueryPlan plan) {
         if (follows == null) return false;
-        for (TableUse old : ending(plan))
-            for (TableUse use : uses) {
-                Table table = use.table();
-                if (old.table().isOfPanes() || table.isOfPanes() || table.isKeyed()) continue;
-                if (kept.own().anyMatch(own -> own.table().equals(table))) continue;
-                boolean isYounger =
-                        isNew(table) || table.firstWindow() > old.table().firstWindow();
-                if (isYounger
-                        && StageTable.outline(plan, use.stage(), use.operator())
-                                .resembles(StageTable.outline(follows.plan(), old.stage(), old.operator())))
+        for (StageTable latest : StageTable.all(plan)) {
+            if (latest.isOfPanes()
+                    || keyedName(latest, plan).isPresent()
+                    || kept.own().anyMatch(own -> own.serves(latest))) continue;
+            long first = existing(latest, plan).map(Table::firstWindow).orElse(Query.OPEN);
+            for (TableUse old : ending(plan))
+                if (!old.table().isOfPanes()
+                        && first > old.table().firstWindow()
+                        && !Collections.disjoint(
+                                latest.keySources(plan), old.in(follows.plan()).keySources(follows.plan())))
                     return true;
-            }
+        }
         return false;
     }
 
@@ -320,8 +350,11 @@ public final class TableChoice {
     }
 
     private boolean isNew(StageTable latest, QueryPlan plan) {
-        return kept.readBy(latest, draft.triosFor(plan), Windows.of(view.millis()), false)
-                .isEmpty();
+        return existing(latest, plan).isEmpty();
+    }
+
+    private Optional<Table> existing(StageTable latest, QueryPlan plan) {
+        return kept.readBy(latest, draft.triosFor(plan), Windows.of(view.millis()), false);
     }
 
     private boolean isNew(Table table) {

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,7 +30,7 @@ record Provenance(
     /** A formula repeats those of the columns below it, so written out it can triple with each grouping. */
     private static final int LONGEST_TEXT = 256;
 
-    /** Stands between a column's formulas in an outline. */
+    /** Stands between a column's sources in an outline. */
     static final String OR = "\0";
 
     enum Detail {
@@ -39,7 +40,7 @@ record Provenance(
         WRITTEN_OUT,
         /** As 0.3 named its files. It doesn't say from which side or step a column comes, so different rows can share it. */
         FORMER,
-        /** Columns by their streams and formulas alone, which no filter and no choice of the planner changes. */
+        /** Each column as the streams' columns that it is computed from, which no filter, formula or choice of the planner changes. */
         OUTLINE
     }
 
@@ -264,7 +265,7 @@ record Provenance(
 
     String text(@Nullable Expr expr) {
         if (expr == null) return "";
-        if (detail == Detail.OUTLINE && expr instanceof Expr.Ref ref) return column(ref.column());
+        if (detail == Detail.OUTLINE) return sources(List.of(expr));
         String formula = switch (expr) {
             case Expr.Ref ref -> column(ref.column());
             case Expr.Literal literal ->
@@ -280,7 +281,17 @@ record Provenance(
         return namedFiles || text.length() <= LONGEST_TEXT ? text : "#" + Digest.of(text);
     }
 
+    private String sources(List<Expr> exprs) {
+        var names = new TreeSet<String>();
+        for (Expr expr : exprs)
+            for (Expr term : expr.terms())
+                if (term instanceof Expr.Ref ref)
+                    Collections.addAll(names, column(ref.column()).split(OR, -1));
+        return String.join(OR, names);
+    }
+
     private String text(AggregateCall call) {
+        if (detail == Detail.OUTLINE) return sources(call.args());
         return call.kind() + " " + call.distinct() + " " + call.fraction() + " " + texts(call.args()) + " "
                 + text(call.filter());
     }

@@ -18,10 +18,18 @@ import java.util.stream.Stream;
  * @param ownId the same, but with any {@linkplain PlaceFilters filters on places}, as 0.4 kept the table
  * @param deleted names the condition under which it drops a key, and is empty if it drops none
  * @param regional whether each region has just the keys of its own sites
+ * @param sums for panes, what they sum, with any lateness
  * @param fills for panes, the ids of the plan's LATEST tables that their sums reach
  */
 public record StageTable(
-        String id, String ownId, String deleted, int stage, int operator, boolean regional, Set<String> fills) {
+        String id,
+        String ownId,
+        String deleted,
+        int stage,
+        int operator,
+        boolean regional,
+        String sums,
+        Set<String> fills) {
 
     private static final String PANES = "panes-";
 
@@ -52,7 +60,15 @@ public record StageTable(
                         && edgesBelow(stage, operators, operator).anyMatch(Stage.Edge::sameRegion);
                 if (!(operators.get(operator) instanceof Operator.Latest latest)) {
                     String id = PANES + Digest.of(lineages.get(operator) + " " + plan.latenessWindows());
-                    tables.add(new StageTable(id, id, "", index, operator, regional, Set.of()));
+                    tables.add(new StageTable(
+                            id,
+                            id,
+                            "",
+                            index,
+                            operator,
+                            regional,
+                            lineages.get(operator).toString(),
+                            Set.of()));
                     continue;
                 }
                 Provenance rows = lineages.get(latest.input()).settled();
@@ -60,7 +76,8 @@ public record StageTable(
                 String ownId = idOf(plan, index, latest);
                 String id = lifted.equals(plan) ? ownId : idOf(lifted, index, latest);
 
-                tables.add(new StageTable(id, ownId, rows.text(latest.deleted()), index, operator, regional, Set.of()));
+                tables.add(new StageTable(
+                        id, ownId, rows.text(latest.deleted()), index, operator, regional, "", Set.of()));
             }
         }
         return tables.stream()
@@ -86,7 +103,7 @@ public record StageTable(
                 .filter(table -> !table.isOfPanes() && reached.get(table.stage).get(table.operator))
                 .map(StageTable::id)
                 .collect(Collectors.toUnmodifiableSet());
-        return new StageTable(id, ownId, deleted, stage, operator, regional, filled);
+        return new StageTable(id, ownId, deleted, stage, operator, regional, sums, filled);
     }
 
     public static boolean namesPanes(String id) {
@@ -119,28 +136,16 @@ public record StageTable(
         return tableId.equals(id) || tableId.equals(ownId) || tableId.equals(filteredId());
     }
 
-    /** A table's columns and key, each as the formulas that fill it in the branches of any union. */
-    public record Outline(List<Set<String>> columns, List<Set<String>> key) {
-        /** Whether users would take it for the earlier table, with other rows reaching it, or more or fewer columns, or another order. */
-        public boolean resembles(Outline earlier) {
-            return key.size() == earlier.key.size()
-                    && areAmong(earlier.key, key)
-                    && (areAmong(earlier.columns, columns) || areAmong(columns, earlier.columns));
-        }
-
-        private static boolean areAmong(List<Set<String>> some, List<Set<String>> others) {
-            return some.stream().allMatch(one -> others.stream().anyMatch(other -> !Collections.disjoint(one, other)));
-        }
-    }
-
-    public static Outline outline(QueryPlan plan, int stage, int operator) {
+    /** The streams' columns that a LATEST's key is computed from. */
+    public Set<String> keySources(QueryPlan plan) {
         var latest = (Operator.Latest)
                 Program.decode(plan.stages().get(stage).program()).operators().get(operator);
-        List<Set<String>> columns =
-                Provenance.ofEach(plan, stage, Provenance.Detail.OUTLINE).get(operator).columns().stream()
-                        .map(column -> Set.copyOf(List.of(column.split(Provenance.OR, -1))))
-                        .toList();
-        return new Outline(columns, latest.keys().stream().map(columns::get).toList());
+        List<String> columns = Provenance.ofEach(plan, stage, Provenance.Detail.OUTLINE)
+                .get(operator)
+                .columns();
+        return latest.keys().stream()
+                .flatMap(key -> Stream.of(columns.get(key).split(Provenance.OR, -1)))
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** The site stages whose rows can reach a table. */

@@ -85,7 +85,9 @@ public final class QueryOperations {
                 .one(List.of("region_health WITH (%s)", "anomalies WITH (regional_feeds = 'standby', %s)"))
                 .formatted(lateness());
         client.request(
-                "replace query", "POST queries", "CREATE OR REPLACE QUERY " + query + " AS " + client.dice.one(BODIES));
+                "replace query",
+                "POST queries?force=true",
+                "CREATE OR REPLACE QUERY " + query + " AS " + client.dice.one(BODIES));
     }
 
     private String lateness() {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Where a relation's rows and columns come from. */
 public final class RelLineage {
@@ -54,6 +55,25 @@ public final class RelLineage {
             case Rel.Sequence sequence when sequence.holdsRowsBack() -> true;
             default -> rel.inputs().stream().anyMatch(input -> isWindowed(input, withGaps));
         };
+    }
+
+    /** The window that its rows come from, tables aside. Null if there is none, or several. */
+    public static Rel.@Nullable Span onlyWindow(Rel rel) {
+        if (rel instanceof Rel.Span span) return span;
+        if (isTable(rel) || (rel instanceof Rel.Sequence sequence && sequence.holdsRowsBack())) return null;
+        List<Rel> streams = Lists.filter(rel.inputs(), input -> !isTable(input));
+        return streams.size() == 1 ? onlyWindow(streams.getFirst()) : null;
+    }
+
+    /** How far after the window's start a time lies at least, if that is known. */
+    public static OptionalLong leastOffsetMillis(Rel rel, Expr time) {
+        OptionalLong exact = offsetMillis(rel, time);
+        if (exact.isPresent() || !(time instanceof Expr.Ref ref)) return exact;
+        if (rel instanceof Rel.Calc calc)
+            return leastOffsetMillis(calc.input(), calc.columns().get(ref.column()));
+        if (rel instanceof Rel.Span span && isRowTime(span.input(), time))
+            return OptionalLong.of(-Windows.startMillis(span.bounds().reach()));
+        return isRowTime(rel, time) ? OptionalLong.of(0) : OptionalLong.empty();
     }
 
     /** Whether it is a time that lies a fixed number of windows from its row's, as a row's own time and a window's bounds do. */

@@ -13,11 +13,13 @@ import dev.braid.sql.algebra.Rel;
 import dev.braid.sql.algebra.Rel.Calc;
 import dev.braid.sql.algebra.RelLineage;
 import dev.braid.sql.script.Position;
+import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
@@ -118,7 +120,7 @@ final class AsOfBinder {
     /** The left's columns, then the right's. */
     Rel bind(JoinKind kind) {
         boolean looksBack = time.op() == Op.GREATER || time.op() == Op.GREATER_OR_EQUAL;
-        if (!givesEachRowOnce()) return nearest(kind, looksBack);
+        if (!givesEachRowOnce() || (!looksBack && endsTheLeftsWindow())) return nearest(kind, looksBack);
         boolean byRowTimes = time.right().type().equals(Type.TIMESTAMP)
                 && RelLineage.isRowTime(left, time.left())
                 && RelLineage.isRowTime(right, time.right());
@@ -142,6 +144,19 @@ final class AsOfBinder {
         if (RelLineage.offsetMillis(right, time.right()).isPresent()) return RelLineage.isWindowed(right, false);
         return RelLineage.isWindowed(right, true)
                 && (RelLineage.readsThisSecondAlone(left) || RelLineage.ordersWindows(right, time.right()));
+    }
+
+    /** Whether the right side is a window's results that come whenever left rows do, and those are no older than the results before. */
+    private boolean endsTheLeftsWindow() {
+        OptionalLong rightMillis = RelLineage.offsetMillis(right, time.right());
+        if (rightMillis.isEmpty() || !(RelLineage.onlyWindow(right) instanceof Rel.Span window)) return false;
+        int slide = window.bounds().slideWindows();
+        boolean inStep = RelLineage.onlyWindow(left) instanceof Rel.Span own
+                && own.bounds().equals(window.bounds());
+        OptionalLong leftMillis = RelLineage.leastOffsetMillis(left, time.left());
+        return (slide == 1 || inStep)
+                && leftMillis.isPresent()
+                && leftMillis.getAsLong() >= rightMillis.getAsLong() - Windows.startMillis(slide);
     }
 
     /** Among the rows that the right side gives in this window. Of those with one time, the least counts, as in a LATEST. */
