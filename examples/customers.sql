@@ -43,11 +43,12 @@ SELECT THIS_SECOND() AS ts, p.region, w.prefix,
 FROM nearest p JOIN watched w ON w.prefix CONTAINS p.prefix
 GROUP BY p.region, w.prefix;
 
--- The places that see trouble in this second. What is usual comes from a reading every 15 seconds for 10 minutes.
--- A condition on time alone would be moved to the sites, which would then count the readings apart.
+-- The places that see trouble in this second. What is usual comes from the last 10 minutes, kept as sums of 15 seconds.
 CREATE OR REPLACE VIEW path_trouble AS
 WITH readings AS (
-  SELECT * FROM watched_paths WHERE CASE WHEN sent > 0 THEN EPOCH_MS(ts) % 15000 END = 0
+  SELECT THIS_SECOND() AS ts, region, prefix, SUM(answered) AS answered, SUM(rtt_sum_us) AS rtt_sum_us
+  FROM TUMBLE(TABLE watched_paths, DESCRIPTOR(ts), INTERVAL '15' SECOND)
+  GROUP BY window_start, window_end, region, prefix
 ), usual AS (
   SELECT region, prefix, SUM(rtt_sum_us) / SUM(answered) AS rtt_us
   FROM LAGGED(TABLE readings, DESCRIPTOR(ts), INTERVAL '10' MINUTE, INTERVAL '10' SECOND)
@@ -68,10 +69,13 @@ SELECT customer, name, region AS place, CAST(CEIL(seen) AS BIGINT) AS seen FROM 
 -- Routes are looked up by their /16 or /32, so a rule on a shorter prefix sees only that prefix's own.
 -- Each route is fetched once, and a rule meets only its prefix's origins, so rules and routes don't multiply.
 -- A peer counts once, however many wrong routes it has. A route with enough peers for every rule needs no list of them.
+-- A path that ends in an AS set is from nobody's origin, as in RFC 6811, and is shown as AS 0.
 -- A LEFT JOIN makes its left side look the routes up, and not the reverse.
 CREATE OR REPLACE VIEW route_trouble AS
 WITH changes AS (
-  SELECT ts, prefix, peer, CASE as_path WHEN 'unknown' THEN 'unknown' ELSE kind END AS kind, origin_as FROM route_changes
+  SELECT ts, prefix, peer, CASE as_path WHEN 'unknown' THEN 'unknown' ELSE kind END AS kind,
+         COALESCE(origin_as, CASE WHEN as_path LIKE '%}' THEN 0 END) AS origin_as
+  FROM route_changes
 ), routes AS (
   SELECT PREFIX(prefix, 16, 32) AS block, prefix, kind, CASE kind WHEN 'announce' THEN origin_as END AS origin_as,
          COUNT(*) AS peers

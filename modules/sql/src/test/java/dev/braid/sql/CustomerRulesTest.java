@@ -61,6 +61,24 @@ class CustomerRulesTest {
     }
 
     @Test
+    void aPathThatIsMeasuredEveryFiveSecondsHasAUsualTime() throws IOException {
+        assertThat(changes("('c1', 'usual', 'slower', '10.1.1.0/24', 50, NULL, 1, 1)", second -> {
+                    if (second % 5 == 2) ping("europe", "10.1.1.1", second == 62 ? "40000" : "20000");
+                }))
+                .containsExactly("62 usual opened 100", "101 usual closed");
+    }
+
+    @Test
+    void aRouteThatEndsInAnAsSetIsFromNobodysOrigin() throws IOException {
+        String route = "'peer':'a','prefix':'10.1.3.0/24','kind':'announce','as_path':'%s'";
+        assertThat(changes("('c1', 'stolen', 'origin', '10.1.0.0/20', NULL, 64500, 1, 1)", second -> {
+                    if (second == 5) send("europe", "route_changes", route.formatted("64496 64500"));
+                    if (second == 20) send("europe", "route_changes", route.formatted("64496 {64667,64668}"));
+                }))
+                .containsExactly("21 stolen opened 0");
+    }
+
+    @Test
     void nestedRulesEachSeeAllThePathsWithinThem() throws IOException {
         String rules = """
                 ('c1', 'all', 'loss', '10.1.0.0/16', 0, NULL, 1, 1), ('c1', 'half', 'loss', '10.1.0.0/17', 0, NULL, 1, 1),

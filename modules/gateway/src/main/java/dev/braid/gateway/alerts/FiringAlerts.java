@@ -84,6 +84,15 @@ final class FiringAlerts implements WindowSubscriber {
             this.startsMillis = startsMillis;
         }
 
+        boolean hasNewRow() {
+            return seenMillis > seenWhenSentMillis;
+        }
+
+        /** Alertmanager forgets its alerts when it restarts, so each is repeated. */
+        boolean isWorthSending(long steadyMillis) {
+            return hasNewRow() || (!muted && isLeased(steadyMillis));
+        }
+
         boolean isLeased(long steadyMillis) {
             return steadyMillis < leaseEndsSteadyMillis;
         }
@@ -197,8 +206,8 @@ final class FiringAlerts implements WindowSubscriber {
         if (steady < retryAtSteadyMillis) return;
         List<Firing> due = firing.values().stream()
                 .filter(each -> steady >= each.renewAtSteadyMillis)
-                .filter(each -> (each.seenMillis > each.seenWhenSentMillis && isRecent(each.seenMillis, now))
-                        || isHeld(each, now, steady))
+                .filter(each ->
+                        (each.isWorthSending(steady) && isRecent(each.seenMillis, now)) || isHeld(each, now, steady))
                 .sorted(Comparator.comparingLong(each -> each.renewAtSteadyMillis))
                 .limit(MOST_POSTED)
                 .toList();
@@ -243,7 +252,10 @@ final class FiringAlerts implements WindowSubscriber {
     /** A row that is read again after a restart must not prolong its alert. */
     private long leaseEnd(Firing alert, long now, long steady) {
         long end = Math.max(now + LEASE_MILLIS, alert.seenMillis + LEAST_LEASE_MILLIS);
-        return isHeld(alert, now, steady) ? end : Math.min(end, alert.seenMillis + LONGEST_LEASE_MILLIS);
+        if (isHeld(alert, now, steady)) return end;
+        return alert.hasNewRow()
+                ? Math.min(end, alert.seenMillis + LONGEST_LEASE_MILLIS)
+                : now + alert.leaseEndsSteadyMillis - steady;
     }
 
     private static boolean isRecent(long seenMillis, long now) {

@@ -133,6 +133,17 @@ class FiringAlertsTest {
     }
 
     @Test
+    void aBriefRowIsSentAgainToAnAlertmanagerThatHasRestarted() {
+        MemoryFeed feed = sender();
+        run(feed, 1, row(1));
+        run(feed, 3, "[]");
+        Map<String, Long> forgotten = Map.copyOf(leaseEnds);
+        leaseEnds.clear();
+        run(feed, 16, "[]");
+        assertThat(leaseEnds).hasSize(1).isEqualTo(forgotten);
+    }
+
+    @Test
     void aSlowClockResolvesNothing() {
         MemoryFeed feed = sender();
         run(feed, 20, row(1));

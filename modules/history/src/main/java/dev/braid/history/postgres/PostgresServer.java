@@ -16,6 +16,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,7 +80,7 @@ public final class PostgresServer implements AutoCloseable {
     private void converse(Socket socket, Logins admission, @Nullable Supplier<SSLContext> tls) {
         try (socket) {
             socket.setTcpNoDelay(true);
-            socket.setKeepAlive(true);
+            probeWhenIdle(socket);
             switch (Login.of(socket, admission, tls)) {
                 case Login.Cancel(long key) -> {
                     if (sessions.get(key) instanceof ClientSession session) session.cancel();
@@ -102,6 +103,14 @@ public final class PostgresServer implements AutoCloseable {
         } finally {
             know(socket);
         }
+    }
+
+    /** A client that has vanished would otherwise keep its place, and its tenant's, for over two hours. */
+    private static void probeWhenIdle(Socket socket) throws IOException {
+        socket.setKeepAlive(true);
+        socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, 30);
+        socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, 10);
+        socket.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, 6);
     }
 
     /** So that a token that is no longer good holds no place, and gets no more of an answer that it reads slowly. */
