@@ -17,7 +17,7 @@ A file beside it would have needed a life of its own. The first question after a
 On a mismatch the node verifies the whole file, sets it aside, and runs the question again. That finds the rows in the log or at another member, or names the gap. Its other files are scrubbed next.
 
 `ReadCheckTest` flips bits all over a file, and would also fail if a later DuckDB stopped logging its reads. What is left: the check reads the page cache a moment after DuckDB did.
-A disk that returns a wrong bit only once, for a page that is evicted within that question, would go unseen.
+A disk that returns a wrong bit only once, for a page that is evicted within that question, [can go unseen](bugs/bit-misread-once.md).
 
 ## The same fault elsewhere
 

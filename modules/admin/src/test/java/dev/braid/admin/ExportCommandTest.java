@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -140,6 +142,24 @@ class ExportCommandTest {
     void aRunOverTheDirectoryDoesNotSeeAnExportUnderWay() throws Exception {
         export("--only=site=ams");
         assertThat(shownMeanwhile).containsOnly("key", "cluster.yaml");
+    }
+
+    @Test
+    void theFileIsSyncedBeforeItGetsItsNameAndTheDirectoryAfterwards() throws Exception {
+        Path events = directory.resolve(".syncs.jfr");
+        try (var recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            export("--only=site=ams");
+            recording.stop();
+            recording.dump(events);
+        }
+        assertThat(RecordingFile.readAllEvents(events).stream()
+                        .map(sync -> "" + sync.getString("path"))
+                        .filter(path -> path.startsWith(directory.toString())))
+                .satisfiesExactly(
+                        first -> assertThat(first).endsWith(".partial"),
+                        second -> assertThat(Path.of(second).normalize()).isEqualTo(directory));
     }
 
     private String export(String option) throws Exception {

@@ -97,7 +97,8 @@ public final class ControlPlane implements Control {
         this.file = file;
         store = new CatalogStore(platform);
         dismissal = new Dismissal(loop, self, store);
-        var channel = new ControlChannel(self, messenger, store);
+        var channel = new ControlChannel(loop, self, messenger, store, this::isVouchedFor);
+        startupCheck = new StartupCheck(loop, channel, store, dismissal::holds);
         var distributor = new CatalogDistributor(loop, channel, store);
         view = new ClusterView(loop, channel, store);
         catalogAcceptor = new CatalogAcceptor(platform, channel, store, this::founders);
@@ -140,7 +141,6 @@ public final class ControlPlane implements Control {
                         () -> store.encoded() == null
                                 ? 0
                                 : store.state().moves().size());
-        startupCheck = new StartupCheck(loop, channel, store, dismissal::holds);
         quorumRead = new QuorumRead(loop, channel, store, catalogAcceptor, this::isCurrent);
         clockCheck = new ClockCheck(loop, channel, store);
         loop.defer(this::tick);
@@ -230,6 +230,10 @@ public final class ControlPlane implements Control {
         if (store.encoded() == null) bootstrap.unlistedBy(node);
         else if (cluster == clusterId()) dismissal.unlistedIn(version);
         else metStranger(node);
+    }
+
+    private boolean isVouchedFor() {
+        return startupCheck.isVouchedFor();
     }
 
     private List<NodeId> founders() {

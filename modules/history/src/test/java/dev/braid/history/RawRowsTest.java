@@ -8,9 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.frame.StreamDefinition;
 import dev.braid.history.job.Caps;
+import dev.braid.history.link.PeerRequests;
+import dev.braid.history.store.Archives;
 import dev.braid.history.store.Piece;
 import dev.braid.history.store.Scratch;
 import dev.braid.history.store.Span;
+import dev.braid.wire.WireWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -22,6 +25,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
@@ -200,6 +204,62 @@ class RawRowsTest {
             cluster.remove("b");
             cluster.start("a");
             assertThat(cluster.ask("a", "SELECT DISTINCT site FROM s")).containsExactly("a");
+        }
+    }
+
+    @Test
+    void downloadsThatBreakOffDoNotCountTowardsTheLimit() throws Exception {
+        long overHalf = Math.clamp(new Archives(directory.resolve("a")).spareBytes() / 2, 16 << 20, 1 << 30) / 5 * 3;
+        try (var cluster = new TestCluster(directory);
+                PeerRequests b = cluster.impersonate("b");
+                PeerRequests c = cluster.impersonate("c")) {
+            cluster.stream(withRetention(0));
+            cluster.next = START + 9;
+            var brokenOff = new CopyOnWriteArraySet<PeerRequests>();
+            for (PeerRequests member : List.of(b, c)) {
+                int ready = 1;
+                member.serve(
+                        PeerRequests.Kind.PART,
+                        (_, reply) -> reply.accept(new WireWriter().u8(ready).varint(overHalf)));
+                member.downloads.serve(PeerRequests.Kind.ORDER_BYTES, _ -> {
+                    brokenOff.add(member);
+                    return null;
+                });
+            }
+            cluster.start("a");
+
+            assertThat(cluster.ask("a", "SELECT DISTINCT site FROM s WHERE site = 'b'"))
+                    .containsExactly("b");
+            assertThat(brokenOff).isNotEmpty();
+        }
+    }
+
+    @Test
+    void aReaderNoticesAMisreadValueByItself() throws Exception {
+        try (var cluster = new TestCluster(directory);
+                var reader = DriverManager.getConnection("jdbc:duckdb:");
+                Statement sql = reader.createStatement()) {
+            cluster.stream(withRetention(200));
+            cluster.next = START + 70;
+            cluster.start("a");
+            awaitSafe(cluster, "a", "a", START + 60);
+            Path file = Files.copy(
+                    directory
+                            .resolve("a/rows/s/a/window_date=2027-01-01")
+                            .toFile()
+                            .listFiles()[0]
+                            .toPath(),
+                    directory.resolve("sound.parquet"));
+            String amongPrices = linesOf(sql.executeQuery(
+                            "SELECT data_page_offset + total_compressed_size // 2 FROM parquet_metadata('" + file
+                                    + "') WHERE path_in_schema = 'price'"))
+                    .getFirst();
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[Integer.parseInt(amongPrices)] ^= 1;
+            Path misread = Files.write(directory.resolve("misread.parquet"), bytes);
+
+            assertThatThrownBy(() -> linesOf(sql.executeQuery("SELECT sum(price) FROM '" + misread + "'")))
+                    .hasMessageContaining("ZSTD");
         }
     }
 

@@ -9,6 +9,7 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.LateRows;
 import dev.braid.frame.Rows;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.history.link.OnLoop;
 import dev.braid.ingest.ExpiredWindows;
 import dev.braid.ingest.SealedLog;
 import java.nio.file.Files;
@@ -17,10 +18,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.platform.commons.util.ExceptionUtils;
 
 /** Raw history gives each window as the log did, or says that it can't. */
 class ReplayTest {
@@ -76,6 +79,25 @@ class ReplayTest {
                 check(refilled.expiredWindows(), window, 0);
                 check(refilled.expiredWindows(), window - LATENESS, LATENESS);
             }
+        }
+    }
+
+    @Test
+    void aBusyNodeDeniesNoWindow() throws Exception {
+        try (var cluster = new TestCluster(directory)) {
+            cluster.stream(
+                    StreamDefinition.withDefaultGraces("s", TestLog.SCHEMA).withRetention(MONTH, START + HOUR - 30));
+            cluster.next = START + HOUR + 200;
+            ExpiredWindows history = cluster.start("a").expiredWindows();
+            TestCluster.await(() -> cluster.logOf("a", "a").neededFrom.applyAsLong(Long.MAX_VALUE) == START + HOUR);
+            var timeouts = new AtomicInteger(5);
+            cluster.beforeCallToLogs = () -> {
+                if (Thread.currentThread().getName().equals("rows-replay") && timeouts.getAndDecrement() > 0)
+                    throw ExceptionUtils.throwAsUncheckedException(new OnLoop.BusyException());
+            };
+
+            check(history, START + HOUR - 10, LATENESS);
+            assertThat(timeouts).hasNegativeValue();
         }
     }
 

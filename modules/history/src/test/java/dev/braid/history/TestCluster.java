@@ -19,6 +19,7 @@ import dev.braid.history.job.Answer;
 import dev.braid.history.job.Caps;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.keep.LiveResults;
+import dev.braid.history.link.PeerRequests;
 import dev.braid.history.rows.LiveLogs;
 import dev.braid.history.sites.LiveCluster;
 import dev.braid.operators.plan.QueryOptions;
@@ -70,6 +71,7 @@ final class TestCluster implements AutoCloseable {
     volatile long ownClocksAhead;
 
     volatile boolean awaitsArrivals;
+    volatile Runnable beforeCallToLogs = () -> {};
     volatile Supplier<String> tablePage = () -> "{}";
 
     /** If set, a window has just this batch. */
@@ -181,7 +183,10 @@ final class TestCluster implements AutoCloseable {
                 directory.resolve(name),
                 live,
                 new LiveLogs(
-                        loop,
+                        task -> {
+                            beforeCallToLogs.run();
+                            loop.execute(task);
+                        },
                         self,
                         () -> catalog,
                         trio -> logOf(name, trio),
@@ -202,6 +207,11 @@ final class TestCluster implements AutoCloseable {
         history.catalog(clusterId, catalog);
         nodes.put(name, history);
         return history;
+    }
+
+    /** For a test that answers in the place of a node. */
+    PeerRequests impersonate(String name) {
+        return new PeerRequests(loop, new Link(new NodeId(name)));
     }
 
     void stop(String name) {

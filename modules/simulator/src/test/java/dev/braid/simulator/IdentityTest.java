@@ -31,20 +31,7 @@ class IdentityTest {
 
     @Test
     void aNodeOnAnotherClustersDiskTakesNoPartInItsTrio() {
-        install(3, 1, 2, 3);
-        awaitReady(1, 2, 3);
-        world.machines().forEach(Machine::kill);
-        var foreign = machine(1).disk().copy();
-        for (Machine machine : world.machines()) {
-            machine.disk().wipe();
-            machine.start();
-        }
-        awaitReady(1, 2, 3);
-
-        machine(1).kill();
-        machine(1).disk().restore(foreign);
-        machine(1).start();
-        run(15);
+        startFirstOnAForeignDisk();
         assertThat(members.get(1).ingest().ready()).isFalse();
         assertThat(codes(1)).contains("other-cluster");
         assertThat(codes(2)).contains("other-cluster");
@@ -54,6 +41,36 @@ class IdentityTest {
         machine(1).disk().wipe();
         machine(1).start();
         awaitReady(1, 2, 3);
+    }
+
+    @Test
+    void anEmptyNodeDoesNotJoinAMateThatRunsOnAnotherClustersDisk() {
+        startFirstOnAForeignDisk();
+        machine(2).kill();
+        machine(2).disk().wipe();
+        machine(3).pause();
+        machine(2).start();
+        run(3);
+        machine(3).resume();
+        run(15);
+
+        assertThat(members.get(2).control().clusterId())
+                .isEqualTo(members.get(3).control().clusterId());
+    }
+
+    @Test
+    void norDoesItChooseBetweenTwoThatNobodyVouchesFor() {
+        startFirstOnAForeignDisk();
+        List.of(2, 3).forEach(number -> machine(number).kill());
+        machine(2).disk().wipe();
+        List.of(2, 3).forEach(number -> machine(number).start());
+        run(60);
+        assertThat(members.get(2).control().catalog()).isNull();
+
+        machine(1).kill();
+        run(20);
+        assertThat(members.get(2).control().clusterId())
+                .isEqualTo(members.get(3).control().clusterId());
     }
 
     @Test
@@ -144,6 +161,38 @@ class IdentityTest {
         }
         for (int number = 4; number <= 8; number++) add(number);
         awaitReady(4, 5, 6, 7, 8);
+    }
+
+    @Test
+    void theyFormNoClusterOfTheirOwnWhileTheyAreCutOff() {
+        install(3, 1, 2, 3);
+        awaitReady(1, 2, 3);
+        List<Machine> old = List.copyOf(world.machines());
+        world.network().cut(old::contains, other -> !old.contains(other));
+        install(8, 4, 5, 6, 7, 8);
+        run(90);
+
+        for (int number = 4; number <= 8; number++) {
+            assertThat(members.get(number).control().catalog()).isNull();
+            assertThat(members.get(number).warnings().getFirst().problem()).contains("ams-1, ams-2, ams-3");
+        }
+    }
+
+    private void startFirstOnAForeignDisk() {
+        install(3, 1, 2, 3);
+        awaitReady(1, 2, 3);
+        world.machines().forEach(Machine::kill);
+        var foreign = machine(1).disk().copy();
+        for (Machine machine : world.machines()) {
+            machine.disk().wipe();
+            machine.start();
+        }
+        awaitReady(1, 2, 3);
+
+        machine(1).kill();
+        machine(1).disk().restore(foreign);
+        machine(1).start();
+        run(15);
     }
 
     private void growToFive() {

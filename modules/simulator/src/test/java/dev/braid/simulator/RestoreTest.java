@@ -136,6 +136,64 @@ class RestoreTest extends TableScenario {
         assertThat(cluster.catalog().revokedTokens()).containsExactly("leaked");
     }
 
+    @Test
+    void aLimitOfRelease03KeepsItsMeaningThroughEveryRestore() {
+        startScript(QUERY, PLANNER);
+        ObjectNode old = backup();
+        old.putArray("queries")
+                .addObject()
+                .put("name", "least")
+                .put(
+                        "sql",
+                        "CREATE QUERY least AS SELECT * FROM (SELECT rtt_us FROM measurements ORDER BY rtt_us DESC) LIMIT 2");
+        restore(old);
+        ObjectNode second = backup();
+        ok("DELETE queries/least", "");
+        world.runFor(Duration.ofSeconds(10));
+
+        assertThat(restore(second).get("problems")).isEmpty();
+        assertThat(backup().findValuesAsText("plan")).isEqualTo(second.findValuesAsText("plan"));
+    }
+
+    @Test
+    void suspensionsAndDrainsThatTheClusterLacksAreNamed() {
+        startScript(QUERY, PLANNER);
+        ok("POST sites/s2/suspend", "");
+        ok("POST nodes/s2-3/drain", "");
+        ObjectNode backup = backup();
+        backup.withArray("suspended").add("gone");
+        backup.withArray("drained").add("gone-1");
+        assertThat(restore(backup).get("problems")).isEmpty();
+
+        ok("POST sites/s2/resume", "");
+        ok("POST nodes/s2-3/undrain", "");
+        assertThat(restore(backup).get("problems").toString())
+                .contains("braid site suspend s2", "braid nodes drain s2-3");
+    }
+
+    @Test
+    void aNameThatHasGoneToSomethingElseIsNotDoubled() {
+        startScript(QUERY, PLANNER);
+        String query = "CREATE QUERY %s AS SELECT COUNT(*) AS n FROM measurements;";
+        String table = "CREATE TABLE %s (n BIGINT PRIMARY KEY)";
+        ObjectNode backup = backup();
+        backup.withArray("definitions")
+                .add(table.formatted("was_table"))
+                .add("CREATE STREAM was_stream (ts TIMESTAMP NOT NULL)");
+        for (String name : List.of("was_query", "lower", "measurements"))
+            backup.withArray("queries").addObject().put("name", name).put("sql", query.formatted(name));
+        ok("POST sql", query.repeat(3).formatted("was_table", "was_stream", "LOWER") + table.formatted("was_query"));
+
+        JsonNode answer = restore(backup);
+
+        assertThat(answer.get("problems"))
+                .hasSize(4)
+                .allMatch(problem -> problem.asText().endsWith("has that name"));
+        assertThat(answer.get("result").asText())
+                .as("0.5 let a query have its stream's name")
+                .startsWith("Restored measurements;");
+    }
+
     /** At a node outside the table trio, and for as long as it takes. */
     private JsonNode slowly(String line, String body) {
         List<Control.Response> answers = Requests.begin(cluster, new NodeId("s2-3"), line, body);

@@ -6,6 +6,7 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Definitions;
 import dev.braid.control.catalog.Outliner;
 import dev.braid.control.catalog.Refusal;
+import dev.braid.control.lifecycle.RelationNames;
 import dev.braid.control.table.TableCreation;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.Outline;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What a cluster lacks of a backup's SQL, with each query planned on the definitions that it was running on. Slow. */
 final class BackupSql {
@@ -64,12 +66,14 @@ final class BackupSql {
 
     final List<String> problems = new ArrayList<>();
 
+    private final JsonNode backup;
     private final ClusterState state;
     private final Planner planner;
     private final Outliner outliner;
     private final Set<String> clashing = new HashSet<>();
 
     BackupSql(JsonNode backup, ClusterState state, Planner planner, Outliner outliner) {
+        this.backup = backup;
         this.state = state;
         this.planner = planner;
         this.outliner = outliner;
@@ -137,7 +141,8 @@ final class BackupSql {
             if (!(state.catalog().findTable(theirs.name()) instanceof KeyedTable ours
                     && ours.definition().hasShapeOf(theirs)))
                 leaveOut("table", theirs.name(), "the cluster has that name with other columns or options");
-        } else if (state.catalog().keyedTables().size() + tables.size() >= TableCreation.MOST_TABLES)
+        } else if (clashOf("table", theirs.name()) instanceof String clash) leaveOut("table", theirs.name(), clash);
+        else if (state.catalog().keyedTables().size() + tables.size() >= TableCreation.MOST_TABLES)
             leaveOut("table", theirs.name(), "a cluster has " + TableCreation.MOST_TABLES + " such tables at most");
         else {
             needed.set(place);
@@ -150,7 +155,8 @@ final class BackupSql {
         String name = saved.all().get(place).name();
         BitSet texts = saved.reached(List.of(name), place + 1, outliner);
         List<StreamDefinition> theirs = lifeOf(saved.texts(texts));
-        if (standing(name) < 0) {
+        if (clashOf("stream", name) instanceof String clash) leaveOut("stream", name, clash);
+        else if (standing(name) < 0) {
             needed.or(texts);
             streams.add(theirs.getLast());
             newNames.add(name);
@@ -175,6 +181,21 @@ final class BackupSql {
         for (String sql : statements) alterations.add(new Definitions.Definition(name, sql));
         streams.add(altered);
         newNames.add(name);
+    }
+
+    /** Two that an earlier release let share a name, and that are both in the backup, may go on doing so. */
+    private @Nullable String clashOf(String kind, String name) {
+        if (!(RelationNames.rivalOf(new RelationNames.Named(kind, name), state) instanceof RelationNames.Named rival))
+            return null;
+        boolean isSaved = rival.kind().equals("query")
+                ? backup.path("queries").findValuesAsText("name").contains(rival.name())
+                : kind.equals("query") && isSavedRelation(rival.name());
+        return isSaved ? null : "the " + rival.kind() + " " + rival.name() + " has that name";
+    }
+
+    private boolean isSavedRelation(String name) {
+        int place = saved.find(name, saved.all().size());
+        return place >= 0 && (isStream(place) || isTable(place));
     }
 
     private void leaveOut(String kind, String name, String reason) {
@@ -227,6 +248,10 @@ final class BackupSql {
                         || (!plan.isEmpty() && !plan.equals(fingerprint(Definitions.key(existing))))) kept.add(name);
                 return;
             }
+        if (clashOf("query", name) instanceof String clash) {
+            problems.add(name + " was not restored, since " + clash);
+            return;
+        }
         try {
             List<Outline> outlines = planner.outline(sql);
             if (outlines.size() != 1
@@ -237,7 +262,7 @@ final class BackupSql {
             int place =
                     Math.clamp(query.path("planned_on").asInt(), 0, saved.all().size());
             Guess guess = query.has("planned_on")
-                    ? new Guess(plan(sql, names, place, planner::plan), true)
+                    ? new Guess(planAsBefore(sql, names, place, plan), true)
                     : guess(sql, names, plan);
             Planned planned = guess.planned();
             if (!need(name, saved.reached(names, planned.place(), outliner))) return;
@@ -252,6 +277,18 @@ final class BackupSql {
                         + " say whether before or after it was made. It now reads the newest that fits");
         } catch (SqlException mistake) {
             problems.add(name + " was not restored: " + mistake.getMessage());
+        }
+    }
+
+    /** A query of 0.3 that a restore has brought back keeps its meaning in later backups too. */
+    private Planned planAsBefore(String sql, Collection<String> names, int place, String fingerprint) {
+        Planned planned = plan(sql, names, place, planner::plan);
+        if (fingerprint.isEmpty() || hasFingerprint(planned, fingerprint)) return planned;
+        try {
+            Planned former = plan(sql, names, place, planner::planStored);
+            return hasFingerprint(former, fingerprint) ? former : planned;
+        } catch (SqlException _) {
+            return planned;
         }
     }
 

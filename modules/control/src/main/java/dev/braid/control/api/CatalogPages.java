@@ -126,6 +126,8 @@ final class CatalogPages {
                     .put("zone", order.zone())
                     .put("slices", order.slices());
         ApiJson.putTexts(page, "revoked", state.catalog().revokedTokens());
+        ApiJson.putTexts(page, "suspended", state.suspendedSites());
+        ApiJson.putTexts(page, "drained", state.draining());
         ArrayNode sites = page.putArray("sites");
         for (Site site : state.topology().sites()) sites.add(describe(site));
         return page;

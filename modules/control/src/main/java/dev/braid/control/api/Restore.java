@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.KeyedTable;
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
+import dev.braid.cluster.Node;
 import dev.braid.cluster.TokenNames;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
@@ -53,6 +54,7 @@ final class Restore {
                                 List<String> restored = new SqlRestore(context, sql, state.definitions(), outliner)
                                         .asFarAsFits(draft, problems);
                                 restoreSettings(draft, backup, restored);
+                                problems.addAll(ordersLacking(draft, backup));
                                 // They were within the limit once, and a token must not come back to life for the sake
                                 // of one.
                                 draft.revokedTokens.addAll(revoked);
@@ -95,6 +97,23 @@ final class Restore {
                     Math.clamp(saved.path("slices").asInt(), 1, Math.max(1, Sizing.mostSlices(context.state()))));
             if (isNew(order.query(), restored)) draft.sliceOrders.add(order);
         }
+    }
+
+    /** Only the operator knows whether they still apply, and windows that have left a site out can't be made whole. */
+    private static List<String> ordersLacking(Draft draft, JsonNode backup) {
+        var problems = new ArrayList<String>();
+        for (String site : ApiJson.texts(backup, "suspended"))
+            if (draft.topology.findSite(site) != null && !draft.suspendedSites.contains(site))
+                problems.add(
+                        site + " was suspended, and queries now count it; if they shouldn't, run `braid site suspend "
+                                + site + "`");
+        List<String> drained = ApiJson.texts(backup, "drained");
+        for (Node node : draft.topology.nodes())
+            if (drained.contains(node.id().name()) && !draft.draining.contains(node.id()))
+                problems.add(
+                        node.id() + " was drained, and now takes replicas; if it shouldn't, run `braid nodes drain "
+                                + node.id() + "`");
+        return problems;
     }
 
     /** A view and a query may share a name. */

@@ -9,6 +9,7 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.EncodedCatalog;
 import dev.braid.control.messaging.ControlChannel;
 import dev.braid.control.messaging.MessageKind;
+import dev.braid.control.messaging.ReportGroups;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.operators.plan.Planner;
 import dev.braid.platform.Loop;
@@ -45,6 +46,7 @@ public final class Bootstrap {
     private long loggedNanos;
     private long toldNanos;
     private boolean planning;
+    private boolean isInDoubt;
     private @Nullable InitialCatalog initial;
     private @Nullable String sqlMistake;
     private String obstacle = "this node has not heard from the others yet";
@@ -74,6 +76,10 @@ public final class Bootstrap {
         channel.on(
                 MessageKind.FORMATION_PROBLEM,
                 received -> obstacle = received.body().text());
+        channel.onDoubted(node -> {
+            poll.doubt(node);
+            isInDoubt = true;
+        });
     }
 
     public Warning warning() {
@@ -106,6 +112,11 @@ public final class Bootstrap {
     private void lookAround() {
         List<Node> mates = file.topology().siteOf(channel.self()).nodes();
         List<Site> sites = file.topology().sites();
+        if (isInDoubt) {
+            ReportGroups.matesOf(channel.self(), file.topology()).forEach(channel::greet);
+            catalogAcceptor.members().forEach(channel::greet);
+            isInDoubt = false;
+        }
         channel.greet(pick(mates).id());
         // Strangers far away are asked only now and then, since each costs the overlay a route.
         if (loop.random().nextInt(mates.size() > 1 ? 8 : 2) == 0)

@@ -4,6 +4,7 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
+import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.Fields;
 import dev.braid.control.health.MedianClock;
 import dev.braid.control.messaging.ControlChannel;
@@ -19,8 +20,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks every node of the cluster file whether it knows a catalog. A cluster forms only when most nodes, and one at every
- * site, have said no and have named the same members. So empty disks can't form a second cluster beside a living one.
+ * Asks every node of the cluster file whether it knows a catalog. A cluster forms only when most nodes, and one of every
+ * site and trio, have said no and have named the same members. So empty disks can't form a second cluster beside a living one.
  */
 final class BootstrapPoll {
     /** An answer from long ago says little about a node now. */
@@ -40,7 +41,7 @@ final class BootstrapPoll {
     private final Topology topology;
     private final Map<NodeId, Answer> answers = new HashMap<>();
     private final SortedSet<NodeId> dissenters = new TreeSet<>();
-    private @Nullable NodeId running;
+    private @Nullable String running;
     private long runningHeardNanos;
     private long calls;
 
@@ -48,6 +49,7 @@ final class BootstrapPoll {
         this.loop = loop;
         this.channel = channel;
         this.topology = topology;
+
         channel.on(
                 MessageKind.ROLL_CALL,
                 received -> channel.send(
@@ -66,17 +68,24 @@ final class BootstrapPoll {
     }
 
     void unlistedBy(NodeId node) {
-        running = node;
+        noteRunning(node + " is in a running cluster that doesn't list " + channel.self() + "; run `braid nodes add "
+                + channel.self() + "`");
+    }
+
+    void doubt(NodeId node) {
+        noteRunning("no second node has confirmed the catalog of " + node
+                + "; if this lasts, some node was started on another cluster's data");
+    }
+
+    private void noteRunning(String words) {
+        running = words;
         runningHeardNanos = loop.nanos();
     }
 
-    /** Null unless a node has lately said that it is in a cluster without this one. */
+    /** Null unless a node has lately said that it is in a cluster that this one can't join. */
     @Nullable
     String runningCluster() {
-        return running == null || loop.nanos() - runningHeardNanos > VALID_NANOS
-                ? null
-                : running + " is in a running cluster that doesn't list " + channel.self() + "; run `braid nodes add "
-                        + channel.self() + "`";
+        return running == null || loop.nanos() - runningHeardNanos > VALID_NANOS ? null : running;
     }
 
     void call() {
@@ -101,11 +110,21 @@ final class BootstrapPoll {
                 .map(Site::name)
                 .toList();
         int nodes = topology.nodes().size();
-        if (silent.isEmpty() && answers.size() > nodes / 2 && (answers.size() == nodes || calls > CALLS_FOR_THE_SILENT))
+        // The file of a cluster that is growing may list mostly new nodes, but it also lists the old trios.
+        List<NodeId> silentTrio = topology.trios().stream()
+                .map(Trio::members)
+                .filter(members -> members.stream().noneMatch(answers::containsKey))
+                .findFirst()
+                .orElse(null);
+        if (silent.isEmpty()
+                && silentTrio == null
+                && answers.size() > nodes / 2
+                && (answers.size() == nodes || calls > CALLS_FOR_THE_SILENT))
             return clocksAgree()
                     ? null
                     : "the clocks of the nodes that have answered disagree; check their time service";
         if (!dissenters.isEmpty()) return dissenters.first() + " was started with other sites in its cluster file";
+        if (silent.isEmpty() && silentTrio != null) return "no member of the trio " + silentTrio + " has answered";
         return silent.isEmpty()
                 ? "only " + answers.size() + " of " + nodes + " nodes have answered"
                 : "no node has answered at " + String.join(", ", silent);

@@ -32,6 +32,7 @@ public final class StartupCheck {
     private final ControlChannel channel;
     private final CatalogStore store;
     private final Set<NodeId> answered = new HashSet<>();
+    private final boolean startedEmpty;
     private long highestVersion;
     private boolean vouchedFor;
     private boolean passed;
@@ -45,6 +46,7 @@ public final class StartupCheck {
         this.loop = loop;
         this.channel = channel;
         this.store = store;
+        startedEmpty = store.encoded() == null;
         channel.on(MessageKind.VERSION_REQUEST, received -> {
             if (!dismissed.getAsBoolean())
                 channel.send(
@@ -68,6 +70,11 @@ public final class StartupCheck {
                 .count();
         passed = vouchedFor || heard > members.size() / 2 || (!answered.isEmpty() && askedNanos >= patienceNanos);
         return passed;
+    }
+
+    /** Whether some other node is known to be of the same cluster. */
+    public boolean isVouchedFor() {
+        return startedEmpty || !answered.isEmpty();
     }
 
     private void ask() {

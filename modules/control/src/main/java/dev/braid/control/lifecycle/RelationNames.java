@@ -1,13 +1,15 @@
 package dev.braid.control.lifecycle;
 
+import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.operators.plan.Planner;
 import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** One-off SQL reads queries, streams and tables with a primary key by name, in any case. So no two of them may get the same one. */
-final class RelationNames {
-    private record Named(String kind, String name) {}
+public final class RelationNames {
+    public record Named(String kind, String name) {}
 
     private RelationNames() {}
 
@@ -19,17 +21,23 @@ final class RelationNames {
             case Planner.DeclaredTable _ -> "table";
             case Planner.DeclaredName _, Planner.DeclaredChange _, Planner.Dropped _ -> null;
         };
-        if (kind == null) return;
+        if (kind != null && rivalOf(new Named(kind, declaration.name()), draft.toState()) instanceof Named other)
+            throw new Refusal(
+                    409,
+                    "the name " + declaration.name() + " is taken by the " + other.kind() + " " + other.name()
+                            + (other.kind().equals(kind) ? "; to replace that, spell it alike" : ""));
+    }
+
+    /** Null if the name is free, or already its own. */
+    public static @Nullable Named rivalOf(Named wanted, ClusterState state) {
         var taken = new ArrayList<Named>();
-        draft.toState().existingQueries().forEach(query -> taken.add(new Named("query", query.name())));
-        draft.streams.forEach(stream -> taken.add(new Named("stream", stream.name())));
-        draft.keyedTables.forEach(table -> taken.add(new Named("table", table.name())));
-        if (taken.contains(new Named(kind, declaration.name()))) return;
-        for (Named other : taken)
-            if (other.name().equalsIgnoreCase(declaration.name()))
-                throw new Refusal(
-                        409,
-                        "the name " + declaration.name() + " is taken by the " + other.kind() + " " + other.name()
-                                + (other.kind().equals(kind) ? "; to replace that, spell it alike" : ""));
+        state.existingQueries().forEach(query -> taken.add(new Named("query", query.name())));
+        state.catalog().streams().forEach(stream -> taken.add(new Named("stream", stream.name())));
+        state.catalog().keyedTables().forEach(table -> taken.add(new Named("table", table.name())));
+        if (taken.contains(wanted)) return null;
+        return taken.stream()
+                .filter(other -> other.name().equalsIgnoreCase(wanted.name()))
+                .findFirst()
+                .orElse(null);
     }
 }

@@ -4,6 +4,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.EncodedCatalog;
 import dev.braid.overlay.Messenger;
+import dev.braid.platform.Loop;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Sends and dispatches control messages. Each names its sender's cluster and version, so any of them spreads news. */
@@ -24,11 +26,18 @@ public final class ControlChannel {
     private final NodeId self;
     private final Messenger messenger;
     private final CatalogStore store;
+    private final BooleanSupplier isVouchedFor;
+    private final ClusterChoice choice;
     private final Map<MessageKind, Consumer<Message>> handlers = new EnumMap<>(MessageKind.class);
     private final List<Consumer<Message>> observers = new ArrayList<>();
     private Consumer<NodeId> strangers = _ -> {};
+    private Consumer<NodeId> doubted = _ -> {};
 
-    public ControlChannel(NodeId self, Messenger messenger, CatalogStore store) {
+    /** @param isVouchedFor whether another node has given or confirmed this one's catalog since its start */
+    public ControlChannel(
+            Loop loop, NodeId self, Messenger messenger, CatalogStore store, BooleanSupplier isVouchedFor) {
+        this.isVouchedFor = isVouchedFor;
+        choice = new ClusterChoice(loop);
         this.self = self;
         this.messenger = messenger;
         this.store = store;
@@ -53,12 +62,18 @@ public final class ControlChannel {
         strangers = listener;
     }
 
+    /** The same, at a node with no catalog, for senders whose own it may not take yet. */
+    public void onDoubted(Consumer<NodeId> listener) {
+        doubted = listener;
+    }
+
     public WireWriter start(MessageKind kind) {
         EncodedCatalog encoded = store.encoded();
         return new WireWriter()
                 .u8(FORMAT)
                 .varint(kind.ordinal())
                 .i64(encoded == null ? 0 : encoded.clusterId())
+                .bool(isVouchedFor.getAsBoolean())
                 .varint(store.version());
     }
 
@@ -105,10 +120,15 @@ public final class ControlChannel {
         if (in.u8() != FORMAT) throw new MalformedException("a control message has an unknown format");
         MessageKind kind = in.oneOf(KINDS);
         long clusterId = in.i64();
+        boolean senderIsVouchedFor = in.bool();
         var received = new Message(from, kind, in.varint(), in);
         EncodedCatalog encoded = store.incoming();
         if (encoded != null && clusterId != 0 && clusterId != encoded.clusterId()) {
             strangers.accept(from);
+            return;
+        }
+        if (encoded == null && clusterId != 0 && !choice.admits(clusterId, senderIsVouchedFor)) {
+            doubted.accept(from);
             return;
         }
         Consumer<Message> handler = handlers.get(kind);

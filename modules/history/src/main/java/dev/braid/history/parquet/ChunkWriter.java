@@ -1,6 +1,7 @@
 package dev.braid.history.parquet;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
 import dev.braid.frame.Column;
 import dev.braid.frame.Field;
 import dev.braid.frame.LongColumn;
@@ -228,8 +229,11 @@ final class ChunkWriter {
             throws IOException {
         int bound = (int) Zstd.compressBound(content.size());
         if (compressed.length < bound) compressed = new byte[bound + bound / 8];
-        int size = (int) Zstd.compressByteArray(
-                compressed, 0, compressed.length, content.array(), 0, content.size(), ZSTD_LEVEL);
+        int size;
+        // Every reader checks this sum on the very bytes that it uses.
+        try (ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(ZSTD_LEVEL).setChecksum(true)) {
+            size = zstd.compressByteArray(compressed, 0, compressed.length, content.array(), 0, content.size());
+        }
         var head = new ByteArrayOutputStream();
         Util.writePageHeader(header.setUncompressed_page_size(content.size()).setCompressed_page_size(size), head);
         file.append(head.toByteArray(), head.size());

@@ -1,6 +1,7 @@
 package dev.braid.history.parquet;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import dev.braid.frame.Column;
 import dev.braid.frame.Field;
 import dev.braid.frame.LongColumn;
@@ -124,8 +125,12 @@ public final class ParquetReader {
     }
 
     private static WireReader pageOf(PageHeader header, ByteArrayInputStream chunk) throws IOException {
-        return new WireReader(Zstd.decompress(
-                chunk.readNBytes(header.getCompressed_page_size()), header.getUncompressed_page_size()));
+        try {
+            return new WireReader(Zstd.decompress(
+                    chunk.readNBytes(header.getCompressed_page_size()), header.getUncompressed_page_size()));
+        } catch (ZstdException e) {
+            throw new MalformedException("a page was misread: " + e.getMessage());
+        }
     }
 
     private static long[] readBits(WireReader page) {

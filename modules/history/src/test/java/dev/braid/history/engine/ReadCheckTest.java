@@ -1,5 +1,6 @@
 package dev.braid.history.engine;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.history.job.Damaged;
@@ -12,6 +13,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whichever bit of a file flips, a question gets the right answer or learns of the damage. */
 class ReadCheckTest {
@@ -50,6 +52,24 @@ class ReadCheckTest {
         }
     }
 
+    @Test
+    @ExpectedToFail("DuckDB reads files by itself, so the check sees a second read and not the first")
+    void norIsOneThatTheDiskMisreadsOnlyOnce(@TempDir Path directory) throws Exception {
+        Path file = directory.resolve("piece.parquet");
+        String name = Database.text(file.toString());
+        try (var database = new Database(256 << 20, 2)) {
+            database.execute("COPY (SELECT 'sound' AS v) TO " + name);
+            BlockSums.addTo(file);
+            database.execute(ReadCheck.BEGIN);
+            String bytes = Files.readString(file, ISO_8859_1);
+            Files.writeString(file, bytes.replace("sound", "round"), ISO_8859_1);
+            String answer = database.value("FROM read_parquet(" + name + ")");
+            Files.writeString(file, bytes, ISO_8859_1);
+
+            assertThat(verified(database, answer)).isIn("sound", DAMAGE);
+        }
+    }
+
     private static String outcome(Database database, String question) throws SQLException {
         database.execute("CALL truncate_duckdb_logs()");
         String answer;
@@ -58,6 +78,10 @@ class ReadCheckTest {
         } catch (SQLException e) {
             answer = e.getMessage();
         }
+        return verified(database, answer);
+    }
+
+    private static String verified(Database database, String answer) {
         try {
             ReadCheck.verify(database, 2);
             return answer;

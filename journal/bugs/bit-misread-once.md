@@ -1,0 +1,19 @@
+# A bit that a disk misreads only once can escape the check (partly open)
+
+**Found by** the author of [the check](../read-checks.md), a model, by reading.
+
+**How it shows.** In a test, a file is wrong while DuckDB reads it, and sound when the check reads it again. On a real machine the page must also leave the cache within that question.
+
+**Cause.** DuckDB reads files by itself, and its Java driver lets nobody see those bytes. A second read can't vouch for the first.
+
+**Fix, for raw rows.** Each page that Braid's own writer compresses now has zstd's checksum, which every reader tests on the bytes that it uses. That costs 4 bytes a page.
+
+**Still open** for footers and page headers, for earlier files, and for kept results, which DuckDB writes, with no such sum. These were considered, and not built:
+
+| Option | Why not |
+| --- | --- |
+| Give DuckDB verified copies | On the same disk they can be misread too. In memory they fit only for small questions, whose pages don't leave the cache. |
+| Refuse if a page has left the cache, by `mincore` | That refuses every question that reads more than the cache holds. |
+| Run each question twice | Sums of doubles and a bare `LIMIT` differ between sound runs. |
+
+**Test.** `RawRowsTest.aReaderNoticesAMisreadValueByItself`. `ReadCheckTest.norIsOneThatTheDiskMisreadsOnlyOnce` is expected to fail.
