@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.history.job.Damaged;
 import dev.braid.history.parquet.BlockSums;
+import dev.braid.testing.ExpectedToFail;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -13,7 +14,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whichever bit of a file flips, a question gets the right answer or learns of the damage. */
 class ReadCheckTest {
@@ -53,7 +53,9 @@ class ReadCheckTest {
     }
 
     @Test
-    @ExpectedToFail("DuckDB reads files by itself, so the check sees a second read and not the first")
+    @ExpectedToFail(
+            because = "DuckDB reads files by itself, so the check sees a second read and not the first",
+            with = "the misread bit is believed")
     void norIsOneThatTheDiskMisreadsOnlyOnce(@TempDir Path directory) throws Exception {
         Path file = directory.resolve("piece.parquet");
         String name = Database.text(file.toString());
@@ -66,7 +68,9 @@ class ReadCheckTest {
             String answer = database.value("FROM read_parquet(" + name + ")");
             Files.writeString(file, bytes, ISO_8859_1);
 
-            assertThat(verified(database, answer)).isIn("sound", DAMAGE);
+            assertThat(verified(database, answer))
+                    .as("the misread bit is believed")
+                    .isIn("sound", DAMAGE);
         }
     }
 
