@@ -117,8 +117,21 @@ final class Crossings {
         else reply.accept(UNDECIDED);
     }
 
-    /** Saves a batch here, as its source's last, once the new trio holds the time that it has there. */
+    /** A batch that is to be refused leaves no placeholder, or neither trio would wait for the one that takes its place. */
     private void cross(Offer offer, BucketMove move, Consumer<SaveOutcome> reply) {
+        Label label = labelOf(offer);
+        if (store.find(label.firstWindow(), label.key()) != null || disputes.latestRival(label) == null)
+            holdAndSave(offer, move, reply);
+        else
+            saver.save(offer.onlyIfSaved(), Label::asLast, outcome -> {
+                boolean rivalHasLost = outcome.equals(new SaveOutcome.Overlaps(label.from()));
+                if (rivalHasLost || outcome instanceof SaveOutcome.Saved) holdAndSave(offer, move, reply);
+                else reply.accept(outcome);
+            });
+    }
+
+    /** Saves a batch here, as its source's last, once the new trio holds the time that it has there. */
+    private void holdAndSave(Offer offer, BucketMove move, Consumer<SaveOutcome> reply) {
         Batch batch = offer.batch();
         boolean goesOn = !batch.last() && !roster.staysBehind(offer.source(), batch.until(), peers.siteMillis());
         long from = Math.max(batch.from(), move.startMillis());
@@ -174,7 +187,7 @@ final class Crossings {
 
     /** The earliest placeholder that overlaps a batch, and has not lost a dispute. */
     private @Nullable Label firstPlaceholder(Offer offer) {
-        return store.overlapping(Label.of(offer.stream(), Digest.of(offer.stream()), offer.batch())).stream()
+        return store.overlapping(labelOf(offer)).stream()
                 .filter(rival -> Placeholder.is(rival) && disputes.standing(rival) != Disputes.Standing.LOST)
                 .min(Comparator.comparingLong(Label::from))
                 .orElse(null);
@@ -189,6 +202,10 @@ final class Crossings {
 
     private Consumer<SaveOutcome> followed(Offer offer, Consumer<SaveOutcome> reply) {
         return witness.follow(offer.stream(), offer.batch(), offer.failoverMillis(), offer.forwarded(), reply);
+    }
+
+    private static Label labelOf(Offer offer) {
+        return Label.of(offer.stream(), Digest.of(offer.stream()), offer.batch());
     }
 
     private static Offer placeholder(Offer offer, long from, long until, boolean goesOn) {

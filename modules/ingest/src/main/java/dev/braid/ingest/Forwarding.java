@@ -33,8 +33,8 @@ final class Forwarding {
     /** A change to a table waits for an export, and must count within 2 s. */
     private static final long EXPORT_SILENCE_NANOS = 300_000_000;
 
-    /** For so long, or until it answers, such a member is asked last. */
-    private static final long SHUN_NANOS = 2_000_000_000;
+    /** Such a member is asked last until it answers. So often it is asked whether it is back, which holds no batch up. */
+    private static final long RECHECK_NANOS = 2_000_000_000;
 
     private static final long STAMP_NANOS = 10_000_000_000L;
 
@@ -220,10 +220,24 @@ final class Forwarding {
         return contacts.computeIfAbsent(member, _ -> new Contact(loop.nanos()));
     }
 
-    private NodeId takeNext(List<NodeId> untried) {
-        for (int i = 0; i < untried.size(); i++)
-            if (loop.nanos() - contact(untried.get(i)).shunnedUntilNanos >= 0) return untried.remove(i);
+    private NodeId takeNext(List<NodeId> untried, String shard) {
+        for (int i = 0; i < untried.size(); i++) {
+            Contact contact = contact(untried.get(i));
+            if (!contact.isShunned) return untried.remove(i);
+            if (loop.nanos() - contact.recheckAtNanos < 0) continue;
+            contact.shun(loop.nanos());
+            askIfStoring(untried.get(i), shard, () -> contact.isShunned = false, () -> {});
+        }
         return untried.removeFirst();
+    }
+
+    private void askIfStoring(NodeId member, String shard, Runnable ifSo, Runnable ifNot) {
+        calls.call(
+                new Calls.Target(member, shard, Messenger.Priority.LIVE, SAVE_NANOS),
+                Calls.Request.STORING,
+                new WireWriter(),
+                in -> (in.bool() ? ifSo : ifNot).run(),
+                ifNot);
     }
 
     /** Asks a further member whenever the last is silent or can't answer yet. The first that can, counts. */
@@ -244,9 +258,9 @@ final class Forwarding {
 
         void askNext() {
             if (ended || untried.isEmpty()) return;
-            NodeId member = takeNext(untried);
+            NodeId member = takeNext(untried, trio.name());
             Loop.Timer silence = loop.schedule(EXPORT_SILENCE_NANOS, () -> {
-                contact(member).shunnedUntilNanos = loop.nanos() + SHUN_NANOS;
+                contact(member).shun(loop.nanos());
                 askNext();
             });
             calls.call(
@@ -273,18 +287,23 @@ final class Forwarding {
     private static final class Contact {
         long heardNanos;
 
-        long shunnedUntilNanos;
+        boolean isShunned;
+        long recheckAtNanos;
 
         /** How long the last batch and its answer took on their way. */
         long transitNanos;
 
         Contact(long nowNanos) {
             heardNanos = nowNanos - SILENCE_NANOS;
-            shunnedUntilNanos = nowNanos;
+        }
+
+        void shun(long nowNanos) {
+            isShunned = true;
+            recheckAtNanos = nowNanos + RECHECK_NANOS;
         }
 
         boolean isSound(long nowNanos) {
-            return nowNanos - heardNanos < SILENCE_NANOS && nowNanos - shunnedUntilNanos >= 0;
+            return nowNanos - heardNanos < SILENCE_NANOS && !isShunned;
         }
     }
 
@@ -346,19 +365,17 @@ final class Forwarding {
                                     "no member of trio " + trio.name() + " can take it; nothing was saved"));
             };
             for (NodeId member : trio.members())
-                calls.call(
-                        new Calls.Target(member, shard, Messenger.Priority.LIVE, SAVE_NANOS),
-                        Calls.Request.STORING,
-                        new WireWriter(),
-                        in -> {
-                            if (!in.bool()) unable.run();
-                            else if (attempt == 0) send(member);
+                askIfStoring(
+                        member,
+                        shard,
+                        () -> {
+                            if (attempt == 0) send(member);
                         },
                         unable);
         }
 
         private void askNext() {
-            send(takeNext(untried));
+            send(takeNext(untried, shard));
         }
 
         private void send(NodeId member) {
@@ -415,8 +432,8 @@ final class Forwarding {
                         SaveOutcome outcome = Outcomes.readSave(in);
                         contact.heardNanos = loop.nanos();
                         contact.transitNanos = Math.max(0, contact.heardNanos - askedNanos - in.varint());
-                        boolean unable = outcome instanceof SaveOutcome.Unavailable;
-                        contact.shunnedUntilNanos = contact.heardNanos + (unable ? SHUN_NANOS : 0);
+                        if (outcome instanceof SaveOutcome.Unavailable) contact.shun(loop.nanos());
+                        else contact.isShunned = false;
                         answered(thisAttempt, outcome);
                     },
                     () -> answered(thisAttempt, silence()));
@@ -431,7 +448,7 @@ final class Forwarding {
                     watch(contact, askedNanos);
                     return;
                 }
-                contact.shunnedUntilNanos = loop.nanos() + SHUN_NANOS;
+                contact.shun(loop.nanos());
                 askNext();
             });
         }

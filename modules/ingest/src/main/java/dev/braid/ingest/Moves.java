@@ -41,7 +41,12 @@ final class Moves {
     /** A member's last chance to be prepared comes so long before a batch can reach the move, since members' clocks differ a little. */
     private static final long MARGIN_MILLIS = 1000;
 
-    private record Answer(boolean prepared, long sealedBefore, boolean hearsItsSources, boolean holdsNobodyUp) {}
+    private record Answer(
+            boolean prepared,
+            long sealedBefore,
+            boolean hearsItsSources,
+            boolean holdsNobodyUp,
+            boolean holdsARequest) {}
 
     private final Loop loop;
     private final Pulse pulse;
@@ -141,7 +146,8 @@ final class Moves {
                 .bool(prepared)
                 .varint(ledger.sealedBefore())
                 .bool(witness.hearsMostSources())
-                .bool(isStoring.getAsBoolean() && witness.isHoldingNobodyUp());
+                .bool(isStoring.getAsBoolean() && witness.isHoldingNobodyUp())
+                .bool(witness.holdsARequest());
     }
 
     private void retry() {
@@ -185,7 +191,8 @@ final class Moves {
         blamelessMembers = 0;
         ask(move.oldShard(), move, answer -> {
             if (answer.holdsNobodyUp) blamelessMembers++;
-            else if (isDue) witness.excuseThoseComingOver();
+            else if (isDue && answer.holdsARequest) witness.excuseThoseComingOver();
+            else if (isDue) witness.letThoseComingOverFailOver();
             sealedBefore.merge(move.oldShard(), answer.sealedBefore, Math::max);
             pulse.wake();
         });
@@ -212,7 +219,7 @@ final class Moves {
                     new Calls.Target(member, asked, Messenger.Priority.LIVE, ASK_NANOS),
                     Calls.Request.MOVE,
                     new WireWriter().varint(catalog.version()).varint(move.window()),
-                    in -> answered.accept(new Answer(in.bool(), in.varint(), in.bool(), in.bool())),
+                    in -> answered.accept(new Answer(in.bool(), in.varint(), in.bool(), in.bool(), in.bool())),
                     () -> {});
     }
 

@@ -60,6 +60,13 @@ record Offer(
         return new Offer(Kind.REFERRED_BACK, stream, batch, failoverMillis, forwarded, hops, spanMillis);
     }
 
+    /** Gets the receipt or refusal that stored batches call for, and is never saved anew. */
+    Offer onlyIfSaved() {
+        Batch.Kin kin = batch.kin();
+        Batch same = batch.with(new Batch.Kin(kin.formerDigests(), kin.savedAs(), kin.rejectedRows(), true));
+        return new Offer(kind, stream, same, failoverMillis, forwarded, hops, spanMillis);
+    }
+
     /** A part of a placeholder. */
     Offer between(long from, long until) {
         Batch part = Batch.of(batch.source(), from, until, batch.last() && until == batch.until(), new Rows(TIMES));

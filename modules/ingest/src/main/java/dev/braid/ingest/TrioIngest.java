@@ -215,7 +215,8 @@ public final class TrioIngest implements Ingest {
         }
         LocalShard shard = routeTo(Ingest.shardOf(found.buckets(), offer.batch()), offer, reply);
         if (shard == null)
-            hearing.expectAnother(offer.batch().until() - offer.batch().from());
+            hearing.expectAnother(
+                    offer.source(), offer.batch().until() - offer.batch().from());
         return shard;
     }
 

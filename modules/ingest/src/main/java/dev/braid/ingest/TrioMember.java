@@ -340,7 +340,8 @@ final class TrioMember implements TrioPeer.Handler {
     void take(Offer offer, Consumer<SaveOutcome> reply) {
         Batch batch = offer.batch();
         // A hedge says nothing of where the next batch will go.
-        if (batch.until() > roster.newestUntil(offer.source())) hearing.expectAnother(batch.until() - batch.from());
+        if (batch.until() > roster.newestUntil(offer.source()))
+            hearing.expectAnother(offer.source(), batch.until() - batch.from());
         loop.atOneMoment(() -> save(offer, reply));
     }
 

@@ -53,6 +53,15 @@ class EverydayMovesTest {
     }
 
     @TestFactory
+    Stream<DynamicTest> theWaitsForTwoThatDieThereBesideANodeDoNotAddUp() {
+        return seeds("deaths and fault", day -> {
+            for (Probe probe : day.site.probes.subList(0, 2)) day.nearTheMove(probe::die);
+            day.failANode();
+            day.endWithin(11_000);
+        });
+    }
+
+    @TestFactory
     Stream<DynamicTest> aProbeThatReturnsAtAMoveIsOnTimeOnceItHasCaughtUp() {
         return seeds("return", day -> {
             day.site.world.machines().forEach(machine -> machine.disk().syncNanos = 10_000_000);

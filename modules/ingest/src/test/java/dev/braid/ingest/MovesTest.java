@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Buckets move from the trio of nodes 0 to 2 to that of nodes 3 to 5. */
 class MovesTest {
@@ -115,6 +116,29 @@ class MovesTest {
         site.run(3000);
         assertThat(batchesIn(OLD, Windows.of(at)) + batchesIn(NEW, Windows.of(at)))
                 .isEqualTo(4);
+    }
+
+    @Test
+    void aSourceWhoseBatchIsRefusedAtTheMoveIsStillAwaited() {
+        long at = move(OLD);
+        runTo(at).save(0, batch("a", at - 200, at, false, 1));
+        assertThat(runTo(at + 3000).save(0, batch("a", at - 100, at + 3000, false, 1)))
+                .isEqualTo(new SaveOutcome.Overlaps(at));
+        assertThat(SavingTest.late(site.run(50).save(0, batch("a", at, at + 3000, true, 30))))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("Either trio may get its next rows, so both await it, and neither knows whom the other counts")
+    void aSourceThatJoinsAcrossTheMoveAndDiesIsMissedOnce() {
+        long at = move(OLD);
+        runTo(at + 300).save(0, batch("a", at - 1000, at - 250, false, 0));
+        site.run(7000);
+        for (int node : List.of(0, 3)) site.release(node);
+        assertThat(site.run(2000).sealed.values().stream()
+                        .mapToInt(windows -> windows.get(Windows.of(at)).missing())
+                        .sum())
+                .isOne();
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.braid.ingest.closing;
 
 import dev.braid.ingest.Ingest;
+import dev.braid.ingest.store.SourceId;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
@@ -29,18 +30,10 @@ public final class Hearing {
     /** So many sources don't die, or pick other nodes, at one moment. */
     private static final int MISSED_IN_A_CLEAR_CUT = 8;
 
-    private static final long SLOT_MILLIS = 20;
-
-    /** Enough for the longest span that counts, which is a window's length. */
-    private static final int SLOTS = 64;
-
     private final Loop loop;
     private final ReadThrough readThrough;
 
-    /** A ring that says how many requests are expected in each slot of time. */
-    private final long[] slotNumbers = new long[SLOTS];
-
-    private final int[] expected = new int[SLOTS];
+    private final ExpectedRequests expected = new ExpectedRequests(MISSED_IN_A_CLEAR_CUT);
     private final List<Runnable> listeners = new ArrayList<>();
     private long requestAt = ReadThrough.NEVER;
     private long deafUntilAt = ReadThrough.NEVER;
@@ -72,11 +65,8 @@ public final class Hearing {
     }
 
     /** The source that was just heard will probably send its next batch here too. */
-    public synchronized void expectAnother(long spanMillis) {
-        long number = (requestAt + Math.clamp(spanMillis, 0, Windows.LENGTH_MILLIS)) / SLOT_MILLIS;
-        int slot = (int) (number % SLOTS);
-        expected[slot] = slotNumbers[slot] == number ? expected[slot] + 1 : 1;
-        slotNumbers[slot] = number;
+    public synchronized void expectAnother(SourceId source, long spanMillis) {
+        expected.add(source, requestAt + Math.clamp(spanMillis, 0, Windows.LENGTH_MILLIS));
     }
 
     /** The node has been cut off from then until now. TCP then backs off for up to as long again, also with later batches. */
@@ -149,13 +139,8 @@ public final class Hearing {
                 Math.max(requestAt + BRIEF_CUT_MILLIS, missedAt(1)));
     }
 
-    /** When so many expected requests will have failed to come, or else when even a source that sends once a second would have. */
+    /** When so many sources' requests will have failed to come, or else when even a source that sends once a second would have. */
     private long missedAt(int count) {
-        long number = (requestAt + JITTER_MILLIS / 2) / SLOT_MILLIS;
-        for (long last = (requestAt + Windows.LENGTH_MILLIS) / SLOT_MILLIS; number < last; number++) {
-            int slot = (int) (number % SLOTS);
-            if (slotNumbers[slot] == number && (count -= expected[slot]) <= 0) break;
-        }
-        return number * SLOT_MILLIS + JITTER_MILLIS;
+        return expected.dueAt(count, requestAt + JITTER_MILLIS / 2, requestAt + Windows.LENGTH_MILLIS) + JITTER_MILLIS;
     }
 }

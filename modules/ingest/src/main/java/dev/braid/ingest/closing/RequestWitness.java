@@ -84,6 +84,16 @@ public final class RequestWitness {
         for (Source source : roster.awaited()) if (source.isComingOver) refused(source);
     }
 
+    /** One member of that trio is in trouble. As at this trio, they then get the time to turn to another, and no more. */
+    public void letThoseComingOverFailOver() {
+        for (Source source : roster.awaited()) if (source.isComingOver) source.answeredLateAt = availability.nowAt();
+    }
+
+    /** Whether a source may be waiting for this member. It has abandoned what came while the member stood still. */
+    public boolean holdsARequest() {
+        return !availability.wasStoppedLately() && roster.awaited().stream().anyMatch(source -> source.idle.isHeld());
+    }
+
     /** Whether no source has lately left for another shard, or been kept from it by this member. */
     public boolean isHoldingNobodyUp() {
         return availability.nowAt() - roster.lastStopAt > SETTLING_MILLIS

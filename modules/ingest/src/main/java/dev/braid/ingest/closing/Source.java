@@ -35,7 +35,7 @@ final class Source {
     /** When this member last refused it. */
     long refusedAt = ReadThrough.NEVER;
 
-    /** When this member last answered it so late that it may have stopped waiting. */
+    /** When this member, or one of its old trio, last answered it so late that it may have stopped waiting. */
     long answeredLateAt = ReadThrough.NEVER;
 
     /** When it was found to have died by itself, while an earlier window waited. */
