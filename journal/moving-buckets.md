@@ -91,4 +91,4 @@ A site of two trios that release 0.4 had written was opened, and retired one in 
 - A move needs all six members. One with a dead member waits for its repair.
 - "Half of the sources" is judged in each trio, so a move at a tiny site can leave a trio with one source, whose death then holds it for 5 minutes.
 - A source that dies between its placeholder and its batch is missed at both trios.
-- A source that is refused for an overlap just at the move may have its next batch saved by the old trio, which no longer waits for it.
+- Of two rivals that race across the move, the loser may leave a placeholder. The old trio then saves the source's next batch, and no longer waits for it. [A batch whose rival is already stored leaves none](bugs/refused-at-a-move-is-late.md).

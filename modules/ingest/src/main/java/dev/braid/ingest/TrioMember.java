@@ -813,6 +813,11 @@ final class TrioMember implements TrioPeer.Handler {
         }
 
         @Override
+        public long lostBefore() {
+            return refill.lostBefore();
+        }
+
+        @Override
         public void sealed(long window, Seal seal) {
             if (!recovery.isReady()) return;
             long now = peers.siteMillis();

@@ -53,7 +53,7 @@ class ArrivalsTest {
 
     @Test
     void rowsFromBeforeATriosFirstWindowReachADelayedLogToo() {
-        site = new TestSite(1).start();
+        site = new TestSite(1).unsharded().start();
         Batch batch = late("a", site.firstWindow - 10, 6);
         site.save(0, batch);
         long first = site.firstWindow - TestSite.LATENESS;
@@ -143,6 +143,7 @@ class ArrivalsTest {
 
     @Test
     void aBackfillGetsOnlySoMuchOfOneWindowAndDoesNotShutOutASourceThatIsAwaited() {
+        site = new TestSite(1).unsharded().start().run(20_000);
         site.addProbe(0, false);
         long held = site.run(3000).runToPhase(100).window();
         site.probes.getFirst().die();

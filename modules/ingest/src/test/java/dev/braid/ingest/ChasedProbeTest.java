@@ -2,6 +2,8 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.testing.ExpectedToFail;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,6 +36,16 @@ class ChasedProbeTest {
         assertThat(chased.lateWindows().tailSet(window + 3L * cuts + 1)).isEmpty();
         chased.atFault = true;
         Promises.check(site);
+    }
+
+    @Test
+    @ExpectedToFail(
+            because = "The nodes get the same requests as if it had died beside one failed node",
+            with = "its late windows")
+    void itIsOnTimeThroughAnyNumberOfSmallCuts() {
+        assertThat(chase(siteWith(3).runToPhase(990), 4).lateWindows())
+                .as("its late windows")
+                .isEmpty();
     }
 
     private static TestSite siteWith(int probesAtEachNode) {

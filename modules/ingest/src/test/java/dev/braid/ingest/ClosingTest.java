@@ -212,7 +212,7 @@ class ClosingTest {
 
     @Test
     void aSiteWithoutSourcesSealsThousandsOfWindowsAtOnce() {
-        var idle = new TestSite(2);
+        var idle = new TestSite(2).unsharded();
         idle.firstWindow -= 10_000;
         assertThat(idle.start().run(1000).windows()).hasSize(10_001);
         assertThat(idle.run(5000).worstDelayMillis(TestSite.FIRST_WINDOW + 1)).isLessThan(8);
@@ -221,7 +221,7 @@ class ClosingTest {
     @Test
     void anIdleTrioSendsLittle() {
         long before = site.run(3000).wires.messages;
-        assertThat(site.run(10_000).wires.messages - before).isLessThanOrEqualTo(10 * 14);
+        assertThat(site.run(10_000).wires.messages - before).isLessThanOrEqualTo(10L * 14 * site.shards);
     }
 
     @Test

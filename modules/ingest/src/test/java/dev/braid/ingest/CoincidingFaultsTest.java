@@ -99,4 +99,52 @@ class CoincidingFaultsTest {
         site.probes.getFirst().die();
         assertThat(site.run(6000).worstDelayMillis(window)).isLessThan(2000);
     }
+
+    @Test
+    @ExpectedToFail(
+            because = "Either batch may have had all three claims, one of them on a disk that has gone",
+            with = "the newest sealed window")
+    void twoMembersThatRestartAmidOverlappingBatchesSettleThemWithoutTheThird() {
+        site.machine(2).kill();
+        long now = site.run(15_000).runToPhase(300).world.millis();
+        site.isolate(0);
+        for (int node = 0; node < 2; node++)
+            site.send(node, TestSite.STREAM, TestSite.batch("a", now - 100, now, true, 1 + node), _ -> {});
+        site.run(100).world.machines().forEach(Machine::kill);
+        site.heal();
+        for (int node = 0; node < 2; node++) site.machine(node).start();
+        assertThat(site.run(15_000).windows().lastKey())
+                .as("the newest sealed window")
+                .isGreaterThan(Windows.of(now));
+    }
+
+    @Test
+    @ExpectedToFail(
+            because = "A live probe sends its next batch only once it has that receipt, and may then fail over again",
+            with = "the longest wait")
+    void aProbeThatResendsItsNewestBatchAndDiesBesideADeadNodeGetsItsDeclaredWaitOnce() {
+        long window = resendBesideADeadNode();
+        assertThat(site.run(10_000).worstDelayMillis(window))
+                .as("the longest wait")
+                .isLessThan(3250);
+    }
+
+    /** Why that wait must start again. */
+    @Test
+    void oneThatLivesAndFailsOverAgainIsOnTime() {
+        long end = Windows.endMillis(resendBesideADeadNode());
+        assertThat(SavingTest.late(site.run(2500).save(1, TestSite.batch("a", end - 250, end, false, 1))))
+                .isEmpty();
+    }
+
+    /** A source that declares 2.5 s gets no receipt for the last batch but one of the window that is returned, and sends it again. */
+    private long resendBesideADeadNode() {
+        site.addProbes(9, false);
+        long end = site.run(3000).runToPhase(0).world.millis() + 4000;
+        site.machine(2).kill();
+        for (long until = end - 3750; until < end; until += 250)
+            site.run(250).send(0, TestSite.STREAM, TestSite.batch("a", until - 250, until, false, 1), 2500, _ -> {});
+        site.run(2500).send(1, TestSite.STREAM, TestSite.batch("a", end - 500, end - 250, false, 1), 2500, _ -> {});
+        return Windows.of(end - 1);
+    }
 }

@@ -1,9 +1,9 @@
 package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.frame.Batch;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
@@ -144,14 +144,15 @@ class FencingTest {
     }
 
     @Test
-    void twoLiveMembersGoOnWithoutADeadFencerIsExpectedToFail() {
+    @ExpectedToFail(
+            because = "A fencer that lifted alone could lose its disk, and the other would still vouch",
+            with = "the outcome.*Unavailable")
+    void twoLiveMembersGoOnWithoutADeadFencer() {
         site.machine(1).kill();
         site.machine(2).start();
         long now = site.run(60_000).world.millis();
         SaveOutcome outcome = site.save(0, TestSite.batch("late", now - 100, now, true, 1));
-        assertThatThrownBy(() -> assertThat(outcome).isInstanceOf(SaveOutcome.Saved.class))
-                .as("a known issue")
-                .isInstanceOf(AssertionError.class);
+        assertThat(outcome).as("the outcome").isInstanceOf(SaveOutcome.Saved.class);
     }
 
     /** Why the wait above can't be ended unasked. */

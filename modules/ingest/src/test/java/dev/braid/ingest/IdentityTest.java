@@ -204,6 +204,7 @@ class IdentityTest {
     }
 
     private void storeAsRelease04(Batch stored) {
+        site.unsharded();
         Label now = Label.of(TestSite.STREAM, Digest.of(TestSite.STREAM), stored);
         var earlier = new World(1);
         Machine old = earlier.add("old", "old:1", platform -> {

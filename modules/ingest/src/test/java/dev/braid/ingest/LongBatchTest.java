@@ -17,7 +17,7 @@ class LongBatchTest {
 
     @Test
     void aWindowIsReadWithItsOwnRowsAndNotTheWholeBacklog() {
-        var site = new TestSite(1);
+        var site = new TestSite(1).unsharded();
         site.follows = false;
         site.start();
         long first = site.window() + 2;

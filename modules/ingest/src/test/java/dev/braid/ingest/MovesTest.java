@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.cluster.Buckets;
 import dev.braid.frame.Batch;
 import dev.braid.frame.OneOff;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
@@ -15,7 +16,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Buckets move from the trio of nodes 0 to 2 to that of nodes 3 to 5. */
 class MovesTest {
@@ -129,7 +129,9 @@ class MovesTest {
     }
 
     @Test
-    @ExpectedToFail("Either trio may get its next rows, so both await it, and neither knows whom the other counts")
+    @ExpectedToFail(
+            because = "Either trio may get its next rows, so both await it, and neither knows whom the other counts",
+            with = "missing sources.*but was: 2")
     void aSourceThatJoinsAcrossTheMoveAndDiesIsMissedOnce() {
         long at = move(OLD);
         runTo(at + 300).save(0, batch("a", at - 1000, at - 250, false, 0));
@@ -138,6 +140,7 @@ class MovesTest {
         assertThat(site.run(2000).sealed.values().stream()
                         .mapToInt(windows -> windows.get(Windows.of(at)).missing())
                         .sum())
+                .as("missing sources")
                 .isOne();
     }
 

@@ -144,7 +144,7 @@ class ProbeHabitsTest {
         Probe unsteady = site.addProbe(2, false);
         for (int turn = 0; turn < 8; turn++) site.run(5000).probes.getLast().fallSilent(2000);
         assertThat(warnings(site, "ingest-sources-late"))
-                .satisfiesExactly(
+                .satisfiesExactlyInAnyOrder(
                         seldom -> assertThat(seldom).contains("[probe-12]", "at least once a second"),
                         behind -> assertThat(behind).contains("[probe-13]", "by 3 s", "clocks"),
                         other -> assertThat(other).contains("[" + unsteady.name + "]", "network"));

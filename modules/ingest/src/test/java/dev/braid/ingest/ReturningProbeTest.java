@@ -2,6 +2,7 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +36,17 @@ class ReturningProbeTest {
         window = site.run(4000).window();
         Promises.check(site.run(5000));
         assertThat(probe.lateWindows().tailSet(window)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            because = "Its backlog only grows, and waiting for that would make every result late",
+            with = "its late windows")
+    void ifItsBacklogGoesFirstItIsOnTimeInTheEnd() {
+        Probe probe = dropOut(250, 100);
+        long window = site.run(72_000).window();
+        site.run(60_000);
+        assertThat(probe.lateWindows().tailSet(window)).as("its late windows").isEmpty();
     }
 
     private Probe dropOut(long batchMillis, long syncMillis) {

@@ -53,6 +53,7 @@ class RoomTest {
 
     @Test
     void aBurstTooShortToExpireEndsWithItsWindowsGivenUp() {
+        site.unsharded();
         site.keepWindows = 60;
         for (Machine machine : site.world.machines()) machine.disk().capacityBytes = 6_000_000;
         long from = site.start().run(2000).world.millis();
@@ -96,6 +97,7 @@ class RoomTest {
 
     @Test
     void theLastResortGivesUpOnAProbeThatHasStoppedAsking() {
+        site.unsharded();
         Probe probe = fillOneDiskOfTwo(true);
         long filled = site.window();
         site.run(100_000);

@@ -3,6 +3,7 @@ package dev.braid.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.frame.Batch;
+import dev.braid.testing.ExpectedToFail;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -43,6 +44,22 @@ class SaturatedSiteTest {
         for (long until = start + 250; until < lost + 15_000; until += 250)
             if (until != lost) site.run(until - site.world.millis()).save(0, quarter.apply(until));
         assertThat(SavingTest.late(site.save(0, quarter.apply(lost)))).isEmpty();
+    }
+
+    /** As when a pool of connections serves its waiters in no order. */
+    @Test
+    @ExpectedToFail(
+            because = "While the others are punctual, the nodes see the same as if it had died",
+            with = "its late windows")
+    void norIfItAloneQueuesWhereNoNodeSeesIt() {
+        TestSite site = new TestSite(1).start();
+        Probe unlucky = site.addProbes(30, false).getFirst();
+        site.run(12_000).runToPhase(900);
+        unlucky.queueMillis = 1500;
+        site.run(1000);
+        unlucky.queueMillis = 0;
+        site.run(5000);
+        assertThat(unlucky.lateWindows()).as("its late windows").isEmpty();
     }
 
     @Test

@@ -164,7 +164,7 @@ class SavingTest {
 
     @Test
     void aNewTrioGivesNoReceiptBeforeTheWindowInWhichTheRowsArrive() {
-        var site = new TestSite(1);
+        var site = new TestSite(1).unsharded();
         site.firstWindow += 30;
         long now = site.start().run(3000).world.millis();
         Batch batch = TestSite.batch("early", now - 100, now, true, 1);

@@ -150,6 +150,7 @@ class ShardsTest {
 
     @Test
     void aNewShardThatLacksAMemberHoldsNothingUp() {
+        site.unsharded();
         site.start().addProbes(6, false);
         site.run(15_000).machine(2).kill();
         long first = site.run(2000).window();
@@ -166,6 +167,7 @@ class ShardsTest {
 
     @Test
     void aMemberThatHasForgottenAShardServesNoWindowWithoutIt() {
+        site.unsharded();
         site.start().addProbes(6, false);
         var oldDisk = site.run(3000).machine(0).disk().copy();
         var mover = new Mover(site, 2);
@@ -194,6 +196,7 @@ class ShardsTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aCatalogThatIsOlderThanTheLogHidesNoShard(boolean hasTheShard) {
+        site.unsharded();
         site.start().addProbes(6, false);
         var mover = new Mover(site, 2);
         Buckets older = hasTheShard ? site.buckets : null;

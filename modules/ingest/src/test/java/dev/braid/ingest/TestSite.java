@@ -43,6 +43,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** One site's ingest nodes in the virtual world, which notes every window that any of them hands to a site stage. */
 final class TestSite {
@@ -93,6 +94,8 @@ final class TestSite {
     OptionalLong retentionBytes = OptionalLong.empty();
     /** Which node has been sent which batch. */
     final Set<Map.Entry<Integer, Digest>> handovers = new HashSet<>();
+    /** The windows that an operator has had sealed without two lost disks. */
+    final Set<Long> markedAsLost = new HashSet<>();
     /** The machines on whose disks {@link Faults} has flipped bits. */
     final Set<Machine> damaged = new HashSet<>();
     /** Whether a request that meets a cut is lost for good, as when a firewall has forgotten its connection. */
@@ -172,6 +175,12 @@ final class TestSite {
                 .mapToObj(bucket -> Shard.nameOf(dealt.founderOf(bucket), 1 + bucket / trios.size() % shards))
                 .toList();
         return new Buckets(dealt.founders(), owners, List.of(), 1, added);
+    }
+
+    /** Whatever {@code ingest.shards} says, for a test of one shard's limits or costs, or one that lays out its own. */
+    TestSite unsharded() {
+        shards = 1;
+        return this;
     }
 
     TestSite start() {
@@ -272,7 +281,12 @@ final class TestSite {
 
     /** The operator's word at one of two members that have started on empty disks. */
     void goOnFromOneDisk(int emptyNode) {
-        assertThat(run(1000).stopWaiting(emptyNode)).hasSize(1);
+        if (run(1000).warnings(emptyNode).stream().noneMatch("ingest-history-in-doubt"::equals) && follows) {
+            Long lastSealed = windows().floorKey(window());
+            LongStream.rangeClosed(lastSealed == null ? firstWindow : lastSealed + 1, window())
+                    .forEach(markedAsLost::add);
+        }
+        assertThat(stopWaiting(emptyNode)).hasSize(1);
     }
 
     /** Member 0 loses its disk, and member 1 does as soon as 0 has merged the live windows. Member 2 is started with 0. */

@@ -35,6 +35,7 @@ class TicksTest {
     /** Four bursts a second, and a seal. */
     @Test
     void probesThatSendNearlyTogetherShareTwoSyncs() {
+        var site = new TestSite(1).unsharded().start().run(15_000);
         for (int probe = 0; probe < 48; probe++) site.addProbe(probe % 3, false).clockMillis = probe - 24;
         long before = site.run(3000).machine(0).disk().syncs;
         assertThat(site.run(10_000).machine(0).disk().syncs - before).isLessThanOrEqualTo(10 * 10);
@@ -63,7 +64,7 @@ class TicksTest {
     @Test
     void anIdleWindowTakesOneSync() {
         long before = site.machine(0).disk().syncs;
-        assertThat(site.run(60_000).machine(0).disk().syncs - before).isLessThan(65);
+        assertThat(site.run(60_000).machine(0).disk().syncs - before).isLessThan(65L * site.shards);
     }
 
     private long receiptMillis(int number) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.ingest.ExportOutcome;
+import dev.braid.testing.ExpectedToFail;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -58,6 +59,15 @@ class SendersTest {
         assertThat(reply.status()).isEqualTo(421);
         assertThat(reply.headers().get("braid-nodes").split(",")).contains("127.0.0.1:3", "127.0.0.1:4");
         assertThat(node.member.saved).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            because = "Its request is byte for byte that of one of the neighbour's own senders",
+            with = "the sites that saved it.*ams")
+    void aSmallSitesSenderThatKnowsOnlyAProxyIsNotTakenForTheNeighbours() throws IOException {
+        node.call("POST", BATCHES, INGEST, TestNode.batch(1));
+        assertThat(node.member.savedAtSites).as("the sites that saved it").doesNotContain("ams");
     }
 
     @Test

@@ -15,6 +15,9 @@ public interface Disk {
 
     boolean exists(String name);
 
+    /** Stands for when a file was created, which a copy of it doesn't share, though a snapshot of its volume does. 0 if unknown. */
+    long birth(String name);
+
     /** The full names of the files under a directory, at any depth, sorted. */
     List<String> list(String directory);
 

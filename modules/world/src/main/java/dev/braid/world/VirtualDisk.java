@@ -23,6 +23,7 @@ public final class VirtualDisk {
     private final SortedMap<String, VirtualFile> files = new TreeMap<>();
     private final Deque<NameChange> unsyncedNames = new ArrayDeque<>();
     private long nameChanges;
+    private long birth = 1;
 
     /** The room that the program has. */
     public long capacityBytes = 1L << 40;
@@ -59,6 +60,12 @@ public final class VirtualDisk {
         files.clear();
         unsyncedNames.clear();
         copy.forEach((name, content) -> files.put(name, new VirtualFile(content)));
+    }
+
+    /** Like {@link #restore}, but from a backup of the files, where that is a snapshot of the volume. */
+    public void restoreFiles(Map<String, byte[]> copy) {
+        restore(copy);
+        birth++;
     }
 
     public void wipe() {
@@ -131,6 +138,11 @@ public final class VirtualDisk {
         @Override
         public boolean exists(String name) {
             return files.containsKey(name);
+        }
+
+        @Override
+        public long birth(String name) {
+            return exists(name) ? birth : 0;
         }
 
         @Override

@@ -205,6 +205,7 @@ public final class Recovery {
     public @Nullable NodeId stopWaiting() {
         if (isBlank() && hasLostTwoDisks() && !lacksSealedWindows()) {
             trustsOneDisk = true;
+            refill.noteLostBefore(Windows.of(peers.siteMillis()) + 1);
             refill.lackNothing();
             return peers.get(isBlank(peers.get(0)) ? 0 : 1).id();
         }
@@ -235,7 +236,8 @@ public final class Recovery {
 
     public void greet(TrioPeer peer) {
         refill.tell(peer);
-        new Greeting(members, ledger.progress(), agreement.votes().undecided()).write(peer.send(Item.GREETING));
+        new Greeting(members, ledger.progress(), agreement.votes().undecided(), refill.isCopy())
+                .write(peer.send(Item.GREETING));
     }
 
     public void receive(TrioPeer peer, Greeting greeting) {
@@ -345,13 +347,26 @@ public final class Recovery {
         return settledBefore > Math.max(ledger.firstWindow(), oldestKept);
     }
 
-    /** Whether this member's disk is an old one, or is unused and not one that the trio began with. */
+    /** Whether this member's disk is an old one or a copy, or is unused and not one that the trio began with. */
     private boolean isBlank() {
+        if (refill.isCopy() && !mayHaveMovedWhole()) return true;
         return (!ready && ledger.closedBefore() < refill.closedByAllBefore()) || (isUnused() && !refill.isFilled());
     }
 
     private boolean isBlank(TrioPeer peer) {
+        if (isCopy(peer) && !peer.status().ready() && !mayHaveMovedWhole()) return true;
         return startsBehind(peer, refill.closedByAllBefore()) || (isUnused(peer) && !refill.saysFilled(peer));
+    }
+
+    private boolean isCopy(TrioPeer peer) {
+        return sides[peer.slot()].greeting instanceof Greeting greeting && greeting.isCopy();
+    }
+
+    /** Three copies are a trio that was stopped and moved to new volumes. */
+    private boolean mayHaveMovedWhole() {
+        for (TrioPeer peer : peers)
+            if (sides[peer.slot()].greeting == null ? fencing.shutsOut(peer) : !isCopy(peer)) return false;
+        return refill.isCopy();
     }
 
     /** Whether this member has yet to close a window on its present disk, or to take on a peer's. */

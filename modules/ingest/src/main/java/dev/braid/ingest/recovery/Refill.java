@@ -31,6 +31,7 @@ public final class Refill {
         long told = UNSAID;
         long heard = UNSAID;
         long toldClosedBefore;
+        long toldLostBefore;
         long heardClosedBefore;
     }
 
@@ -44,6 +45,9 @@ public final class Refill {
     private long syncedLacksBefore;
     private long ticket;
     private long closedByAllBefore;
+    private long lostBefore;
+    private Reach.Origin origin = Reach.Origin.UNKNOWN;
+    private boolean isCopy;
 
     /** How far this disk had closed windows, if it has turned out to be an old one. */
     private long wentBackTo = UNSAID;
@@ -60,6 +64,9 @@ public final class Refill {
         if (store.reach() instanceof Reach noted) {
             syncedLacksBefore = noted.lacksBefore();
             closedByAllBefore = noted.closedByAllBefore();
+            lostBefore = noted.lostBefore();
+            origin = noted.origin();
+            isCopy = store.isCopyOf(origin);
         }
         mark(syncedLacksBefore);
     }
@@ -87,13 +94,15 @@ public final class Refill {
         Session session = sessions[peer.slot()];
         boolean news =
                 session.told != syncedLacksBefore || syncedClosedBefore >= session.toldClosedBefore + NEWS_WINDOWS;
-        if (!news) return;
+        if (!news && session.toldLostBefore == lostBefore) return;
+        session.toldLostBefore = lostBefore;
         session.told = syncedLacksBefore;
         session.toldClosedBefore = syncedClosedBefore;
         peer.send(Item.REACH)
                 .varint(syncedLacksBefore)
                 .varint(syncedClosedBefore)
-                .varint(closedByAllBefore);
+                .varint(closedByAllBefore)
+                .varint(lostBefore);
     }
 
     /** True if this member can now be filled from the peer. */
@@ -103,6 +112,7 @@ public final class Refill {
         session.heard = peerLacksBefore[peer.slot()] = in.varint();
         noteClosedBefore(peer, in.varint());
         noteClosedByAll(in.varint());
+        noteLostBefore(in.varint());
         return lacksBefore != NOTHING && !wasFilled && saysFilled(peer);
     }
 
@@ -120,7 +130,7 @@ public final class Refill {
     private void noteClosedByAll(long window) {
         if (window > closedByAllBefore) {
             closedByAllBefore = window;
-            store.noteLazily(new Reach(lacksBefore, window));
+            store.noteLazily(reach());
         }
         if (ledger.closedBefore() < closedByAllBefore) wentBackTo = ledger.closedBefore();
     }
@@ -134,12 +144,29 @@ public final class Refill {
         if (lacksBefore != NOTHING && nothingToGet) lackNothing();
         if (store.log().reached(ticket)) syncedLacksBefore = lacksBefore;
         if (store.log().reached(closingTicket)) {
+            if (syncingClosedBefore > syncedClosedBefore) store.noteLazily(reach());
             syncedClosedBefore = syncingClosedBefore;
             syncingClosedBefore = store.log().writtenClosedBefore();
             closingTicket = store.log().lazyBarrier();
             noteClosedByAll(closedByAllNow());
         }
         for (TrioPeer peer : peers) if (peer.isOpen()) tell(peer);
+    }
+
+    /** Any earlier window may have had a seal on two disks that are gone. */
+    public long lostBefore() {
+        return lostBefore;
+    }
+
+    void noteLostBefore(long window) {
+        if (window <= lostBefore) return;
+        lostBefore = window;
+        mark(lacksBefore);
+    }
+
+    /** Whether this member has yet to merge since its log's files were copied. The original may have gone on. */
+    boolean isCopy() {
+        return isCopy;
     }
 
     /** No disk that its member has kept is behind this. */
@@ -168,6 +195,11 @@ public final class Refill {
 
     /** From here on, this member keeps what it acknowledges. */
     void mergedLiveWindows() {
+        if (isCopy) {
+            isCopy = false;
+            origin = Reach.Origin.UNKNOWN;
+            mark(lacksBefore);
+        }
         if (hasClosedNothingKept() || areBothCopied()) lackNothing();
         else if (lacksBefore == EVERYTHING || (wentBackTo != UNSAID && !isTheMissingDisk()))
             mark(Math.max(ledger.closedBefore(), Windows.of(peers.siteMillis())) + AHEAD_WINDOWS);
@@ -202,7 +234,12 @@ public final class Refill {
 
     private void mark(long window) {
         lacksBefore = window;
-        store.note(new Reach(window, closedByAllBefore));
+        store.note(reach());
         ticket = store.log().barrier();
+    }
+
+    private Reach reach() {
+        if (!isCopy) origin = store.origin(origin);
+        return new Reach(lacksBefore, closedByAllBefore, lostBefore, origin);
     }
 }

@@ -20,6 +20,7 @@ import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -46,6 +47,9 @@ public final class Agreement {
 
         /** Whether a source's present run had begun before a window. */
         boolean beganBefore(SourceId source, long window);
+
+        /** Any earlier window may have had a seal on two disks that are gone. */
+        long lostBefore();
 
         void sealed(long window, Seal seal);
 
@@ -394,9 +398,10 @@ public final class Agreement {
     private Seal union(Instance instance, BatchSet theirs, List<SourceId> theirMissing) {
         BatchSet batches = resolver.onTime(instance).union(theirs);
         long window = instance.window;
-        return new Seal(
-                batches,
+        var missing = new ArrayList<>(
                 unions.missing(window, batches, instance.missing, theirMissing, id -> context.beganBefore(id, window)));
+        if (window < context.lostBefore()) missing.add(SourceId.LOST);
+        return new Seal(batches, missing);
     }
 
     /** Begins a ballot of this member's own if the window is stuck, later the more members come before it. */

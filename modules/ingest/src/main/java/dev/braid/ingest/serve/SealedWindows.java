@@ -173,7 +173,7 @@ public final class SealedWindows {
     /** A source that was given up on is not missing from a window that has waited until its batches came. */
     private static int missingSources(Read read, Seal seal, List<Entry> entries) {
         List<SourceId> givenUpOn = seal.missing().stream()
-                .filter(source -> source.stream().equals(read.stream))
+                .filter(source -> source.countsIn(read.stream))
                 .toList();
         if (read.lateness == 0) return givenUpOn.size();
         return MissingSources.among(
@@ -184,8 +184,7 @@ public final class SealedWindows {
     private static Absences absences(Read read, Seal seal, List<Entry> entries, List<LateRows> arrived) {
         if (read.wanted != Wanted.BOTH || (seal.missing().isEmpty() && arrived.isEmpty())) return Absences.NONE;
         var covered = new TreeMap<SourceId, List<Absences.Stretch>>();
-        for (SourceId source : seal.missing())
-            if (source.stream().equals(read.stream)) covered.put(source, new ArrayList<>());
+        for (SourceId source : seal.missing()) if (source.countsIn(read.stream)) covered.put(source, new ArrayList<>());
         for (Entry entry : entries) {
             Label label = entry.label();
             if (covered.get(label.source()) instanceof List<Absences.Stretch> its)

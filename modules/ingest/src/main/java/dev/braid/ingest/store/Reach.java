@@ -9,13 +9,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lacksBefore this disk may lack batches of earlier windows that its member once acknowledged
  * @param closedByAllBefore each of the three members has had every earlier window closed on its disk
+ * @param lostBefore two disks that are gone may have sealed any earlier window
+ * @param origin where this member last knew its log to be current
  */
-public record Reach(long lacksBefore, long closedByAllBefore) {
+public record Reach(long lacksBefore, long closedByAllBefore, long lostBefore, Origin origin) {
+    /** A segment's number, and its file's {@linkplain dev.braid.platform.Disk#birth birth}. */
+    public record Origin(long segment, long birth) {
+        public static final Origin UNKNOWN = new Origin(0, 0);
+    }
+
     static @Nullable Reach readIfAny(WireReader in) {
-        return in.remaining() == 0 ? null : new Reach(in.varint(), in.varint());
+        if (in.remaining() == 0) return null;
+        long lacksBefore = in.varint(), closedByAllBefore = in.varint();
+        // Release 0.5 wrote no more.
+        if (in.remaining() == 0) return new Reach(lacksBefore, closedByAllBefore, 0, Origin.UNKNOWN);
+        return new Reach(lacksBefore, closedByAllBefore, in.varint(), new Origin(in.varint(), in.i64()));
     }
 
     void write(WireWriter out) {
-        out.varint(lacksBefore).varint(closedByAllBefore);
+        out.varint(lacksBefore)
+                .varint(closedByAllBefore)
+                .varint(lostBefore)
+                .varint(origin.segment)
+                .i64(origin.birth);
     }
 }

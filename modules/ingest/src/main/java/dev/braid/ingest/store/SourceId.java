@@ -10,6 +10,9 @@ public record SourceId(String stream, String name) implements Comparable<SourceI
     /** The source of the votes on moves of buckets. No stream has a space in its name. */
     public static final SourceId VOTES = new SourceId("bucket moves", "votes");
 
+    /** In a seal, stands for whichever sources had rows of its window on two disks that are gone. */
+    public static final SourceId LOST = new SourceId("lost disks", "(lost disks)");
+
     public static SourceId read(WireReader in) {
         return new SourceId(in.text(), in.text());
     }
@@ -17,6 +20,10 @@ public record SourceId(String stream, String name) implements Comparable<SourceI
     /** All of a stream's one-offs come from one nameless source, which is never awaited. */
     public boolean isOneOff() {
         return name.isEmpty();
+    }
+
+    public boolean countsIn(String streamName) {
+        return stream.equals(streamName) || equals(LOST);
     }
 
     public void write(WireWriter out) {

@@ -147,6 +147,23 @@ public final class Store {
         return log.active().reach;
     }
 
+    /** That of the segment which is being written. It asks the disk only if that isn't the known one. */
+    public Reach.Origin origin(Reach.Origin known) {
+        Segment active = log.active();
+        return known.segment() == active.number && known.birth() != 0
+                ? known
+                : new Reach.Origin(active.number, disk.birth(active.name));
+    }
+
+    /** Whether the segment is now another file, as after a restore from a backup. */
+    public boolean isCopyOf(Reach.Origin origin) {
+        return origin.birth() != 0
+                && segments.stream()
+                        .filter(segment -> segment.number == origin.segment())
+                        .mapToLong(segment -> disk.birth(segment.name))
+                        .anyMatch(birth -> birth != 0 && birth != origin.birth());
+    }
+
     public void note(Reach newer) {
         log.active().reach = newer;
         log.append(progress);

@@ -110,6 +110,19 @@ public final class DataDirectory implements Disk, AutoCloseable {
     }
 
     @Override
+    public long birth(String name) {
+        try {
+            var file = Files.readAttributes(root.resolve(name), BasicFileAttributes.class);
+            // Java gives the time of the last change where a file system keeps no other.
+            return file.creationTime().equals(file.lastModifiedTime())
+                    ? 0
+                    : file.creationTime().toMillis();
+        } catch (IOException _) {
+            return 0;
+        }
+    }
+
+    @Override
     public List<String> list(String directory) {
         Path start = root.resolve(directory);
         if (!Files.isDirectory(start)) return List.of();

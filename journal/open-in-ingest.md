@@ -1,0 +1,59 @@
+# What ingest can't tell apart
+
+Each of these stays open, with a test that is expected to fail. In most, two runs look the same to the nodes and need different answers.
+
+## Lost disks
+
+**Two old disks.** We had a proof that they look like a power cut. It is about bytes, and a restored file differs in its creation time.
+
+| Witness | Outcome |
+| --- | --- |
+| A directory's inode number | Not built. ext4 gives a deleted one's number to the next, and some file systems change it at a mount. |
+| A marker file's creation time | Not built. `rsync` leaves an unchanged file alone. |
+| **That of the segment which is being written** | Built. A restore replaces that file, unless it writes in place. |
+| The catalog's mark, moved with every window | Not built. It is a version a second on every node, and in a cluster of one site it goes back with the disks. |
+
+My first version kept the old time after the merge, so a member that had been moved stayed a copy for good. Moving one member after another showed it.
+
+A volume's snapshot keeps creation times, so the proof stands for it. Three copies could be noticed, but they are also how a stopped cluster moves to new machines, which must need no override.
+
+**Going on from one disk.** The two lost disks may have sealed any window after the survivor's last, and a console may have had it. No disk has its rows, so no node can give it again. Its new seal now names a missing source, which every result carries.
+That reports the loss, and the window may still change (`LastResortsTest`). Never to change it, every console of every query that reads the site would have to skip the whole outage, for all sites. An operator who wants a gap can ask for one with `accept-loss`. Exports have no such mark.
+
+**Overlaps after two restarts.** Two members each claim another batch, and the third is dead. Either batch may have had three claims, if the other member's disk is an old one. We let two members decide that for the lower key, and `OverlapModel` found that a batch which counts had lost.
+[A fence that noted its time](lent-seats.md#the-waits-that-remain) would settle most such cases, and is not built.
+
+## Late rows
+
+| Case | The other run | Test |
+| --- | --- | --- |
+| Small cuts at one node after another | [The probe has died beside one failed node](saturated-closing.md#cuts-at-one-node-after-another), which must cost no more than `failover_grace` | `ChasedProbeTest` |
+| One request queues unseen while the others are punctual, or is lost for a moment | The probe has died at a sound site, which must cost no more than `grace` | `SaturatedSiteTest` |
+| A returning probe whose backlog only grows | None. [Two cures are known](saturated-closing.md#the-last-three-ways-to-late-rows), which change the seals or the recovery, and neither is built. | `ReturningProbeTest` |
+
+## A source that is missed twice
+
+A source whose first batch is from before a move, and comes after it, is promised the windows from the move on. Its next batch may reach across the move and so belong to the old trio, and the later ones to the new. So both must await it, and both name it if it dies.
+
+| Cure, on paper | Why not |
+| --- | --- |
+| Only the new trio awaits it | The batch that reaches across is late, though it was promised |
+| Only the new trio counts it | If that batch is late and its placeholder is not, the window lacks rows and counts nobody |
+| Only the old one does | The same, if the source dies after that batch |
+| Results carry the names | It would work, but every frame would hold the names of all missing sources |
+
+## Waits
+
+A probe that resends its newest batch has no receipt for it. With one batch in flight it sends the next only then, and may lose its whole failover time again. So the declared wait starts again, for a dead probe too. `CoincidingFaultsTest` has both runs.
+
+The other waits for a dead probe have their arguments in [K7](bugs/known-k7-silent-probe.md), [K19](bugs/known-k19-half-of-the-probes.md) and [slow clocks](saturated-closing.md#slow-clocks). Two more follow the same way.
+While two members refuse requests unread, or all are cut off, a live probe's offers leave no trace, just as a dead one's silence does, and the live one is promised its `failover_grace`.
+
+## The seeds of 0.5 that waited too long
+
+| Seed | Cause |
+| --- | --- |
+| 83400940 | [A backlog passed for a cut](bugs/backlog-passes-for-a-cut.md) |
+| 83400030 | [A forwarder kept trying a frozen member](bugs/forwarder-retries-frozen-member.md) |
+| 83401040 | The probe moved 0.6 s after it joined, and the guess that it sends once a second went along. That was mended already, with `ShardsTest.aNewcomerThatMoves…`. |
+| 83401590 | All nodes were quiet for 200 ms, so the wait ran to 650 ms after the batch was due, as the manual says. The check was wrong, and was mended already. |
