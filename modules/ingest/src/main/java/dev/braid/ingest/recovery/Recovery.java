@@ -74,6 +74,7 @@ public final class Recovery {
     private long newestPlan;
     private long lackingTicks;
     private boolean trustsOneDisk;
+    private boolean hasMovedWhole;
     private boolean isHeir;
     private boolean isFounder;
     private boolean inherited;
@@ -242,6 +243,7 @@ public final class Recovery {
 
     public void receive(TrioPeer peer, Greeting greeting) {
         sides[peer.slot()].greeting = greeting;
+        hasMovedWhole |= refill.isCopy() && isCopy(peers.get(0)) && isCopy(peers.get(1));
     }
 
     public void forget(TrioPeer peer) {
@@ -253,6 +255,7 @@ public final class Recovery {
         boolean hasNewDisk = !refill.isFilled() || isBlank();
         if (hasNewDisk && isGreeted(peers.get(0)) && isGreeted(peers.get(1))) recopying.ask();
         if (ready) {
+            hasMovedWhole &= !peers.get(0).status().ready() || !peers.get(1).status().ready();
             recopying.step();
             // A peer that is still merging may have nothing, which would pass for there being nothing to miss.
             for (TrioPeer peer : peers) if (!peer.isCaughtUp() && peer.status().ready()) catchUp(peer);
@@ -364,6 +367,7 @@ public final class Recovery {
 
     /** Three copies are a trio that was stopped and moved to new volumes. */
     private boolean mayHaveMovedWhole() {
+        if (hasMovedWhole) return true;
         for (TrioPeer peer : peers)
             if (sides[peer.slot()].greeting == null ? fencing.shutsOut(peer) : !isCopy(peer)) return false;
         return refill.isCopy();

@@ -1,5 +1,8 @@
 package dev.braid.node.shell;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -189,6 +192,21 @@ class ShellTest {
             assertThat(seen.take()).isEqualTo(Arrays.copyOf(content, 900_000));
             assertThat(disk.list("a")).containsExactly("a/c/kept");
             assertThat(disk.list("none")).isEmpty();
+        }
+    }
+
+    @Test
+    void aFilesBirthOutlivesChangesAndIsNotACopys() throws Exception {
+        try (var disk = new DataDirectory(directory, SELF, loop, Metrics.NONE)) {
+            Path log = Files.setLastModifiedTime(Files.createFile(directory.resolve("log")), FileTime.fromMillis(1000));
+            long birth = disk.birth("log");
+            assumeTrue(birth != 0, "the file system keeps creation times");
+            Thread.sleep(50);
+            Files.setLastModifiedTime(Files.writeString(log, "more"), FileTime.fromMillis(2000));
+            Files.copy(log, directory.resolve("copy"), StandardCopyOption.COPY_ATTRIBUTES);
+            assertThat(disk.birth("log")).isEqualTo(birth);
+            assertThat(disk.birth("copy")).isNotIn(0L, birth);
+            assertThat(disk.birth("none")).isZero();
         }
     }
 
