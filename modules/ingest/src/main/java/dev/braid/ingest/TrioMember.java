@@ -55,6 +55,7 @@ import dev.braid.ingest.serve.SealedWindows;
 import dev.braid.ingest.store.BatchPiece;
 import dev.braid.ingest.store.Content;
 import dev.braid.ingest.store.Label;
+import dev.braid.ingest.store.Page;
 import dev.braid.ingest.store.Scrubber;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
@@ -525,6 +526,7 @@ final class TrioMember implements TrioPeer.Handler {
                 isStoring(),
                 ledger.syncedSealsBefore(),
                 ledger.settledBefore(),
+                ledger.oldestKept(),
                 peers.knowsSiteClock() ? peers.siteMillis() : 0,
                 moves.buckets().newestPlan(),
                 catalogFence.mark(),
@@ -684,7 +686,10 @@ final class TrioMember implements TrioPeer.Handler {
         for (TrioPeer peer : peers) if (peer.isSettled()) peer.tick(false);
         announcer.tidy();
         loads.tick();
+        long keptFrom = ledger.oldestKept();
         if (peers.knowsSiteClock()) retention.apply(catalog, peers.siteMillis());
+        // The peers refuse no old batch for good until they know.
+        if (ledger.oldestKept() > keptFrom + Page.WINDOWS) for (TrioPeer peer : peers) peer.send(Item.STATUS);
         admission.measureRoom(retention.otherShardsBytes());
         if (retention.isStuck() && isHaltedByFullDisks()) sealToMakeRoom();
         store.liveFrom(ledger.sealedBefore() - CACHED_SEALED_WINDOWS);

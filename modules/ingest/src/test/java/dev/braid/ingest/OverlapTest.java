@@ -254,14 +254,37 @@ class OverlapTest {
 
     @Test
     void aWindowIsNotExportedAsSealedWhileItsLateRowsHaveYetToArrive() {
-        long from = site.runToPhase(100).world.millis() - 35_000, window = Windows.of(from);
+        long now = site.runToPhase(100).world.millis(), from = now - 35_000, window = Windows.of(from);
+        site.save(0, TestSite.batch("holder", now - 1, now, false, 0));
         SavingTest.late(site.save(0, batchOf(from, from + 10, new long[] {from})));
         assertThat(((ExportOutcome.Pages) site.open(1, window, window)).sealedBefore())
                 .isEqualTo(window);
         assertThat(((ExportOutcome.Pages) site.open(1, window + 1, window + 1)).sealedBefore())
                 .isGreaterThan(window + 1);
         assertThat(site.export(1, window, window)).hasSize(1);
+        site.release(0);
         assertThat(((ExportOutcome.Pages) site.run(1000).open(1, window, window)).sealedBefore())
                 .isGreaterThan(window);
+    }
+
+    @Test
+    void aProbeThatKeepsSendingLateBatchesKeepsNoExportFromBeingSealed() {
+        Probe slow = site.addProbe(0, false);
+        slow.clockMillis = -30_000;
+        for (int node = 0; node < 3; node++) {
+            long window = site.run(2130).window();
+            List<Digest> acknowledged = slow.sent.stream()
+                    .filter(sent -> sent.receipt != null && sent.batch.rowCount() > 0)
+                    .map(sent -> sent.batch.digest())
+                    .toList();
+            assertThat(site.export(node, TestSite.FIRST_WINDOW, window - 10))
+                    .filteredOn(saved -> saved.batch().rowCount() > 0)
+                    .allMatch(saved -> saved.arrived().isPresent())
+                    .map(saved -> saved.batch().digest())
+                    .containsAll(acknowledged);
+            assertThat(((ExportOutcome.Pages) site.run(500).open(node, TestSite.FIRST_WINDOW, window - 10))
+                            .sealedBefore())
+                    .isGreaterThan(window - 10);
+        }
     }
 }

@@ -173,4 +173,19 @@ class SavingTest {
         assertThat(site.window()).isEqualTo(site.firstWindow);
         assertThat(site.run(2000).windows().get(site.firstWindow).arrivals()).containsKey(batch.digest());
     }
+
+    @Test
+    void aBatchIsTooOldOnlyOnceEveryMemberHasDroppedItsWindow() {
+        long[] neededFrom = {TestSite.FIRST_WINDOW};
+        site.ingest(2).sealedLog(TestSite.SITE).retain(wish -> Math.min(wish, neededFrom[0]));
+        site.keepWindows = 60;
+        site.publish();
+        Batch old = TestSite.batch("a", now, now + 100, true, 1);
+        assertThat(site.run(70_000).save(0, old)).isInstanceOf(SaveOutcome.Unavailable.class);
+        neededFrom[0] = Long.MAX_VALUE;
+        site.run(3000);
+        for (int node = 0; node < 3; node++) assertThat(site.save(node, old)).isInstanceOf(SaveOutcome.OutOfTime.class);
+        site.machine(2).kill();
+        assertThat(site.run(15_000).save(0, old)).isInstanceOf(SaveOutcome.OutOfTime.class);
+    }
 }

@@ -20,16 +20,18 @@ public record Status(
         boolean storing,
         long syncedSealsBefore,
         long settledBefore,
+        long oldestKept,
         long siteMillis,
         long newestPlan,
         CatalogMark catalogMark,
         long machine) {
-    static final Status UNKNOWN = new Status(false, false, 0, 0, 0, 0, CatalogMark.NONE, 0);
+    static final Status UNKNOWN = new Status(false, false, 0, 0, 0, 0, 0, CatalogMark.NONE, 0);
 
     static Status read(WireReader in) {
         return new Status(
                 in.bool(),
                 in.bool(),
+                in.varint(),
                 in.varint(),
                 in.varint(),
                 in.varint(),
@@ -40,7 +42,11 @@ public record Status(
 
     void write(WireWriter out) {
         out.bool(ready).bool(storing);
-        out.varint(syncedSealsBefore).varint(settledBefore).varint(siteMillis).varint(newestPlan);
+        out.varint(syncedSealsBefore)
+                .varint(settledBefore)
+                .varint(oldestKept)
+                .varint(siteMillis)
+                .varint(newestPlan);
         catalogMark.write(out);
         out.i64(machine);
     }

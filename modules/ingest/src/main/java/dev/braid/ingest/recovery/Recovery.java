@@ -255,7 +255,8 @@ public final class Recovery {
         boolean hasNewDisk = !refill.isFilled() || isBlank();
         if (hasNewDisk && isGreeted(peers.get(0)) && isGreeted(peers.get(1))) recopying.ask();
         if (ready) {
-            hasMovedWhole &= !peers.get(0).status().ready() || !peers.get(1).status().ready();
+            hasMovedWhole &=
+                    !peers.get(0).status().ready() || !peers.get(1).status().ready();
             recopying.step();
             // A peer that is still merging may have nothing, which would pass for there being nothing to miss.
             for (TrioPeer peer : peers) if (!peer.isCaughtUp() && peer.status().ready()) catchUp(peer);

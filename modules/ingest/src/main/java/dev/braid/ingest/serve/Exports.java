@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,11 @@ public final class Exports {
 
     private static final int MAX_UNSEALED_BATCHES = 4096;
     static final long RETRY_NANOS = 20_000_000, GIVE_UP_NANOS = 10_000_000_000L;
+
+    /** Windows that aren't held up are sealed by then. */
+    private static final long ARRIVAL_NANOS = 2_000_000_000;
+
+    private record Request(String stream, long first, long last, boolean withArrivals, Consumer<ExportOutcome> reply) {}
 
     private final Loop loop;
     private final Store store;
@@ -83,18 +89,33 @@ public final class Exports {
 
     /** @param withArrivals whether earlier batches follow, if they arrived in the range */
     public void open(String stream, long first, long last, boolean withArrivals, Consumer<ExportOutcome> reply) {
+        open(new Request(stream, first, Math.min(last, CopyReconciler.ALL_LATER), withArrivals, reply), null);
+    }
+
+    /**
+     * A sealed range waits a moment for the late batches that are about to arrive. Those that come meanwhile are left out, or
+     * a source that is always late would keep it from ever being sealed.
+     *
+     * @param awaited the batches that it has waited for, or null if it has yet to
+     */
+    private void open(Request request, @Nullable Set<Digest> awaited) {
+        long first = request.first, end = request.last;
+        Consumer<ExportOutcome> reply = request.reply;
         if (first < ledger.oldestKept()) {
             reply.accept(new ExportOutcome.Gone(ledger.oldestKept()));
             return;
         }
-        long end = Math.min(last, CopyReconciler.ALL_LATER);
         long shrunkPages = store.shrunkPages();
         // A window that is sealed after the comparison may have a batch that this member still lacks.
         long wholeBefore = ledger.sealedBefore();
         Consumer<Boolean> compared = vouched -> {
-            if (vouched && aboutToArrive(stream, first, end, wholeBefore) instanceof Map<Digest, Long> pending)
-                new Export(stream, first, end, withArrivals, shrunkPages, wholeBefore, pending).confirmUnsealed(reply);
-            else reply.accept(new ExportOutcome.NotYet("this node has not yet compared the range with its peers"));
+            List<Entry> notices = noticesFrom(wholeBefore, request.stream);
+            Map<Digest, Long> pending = vouched ? aboutToArrive(notices, request, awaited) : null;
+            if (pending == null)
+                reply.accept(new ExportOutcome.NotYet("this node has not yet compared the range with its peers"));
+            else if (awaited == null && !pending.isEmpty() && end < wholeBefore)
+                awaitSeals(notices, loop.nanos(), () -> open(request, pending.keySet()));
+            else new Export(request, shrunkPages, wholeBefore, pending).confirmUnsealed(reply);
         };
         // The open windows have the notices of the range's newest late batches.
         if (Page.of(end) >= Page.of(wholeBefore))
@@ -106,14 +127,26 @@ public final class Exports {
             });
     }
 
-    /** The late batches of a range that notices of open windows name, with the first window of each. Null if a notice is damaged. */
-    private @Nullable Map<Digest, Long> aboutToArrive(String stream, long first, long last, long openFrom) {
+    private void awaitSeals(List<Entry> notices, long sinceNanos, Runnable then) {
+        if (loop.nanos() - sinceNanos > ARRIVAL_NANOS
+                || notices.stream().allMatch(notice -> notice.label().lastWindow() < ledger.sealedBefore())) then.run();
+        else loop.schedule(RETRY_NANOS, () -> awaitSeals(notices, sinceNanos, then));
+    }
+
+    /** The late batches that an export must have and these notices name, with the first window of each. Null if a notice is damaged. */
+    private @Nullable Map<Digest, Long> aboutToArrive(
+            List<Entry> notices, Request request, @Nullable Set<Digest> awaited) {
         var batches = new HashMap<Digest, Long>();
-        for (Entry notice : noticesFrom(openFrom, stream)) {
+        for (Entry notice : notices) {
             if (!(store.content(notice) instanceof Content content)) return null;
-            for (Notice.Late late : Notice.decode(content).batches())
-                if (Windows.of(late.from()) <= last && Windows.of(late.until() - 1) >= first)
-                    batches.put(late.key(), Windows.of(late.from()));
+            for (Notice.Late late : Notice.decode(content).batches()) {
+                long first = Windows.of(late.from()), last = Windows.of(late.until() - 1);
+                boolean isInASeal = late.windows().size() <= last - first;
+                if (first <= request.last
+                        && last >= request.first
+                        && (awaited == null || isInASeal || awaited.contains(late.key())))
+                    batches.put(late.key(), first);
+            }
         }
         return batches;
     }
@@ -164,22 +197,20 @@ public final class Exports {
         private int unconfirmed;
         private boolean hasEndedOwnBatches;
 
-        Export(
-                String stream,
-                long first,
-                long last,
-                boolean withArrivals,
-                long shrunkPages,
-                long wholeBefore,
-                Map<Digest, Long> aboutToArrive) {
+        Export(Request request, long shrunkPages, long wholeBefore, Map<Digest, Long> aboutToArrive) {
+            stream = request.stream;
+            first = request.first;
+            last = request.last;
             this.aboutToArrive = aboutToArrive;
             earlier = new EarlierBatches(
-                    loop, ledger, arrivals, stream, first, withArrivals ? Math.min(last + 1, wholeBefore) : first);
+                    loop,
+                    ledger,
+                    arrivals,
+                    stream,
+                    first,
+                    request.withArrivals ? Math.min(last + 1, wholeBefore) : first);
             this.wholeBefore = wholeBefore;
             this.shrunkPages = shrunkPages;
-            this.stream = stream;
-            this.first = first;
-            this.last = last;
             nextPage = Page.of(first);
             checkedBefore = Math.max(first, ledger.firstWindow());
         }

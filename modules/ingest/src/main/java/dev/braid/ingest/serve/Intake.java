@@ -10,6 +10,7 @@ import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.closing.Roster;
 import dev.braid.ingest.copy.Admission;
 import dev.braid.ingest.link.Pulse;
+import dev.braid.ingest.link.TrioPeer;
 import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.recovery.HistoryMerge;
@@ -114,9 +115,8 @@ public final class Intake {
             return;
         }
         if (outOfTime != null) {
-            long excessMillis = batch.until() - now - MAX_AHEAD_MILLIS;
             reply.accept(
-                    excessMillis > 0 && excessMillis < HEDGE_MILLIS
+                    mayBeInTimeAtAPeer(batch, now)
                             ? new SaveOutcome.Unavailable(outOfTime + ", but another node may yet save it")
                             : new SaveOutcome.OutOfTime(outOfTime, now));
             return;
@@ -206,6 +206,17 @@ public final class Intake {
             return "the batch is older than what the site keeps" + RowRules.unitsHint(batch.from());
         if (batch.until() < batch.from()) return "the batch ends before it begins";
         return batch.until() - batch.from() > Label.MAX_SPAN_MILLIS ? "the batch spans over 5 minutes" : null;
+    }
+
+    /** Each member drops old windows by itself. One that is out of touch takes on the others' limit when it returns. */
+    private boolean mayBeInTimeAtAPeer(Batch batch, long now) {
+        long excessMillis = batch.until() - now - MAX_AHEAD_MILLIS;
+        if (excessMillis > 0) return excessMillis < HEDGE_MILLIS;
+        if (batch.from() >= Windows.startMillis(ledger.oldestKept())) return false;
+        for (TrioPeer peer : peers)
+            if (peer.isStoring()
+                    && batch.from() >= Windows.startMillis(peer.status().oldestKept())) return true;
+        return !peers.anyStoring();
     }
 
     private void save(Offer offer, boolean vouched, Consumer<SaveOutcome> reply) {

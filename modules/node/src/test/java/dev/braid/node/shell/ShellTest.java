@@ -1,10 +1,8 @@
 package dev.braid.node.shell;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.platform.Connections;
@@ -19,6 +17,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
