@@ -151,6 +151,8 @@ To tell a shard's own limit from a fault in the joints, we ran the doubtful ones
 
 One that looked harmless, a dead probe's wait that was too short, meant late rows. A node that refuses a live request may also be leaving connections unaccepted, so it must vouch for no source. Only the refused source's shard heard of it. Now all do.
 
+Sixteen still failed before 0.6, none through a wrong row or wait. Three now allow for shards. The others measure one shard's limits or costs, or lay out their own, and say so with `TestSite.unsharded`.
+
 The first two below have [since been mended](saturated-closing.md#the-last-three-ways-to-late-rows).
 
 | Still failing | Verdict | Evidence |

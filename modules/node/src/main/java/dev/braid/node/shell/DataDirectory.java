@@ -40,6 +40,9 @@ public final class DataDirectory implements Disk, AutoCloseable {
     /** The room of a volume that reports no size, or fails to. Its writes tell when it is full. */
     private static final long UNMEASURED_BYTES = 1L << 50;
 
+    /** A directory that links to a volume's root has this one, which only root may read. */
+    private static final String LOST_AND_FOUND = "lost+found";
+
     private final Path root;
     private final NettyLoop loop;
     private final FileChannel lock;
@@ -135,10 +138,16 @@ public final class DataDirectory implements Disk, AutoCloseable {
                 return FileVisitResult.CONTINUE;
             }
 
+            @Override
+            public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes) {
+                return path.endsWith(LOST_AND_FOUND) ? FileVisitResult.SKIP_SUBTREE : FileVisitResult.CONTINUE;
+            }
+
             /** Another thread may have deleted it meanwhile. */
             @Override
             public FileVisitResult visitFileFailed(Path path, IOException cause) throws IOException {
-                if (cause instanceof NoSuchFileException) return FileVisitResult.CONTINUE;
+                if (cause instanceof NoSuchFileException || path.endsWith(LOST_AND_FOUND))
+                    return FileVisitResult.CONTINUE;
                 throw cause;
             }
         };

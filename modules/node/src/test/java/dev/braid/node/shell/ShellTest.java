@@ -237,6 +237,7 @@ class ShellTest {
     @Test
     void aDirectoryThatIsALinkListsItsFiles(@TempDir Path volume) throws IOException {
         Files.createFile(volume.resolve("kept"));
+        Files.createFile(Files.createDirectory(volume.resolve("lost+found")).resolve("#12"));
         Files.createSymbolicLink(Files.createDirectory(directory.resolve("a")).resolve("b"), volume);
         try (var disk = new DataDirectory(directory, SELF, loop, Metrics.NONE)) {
             assertThat(disk.list("a/b")).containsExactly("a/b/kept");

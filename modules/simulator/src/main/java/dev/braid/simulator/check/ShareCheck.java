@@ -14,8 +14,10 @@ import dev.braid.replica.table.TableName;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.simulator.cluster.Violation;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -27,16 +29,19 @@ public final class ShareCheck {
     private static final Duration STEP = Duration.ofSeconds(2);
 
     private final SimulatedCluster cluster;
+    private final Map<Map.Entry<NodeId, String>, Long> lastKeptFrom = new HashMap<>();
 
     public ShareCheck(SimulatedCluster cluster) {
         this.cluster = cluster;
     }
 
-    /** Watches until the run ends. A member whose log is not open can't be asked, and is given the benefit of the doubt. */
+    /** Watches until the run ends. A member whose log has never been seen open is given the benefit of the doubt. */
     public void start() {
         for (TableName share : shares())
-            if (membersOf(share).stream().noneMatch(member -> logOf(member, share) == null || has(member, share)))
-                throw new Violation("table-unsafe", "no member could give the share " + share);
+            if (membersOf(share).stream()
+                    .filter(member -> mayHave(member, share))
+                    .toList()
+                    .isEmpty()) throw new Violation("table-unsafe", "no member could give the share " + share);
         cluster.world.after(STEP, this::start);
     }
 
@@ -74,13 +79,27 @@ public final class ShareCheck {
     }
 
     private boolean has(NodeId member, TableName share) {
-        if (!(logOf(member, share) instanceof SealedLog log)) return false;
-        if (log.oldestKept() <= Math.max(share.firstWindow(), firstSeal(share))) return true;
+        return logOf(member, share) instanceof SealedLog log && has(member, share, log.oldestKept());
+    }
+
+    /** A member that is down goes by its disk, and by what its log kept when it was last seen. */
+    private boolean mayHave(NodeId member, TableName share) {
+        var seat = Map.entry(member, share.trio());
+        if (logOf(member, share) instanceof SealedLog log) {
+            lastKeptFrom.put(seat, log.oldestKept());
+            return has(member, share);
+        }
+        return !(lastKeptFrom.get(seat) instanceof Long oldestKept)
+                || (!cluster.machine(member).disk().names().isEmpty() && has(member, share, oldestKept));
+    }
+
+    private boolean has(NodeId member, TableName share, long oldestKept) {
+        if (oldestKept <= Math.max(share.firstWindow(), firstSeal(share))) return true;
         String directory = "tables/" + share + "/";
         return cluster.machine(member).disk().names().stream()
                 .filter(file -> file.startsWith(directory))
                 .anyMatch(file ->
-                        Long.parseLong(file.substring(directory.length(), file.lastIndexOf('/'))) >= log.oldestKept());
+                        Long.parseLong(file.substring(directory.length(), file.lastIndexOf('/'))) >= oldestKept);
     }
 
     private long firstSeal(TableName share) {
