@@ -52,12 +52,13 @@ class EverydayMovesTest {
         });
     }
 
+    /** The fault may come a second after the move's window, and take 1 s to notice and 1.5 s to settle. One failover_grace follows. */
     @TestFactory
     Stream<DynamicTest> theWaitsForTwoThatDieThereBesideANodeDoNotAddUp() {
         return seeds("deaths and fault", day -> {
             for (Probe probe : day.site.probes.subList(0, 2)) day.nearTheMove(probe::die);
             day.failANode();
-            day.endWithin(11_000);
+            day.endWithin(13_500);
         });
     }
 

@@ -255,7 +255,7 @@ class OverlapTest {
     @Test
     void aWindowIsNotExportedAsSealedWhileItsLateRowsHaveYetToArrive() {
         long now = site.runToPhase(100).world.millis(), from = now - 35_000, window = Windows.of(from);
-        site.save(0, TestSite.batch("holder", now - 1, now, false, 0));
+        site.save(0, TestSite.batch("a", now - 1, now, false, 0));
         SavingTest.late(site.save(0, batchOf(from, from + 10, new long[] {from})));
         assertThat(((ExportOutcome.Pages) site.open(1, window, window)).sealedBefore())
                 .isEqualTo(window);
@@ -286,5 +286,15 @@ class OverlapTest {
                             .sealedBefore())
                     .isGreaterThan(window - 10);
         }
+    }
+
+    @Test
+    void norDoesTheOldestWindowExpireWhileItsExportWaits() {
+        site.keepWindows = 60;
+        site.publish();
+        site.addProbe(0, false).clockMillis = -30_000;
+        long window = site.run(40_000).runToPhase(100).window();
+        long oldest = ((ExportOutcome.Gone) site.open(0, TestSite.FIRST_WINDOW, window - 10)).oldestWindow();
+        assertThat(site.open(0, oldest, window - 10)).isInstanceOf(ExportOutcome.Pages.class);
     }
 }

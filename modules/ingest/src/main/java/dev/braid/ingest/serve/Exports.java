@@ -113,7 +113,7 @@ public final class Exports {
             Map<Digest, Long> pending = vouched ? aboutToArrive(notices, request, awaited) : null;
             if (pending == null)
                 reply.accept(new ExportOutcome.NotYet("this node has not yet compared the range with its peers"));
-            else if (awaited == null && !pending.isEmpty() && end < wholeBefore)
+            else if (awaited == null && !pending.isEmpty() && end < wholeBefore && !expiresSoon(first))
                 awaitSeals(notices, loop.nanos(), () -> open(request, pending.keySet()));
             else new Export(request, shrunkPages, wholeBefore, pending).confirmUnsealed(reply);
         };
@@ -125,6 +125,10 @@ public final class Exports {
                 if (vouched) history.vouch(wholeBefore, CopyReconciler.ALL_LATER, compared);
                 else compared.accept(false);
             });
+    }
+
+    private boolean expiresSoon(long window) {
+        return window <= ledger.oldestKept() + ARRIVAL_NANOS / 1_000_000 / Windows.LENGTH_MILLIS;
     }
 
     private void awaitSeals(List<Entry> notices, long sinceNanos, Runnable then) {
