@@ -333,7 +333,7 @@ Independent testers (models) read these changes. They found the others as strict
 
 | Test | Verdict |
 | --- | --- |
-| `FpingTest`, a target that is listed twice | Looser: 2 rows for 4. `connectors/dead-target-listed-twice-counts-once` shows the bug that this hides, and is expected to fail. |
+| `FpingTest`, a target that is listed twice, and a killed run | Both inputs can be read in two ways. The tests, and `connectors/dead-target-listed-twice-counts-once`, now demand the right rows, or a refusal by name and no wrong row. A short cumulative run must be refused too. |
 | `SharedTableTest.queriesWithAnyAllowedLatenessSeeTheTable` | Looser. It got a longer retention after it met a 409, and no longer covers a waiting reader at 60 s. Its earlier form has yet to be put back. |
 | `TextCheck`, `PostgresTest`, the wait in `ReleasedDataTest.request` | Slightly looser, and justified. |
 

@@ -12,10 +12,26 @@ The reader assumed one run at a time, each ending in its summary. Real pipes hav
 
 The blank line that fping prints before such a summary vouches for it, but isn't needed, since filters drop it.
 
-Lines that repeat a first report exactly are either its totals or second mentions of the same targets. We used to guess mentions, which doubles pings. `FpingRepeats` now guesses totals, and sends the lines after all if a later report differs.
+For `-Q`, the rule is in `FpingLedger`. Totals begin with the run's first target, the only one that is surely its own. A summary that can't include the last report is another run's. One that includes all reports, and at most an interval more,
+is their totals. Of anything between, only the pings that are new under every reading count, and the rest are refused by name.
 
-`FpingTest` has 18 recordings of fping 5.1. It reads every pair in turn, with the same targets and with others, and every pair side by side in ten drawn orders. That found two faults in the first version of this fix: another fping's total inside an open report,
-and a quiet run between a report and its total. What no reader can settle: after an `fping -Q` is killed, the next run's summary for the same targets can have the very bytes of the killed run's total. Pings are then missing, and never doubled.
+No reader can do without refusals, since each of these pairs prints the same bytes:
+
+| One reading | The other | The agent |
+| --- | --- | --- |
+| A dead target that is listed twice | A loop of runs that end with their first report | Refuses the second lines. 0.5 guessed the first, and doubled the loop's pings. |
+| A report of 3, a kill, and `-q -c 300` | `-q -c 300` with an early SIGQUIT | Sends 300, and refuses 3. |
+| A report of 4, a kill, and `-q -c 7` | One ordinary run | Takes the second, in silence. Refusing would refuse every `-Q`. This stays a known issue. |
+
+| Also tried or weighed | Verdict |
+| --- | --- |
+| Tell bursts apart by when they arrive | ssh, filters and a busy machine split and join them, and files have no such time. |
+| Read the age of the pipeline's fping | It fails for files, and for any other process group. |
+| Take a summary far beyond the reports as all new | Behind `tail -f`, it has a day of pings that the last agent sent. After three equal intervals, none of them is sent. |
+| Take all lines after a header for that run's list | With two drawn loops side by side, 1,104 of 40,000 inputs were wrong. Asking that a target keep pace with the first left 9 that miss pings in silence, and about 500 refusals, mostly of lists given twice. |
+| Demand that pace | With `-t` beyond `-p`, real dead targets fall behind, and their totals would count twice. So pace is only evidence. |
+
+`FpingTest` reads every pair of 18 recordings of fping 5.1, in turn and side by side, and 4,000 drawn loops. The recordings passed while 3% of the drawn loops were wrong: they never had a quiet run and then reports of the same target beside another run.
 
 ## A window's types
 

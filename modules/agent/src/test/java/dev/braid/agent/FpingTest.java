@@ -7,6 +7,7 @@ import dev.braid.agent.formats.Format;
 import dev.braid.agent.formats.Fping;
 import dev.braid.agent.formats.FpingCommand;
 import dev.braid.agent.formats.TextValues;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.MalformedException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -175,7 +176,7 @@ class FpingTest {
     void theFinalSummaryTellsWhetherAShortRunWasCumulative(int total) throws IOException {
         read(header(0) + lost(2) + header(1) + lost(5) + lost(total));
         assertThat(rows).hasSize(total);
-        assertThat(complaints).isEmpty();
+        assertThat(complaints).as("a killed run and another print the same").hasSize(total < 2 + 5 ? 1 : 0);
     }
 
     @Test
@@ -201,11 +202,110 @@ class FpingTest {
     }
 
     /** A loop of runs that each end with their first interval prints the very same. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4, 30})
+    void linesThatNeverDifferAreRefusedWithinFourReports(int reports) throws IOException {
+        read(eachSecond(reports, _ -> lost(2).repeat(2)));
+        assertThat(rows).hasSize(2 * reports);
+        assertThat(complaints).hasSize((reports + 3) / 4).allMatch(each -> each.contains("listed twice"));
+    }
+
     @Test
-    void unlessItsLinesNeverDifferWhichIsReported() throws IOException {
-        read(eachSecond(2, i -> STEADY.replace("151", "15" + i).repeat(2)));
-        assertThat(rows).hasSize(2);
-        assertThat(complaints).singleElement().asString().contains("listed twice");
+    void quietRunsBetweenAnotherRunsReportsAllCount() throws IOException {
+        String report = "::2 : xmt/rcv/%%loss = %d/%<d/0%%, min/avg/max = 1.0/2.0/3.%d\n";
+        read(lost(1)
+                + eachSecond(6, i -> report.formatted(8, 9 - i) + lost(1).repeat(3 + i % 2))
+                + report.formatted(54, 9)
+                + lost(1).repeat(6));
+        assertThat(rows).hasSize(54 + 28);
+        assertThat(complaints).isEmpty();
+    }
+
+    /** One quiet run that gets SIGQUIT prints the very same. */
+    @Test
+    void pingsThatASummaryFarBeyondTheReportsMayRepeatAreRefused() throws IOException {
+        read(header(0) + lost(3) + lost(300));
+        assertThat(rows).hasSize(300);
+        assertThat(complaints).singleElement().asString().contains("killed");
+    }
+
+    @Test
+    @ExpectedToFail(
+            because = "These are the very bytes of one run that is stopped in its second interval",
+            with = "miscounted")
+    void aShortQuietRunAfterAKilledOneCountsOrIsRefused() throws IOException {
+        read(header(0) + lost(4) + lost(7));
+        assertThat(rows.size() == 4 + 7 || !complaints.isEmpty())
+                .as("miscounted")
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(because = "The second mention has the very bytes of the first one's totals", with = "miscounted")
+    void aFirstTargetThatIsListedTwiceAndHasJustLostAPingCountsOnce() throws IOException {
+        String replies = "::2 : xmt/rcv/%%loss = %d/%d/0%%, min/avg/max = 151/151/151\n";
+        read(header(0)
+                + STEADY
+                + replies.formatted(2, 2)
+                + header(1)
+                + replies.formatted(3, 2)
+                + replies.formatted(2, 2)
+                + replies.formatted(5, 4)
+                + replies.formatted(5, 5));
+        assertThat(rows).as("miscounted").hasSize(10);
+    }
+
+    @Test
+    void reportsThatComeAtOnceKeepTheirTotalsApart() throws IOException {
+        String other = lost(5).replace("::1", "::3");
+        read(header(0)
+                + header(0)
+                + lost(5)
+                + other
+                + header(1)
+                + other
+                + header(1)
+                + lost(5)
+                + header(2)
+                + header(2)
+                + lost(5)
+                + other
+                + lost(17).replace("::1", "::3")
+                + lost(17));
+        assertThat(rows).hasSize(34);
+        assertThat(complaints).isEmpty();
+    }
+
+    @Test
+    void totalsSendNoPingsFromBeforeTheInputBegan() throws IOException {
+        read(eachSecond(10, _ -> lost(5)) + lost(9000));
+        assertThat(rows).hasSize(50);
+        assertThat(complaints).singleElement().asString().contains("lines were lost");
+    }
+
+    /** A few draws have quiet runs whose lines are just what another run's totals would be, as in the known issue. */
+    @Test
+    void drawnLoopsSideBySideCountNoPingTwiceAndHardlyEverMissOne() throws IOException {
+        var random = new Random(52);
+        int refused = 0;
+        int missed = 0;
+        for (int draw = 0; draw < 4000; draw++) {
+            var loops = new FpingLoops(random);
+            List<String> counted = outcomes(pingsOf(loops.output()));
+            assertThat(counted.size())
+                    .as("%s", loops.output())
+                    .isLessThanOrEqualTo(loops.outcomes().size());
+            if (!complaints.isEmpty()) refused++;
+            else if (!counted.equals(loops.outcomes())) missed++;
+        }
+        assertThat(refused).isLessThan(80);
+        assertThat(missed).isLessThan(8);
+    }
+
+    private static List<String> outcomes(List<String> pings) {
+        return pings.stream()
+                .map(ping -> ping.replaceFirst(" \\d+", " answered"))
+                .toList();
     }
 
     /** A real run, with one target that answers and one that doesn't. */
@@ -254,12 +354,9 @@ class FpingTest {
                 for (String next : List.of(second.output(), second.withOtherTargets())) {
                     List<String> alone = pingsOf(first.output(), next);
                     String both = first.output() + next;
-                    // What follows a killed run's reports may have the very bytes of that run's own total.
                     List<String> together = pingsOf(both);
-                    if (first.wasKilled()
-                            && next.equals(second.output())
-                            && (first.command().contains("-Q") || !complaints.isEmpty()))
-                        assertThat(together).as("%s", both).hasSizeLessThanOrEqualTo(alone.size());
+                    if (first.wasKilled() && next.equals(second.output()) && !complaints.isEmpty())
+                        assertThat(outcomes(alone)).as("%s", both).containsSubsequence(outcomes(together));
                     else {
                         assertThat(together).as("%s", both).isEqualTo(alone);
                         assertThat(complaints).as("%s", both).isEmpty();
@@ -291,6 +388,52 @@ class FpingTest {
             if (line.contains("], ") || line.startsWith("192.")) bursts.add("");
         }
         return bursts;
+    }
+
+    private static String reply(int number, String time, String mean, int lossPercent) {
+        return "[%d.5] ::2 : [%d], 64 bytes, %s ms (%s avg, %d%% loss)\n"
+                .formatted(1799145600 + number, number, time, mean, lossPercent);
+    }
+
+    private List<Object> roundTrips() {
+        return rows.stream().map(List::getLast).toList();
+    }
+
+    @Test
+    void pingsThatFpingCouldNotSendCountAsLostOnceTheOutageEnds() throws IOException {
+        read(reply(0, "1.0", "1.0", 0) + reply(3, "1.0", "1.0", 50) + reply(4, "1.0", "1.0", 40)
+                + reply(5, "1.0", "1.0", 33) + reply(6, "1.0", "1.0", 28)
+                + "\n::2 : xmt/rcv/%loss = 7/5/28%, min/avg/max = 1.0/1.0/1.0\n");
+        assertThat(roundTrips()).containsExactly(1000L, 1000L, 1000L, 1000L, null, null, 1000L);
+        assertThat(complaints).isEmpty();
+    }
+
+    @Test
+    void linesThatAreMissingOrOvertakenAreNoLosses() throws IOException {
+        read(String.join(
+                "",
+                IntStream.of(0, 2, 1, 6, 7, 8, 9)
+                        .mapToObj(i -> reply(i, "1.0", "1.0", 0))
+                        .toList()));
+        read(String.join(
+                "",
+                IntStream.of(900, 902, 901, 903, 904, 905)
+                        .mapToObj(i -> reply(i, "1.0", "1.0", 0))
+                        .toList()));
+        assertThat(roundTrips()).hasSize(7 + 6).doesNotContainNull();
+    }
+
+    @Test
+    void aDuplicateReplyIsNoPingButASecondMentionsIs() throws IOException {
+        String later = reply(1, "1.0", "1.0", 0).repeat(2);
+        read(reply(0, "1.0", "1.0", 0) + reply(0, "3.0", "2.0", 0) + later
+                + "\n::2 : xmt/rcv/%loss = 4/4/0%, min/avg/max = 1.0/1.5/3.0\n");
+        assertThat(rows).hasSize(2);
+        read(reply(0, "1.0", "1.0", 0) + reply(0, "3.0", "3.0", 0) + later);
+        assertThat(rows).hasSize(2 + 4);
+        read(reply(0, "1.0", "1.0", 0).repeat(2) + later);
+        assertThat(rows).hasSize(2 + 4 + 2);
+        assertThat(complaints).isEmpty();
     }
 
     @Test

@@ -17,7 +17,8 @@ public final class Fping implements Format {
     private static final String TIME = "(?:[\\d.]++(?:e[+-]\\d++)?)";
     private static final Pattern LINE = Pattern.compile("(?:\\[([^]]+)] +)?(\\S+)(?: +\\((\\S+)\\))? +: +(.*)");
     private static final Pattern PING =
-            Pattern.compile("\\[(\\d{1,18})], (?:timed out|\\d+ bytes, (-?" + TIME + ") ms).*");
+            Pattern.compile("\\[(\\d{1,15})], (?:timed out|\\d+ bytes, (-?" + TIME + ") ms).*");
+    private static final Pattern SO_FAR = Pattern.compile("\\((\\S+) avg, (\\d{1,3})% loss\\)");
     private static final Pattern SUMMARY =
             Pattern.compile("xmt/rcv/%\\w+ = (\\d{1,7})/(\\d{1,7})/\\d+%(?:, outage\\(ms\\) = -?\\d+)?"
                     + "(?:, min/avg/max = (-?#)/(-?#)/(-?#))?".replace("#", TIME));
@@ -57,7 +58,7 @@ public final class Fping implements Format {
             Records.allLines(text, sink, line -> {
                 if (line.isEmpty()) reading.blankLine();
                 else reading.line(line);
-                if (sink.isLive() && !text.ready()) reading.run.inputRunsDry();
+                if (sink.isLive() && !text.ready()) reading.reports.inputRunsDry();
             });
             reading.finish();
         } catch (FpingIntervals.Cumulative e) {
@@ -68,7 +69,7 @@ public final class Fping implements Format {
     private final class Reading {
         private final Sink sink;
         private final FpingLines lines;
-        private final FpingRun run;
+        private final FpingReports reports;
         private @Nullable Long millis;
         private boolean anyReport;
         private boolean anyRemark;
@@ -77,13 +78,14 @@ public final class Fping implements Format {
         Reading(Sink sink) {
             this.sink = sink;
             lines = new FpingLines(sink, () -> millis);
-            run = new FpingRun(sink, () -> millis, lines, () -> sink.isLive() && isCumulative.getAsBoolean());
+            reports = new FpingReports(
+                    new FpingLedger(sink, () -> millis), lines, () -> sink.isLive() && isCumulative.getAsBoolean());
         }
 
         void blankLine() throws IOException {
             // Those of -s end in one, too.
             if (afterStatistics) return;
-            if (lines.awaitsTotals()) run.reports.close();
+            if (lines.awaitsTotals()) reports.close();
             lines.blankLine();
         }
 
@@ -92,20 +94,22 @@ public final class Fping implements Format {
             Matcher header = HEADER.matcher(line);
             Matcher parts = LINE.matcher(line);
             afterStatistics = line.endsWith("(elapsed real time)");
-            if (header.matches()) run.header(3600 * number(header, 1) + 60 * number(header, 2) + number(header, 3));
+            if (header.matches()) reports.header(3600 * number(header, 1) + 60 * number(header, 2) + number(header, 3));
             else if (parts.matches() && read(parts)) anyReport = true;
             else if (!ROUTINE.matcher(line).matches()) remark(line);
         }
 
         void finish() throws IOException {
-            run.inputEnds();
+            reports.inputEnds();
             lines.endSummaries();
             if (anyRemark && !anyReport) sink.bad(new MalformedException("it has no ping; " + NOT_FPING));
         }
 
         private void remark(String line) {
-            if (!WORDS.matcher(line).find() || TELLS_OF_A_PING.matcher(line).find())
+            if (!WORDS.matcher(line).find() || TELLS_OF_A_PING.matcher(line).find()) {
+                lines.unreadableLine();
                 throw new MalformedException(NOT_FPING);
+            }
             anyRemark = true;
             sink.remark(line);
         }
@@ -116,14 +120,26 @@ public final class Fping implements Format {
             Matcher ping = PING.matcher(report);
             Matcher summary = SUMMARY.matcher(report);
             if (ping.matches()) {
-                run.reports.interrupt();
-                lines.ping(target(parts), Long.parseLong(ping.group(1)), ping.group(2));
-            } else if (summary.matches()) run.reports.line(summary(target(parts), summary));
-            else if (EVERY_TIME.matcher(report).matches()) {
-                run.reports.interrupt();
-                run.everyTime(target(parts), List.of(report.split(" +")));
-            } else return false;
+                Net target = target(parts);
+                reports.interrupt(target);
+                lines.ping(target, ping(ping, parts.group(1)));
+            } else if (summary.matches()) reports.line(summary(target(parts), summary));
+            else if (EVERY_TIME.matcher(report).matches())
+                reports.everyTime(target(parts), List.of(report.split(" +")));
+            else return false;
             return true;
+        }
+
+        private FpingSequence.Ping ping(Matcher ping, @Nullable String stamp) {
+            Matcher soFar = SO_FAR.matcher(ping.group());
+            boolean tells = soFar.find();
+            return new FpingSequence.Ping(
+                    Long.parseLong(ping.group(1)),
+                    ping.group(2),
+                    tells ? soFar.group(1) : null,
+                    tells ? number(soFar, 2) : -1,
+                    stamp != null && millis != null ? millis : System.currentTimeMillis(),
+                    stamp != null && stamp.contains("."));
         }
 
         /** Also notes the line's time. A link-local address comes with its interface. */

@@ -1,6 +1,7 @@
 package dev.braid.agent.formats;
 
-import dev.braid.agent.formats.FpingReports.Entry;
+import dev.braid.agent.formats.FpingRun.Entry;
+import dev.braid.agent.formats.FpingRun.Line;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,9 +26,6 @@ final class FpingIntervals {
     private static final int MOST_STANDSTILLS = 10;
 
     private static final int MOST_HELD_LINES = 100_000;
-
-    /** A ping at an interval's edge may count on either side of it. */
-    private static final int MOST_WOBBLE = 2;
 
     /** Ends the input, whose further lines would be of no use either. */
     static final class Cumulative extends IOException {
@@ -55,7 +53,7 @@ final class FpingIntervals {
     /** They wait until the clock can tell whether the first follows an extra report. */
     private final Queue<Report> untimed = new ArrayDeque<>();
 
-    private final List<FpingSummary> held = new ArrayList<>();
+    private final List<Line> held = new ArrayList<>();
     private final Map<Entry, Integer> growths = new HashMap<>();
     private Map<Entry, FpingSummary> last = Map.of();
     private Reading reading = Reading.OPEN;
@@ -76,35 +74,35 @@ final class FpingIntervals {
     }
 
     /** Takes a report, and returns the lines whose pings are now known to be new. It leaves out entries' first lines. */
-    List<FpingSummary> next(int secondOfDay, Map<Entry, FpingSummary> lines) throws Cumulative {
+    List<Line> next(int secondOfDay, Map<Entry, FpingSummary> lines) throws Cumulative {
         untimed.add(new Report(clock.next(secondOfDay), lines));
         return judgeWhile(report -> !clock.isLearning() || !couldRepeat(stepsTo(report)));
     }
 
     /** The same for the reports that wait for the clock, when no more will come. */
-    List<FpingSummary> end() throws Cumulative {
+    List<Line> end() throws Cumulative {
         return judgeWhile(_ -> true);
     }
 
-    private List<FpingSummary> judgeWhile(Predicate<Report> isDue) throws Cumulative {
-        var fresh = new ArrayList<FpingSummary>();
+    private List<Line> judgeWhile(Predicate<Report> isDue) throws Cumulative {
+        var fresh = new ArrayList<Line>();
         while (!untimed.isEmpty() && isDue.test(untimed.element())) fresh.addAll(judge(untimed.remove()));
         return fresh;
     }
 
-    private List<FpingSummary> judge(Report report) throws Cumulative {
+    private List<Line> judge(Report report) throws Cumulative {
         List<Step> steps = stepsTo(report);
         report.lines()
                 .forEach((entry, line) -> leaps |=
                         line.sent() > 1 + (last.get(entry) instanceof FpingSummary before ? before.sent() : 0));
         boolean grew = any(steps, (before, now) -> now.sent() > before.sent());
         boolean inDoubt = couldRepeat(steps) && followsExtraReport(report, steps, grew);
-        lastWasShort = any(steps, (before, now) -> now.sent() < before.sent() - MOST_WOBBLE);
+        lastWasShort = any(steps, (before, now) -> now.sent() < before.sent() - FpingRun.MOST_WOBBLE);
         last = report.lines();
 
         if (any(steps, (before, now) -> !now.couldInclude(before))) reading = Reading.ORDINARY;
         for (Step step : steps) {
-            held.add(inDoubt ? step.now().beyond(step.before()) : step.now());
+            held.add(new Line(step.entry(), inDoubt ? step.now().beyond(step.before()) : step.now()));
             if (inDoubt) doubtfulPings += step.before().sent();
         }
         if (reading == Reading.ORDINARY || !couldRepeat(steps)) return release();
@@ -115,7 +113,8 @@ final class FpingIntervals {
         if (clock.showsExtraReport(report.gaps())) return true;
         // The clock can't show one that came in the second in which fping started.
         if (report.gaps().followFirstReport())
-            return any(steps, (before, now) -> before.received() > 0 && before.sent() < now.sent() - MOST_WOBBLE);
+            return any(
+                    steps, (before, now) -> before.received() > 0 && before.sent() < now.sent() - FpingRun.MOST_WOBBLE);
         return !clock.knowsPeriod() && lastWasShort && grew;
     }
 
@@ -136,9 +135,13 @@ final class FpingIntervals {
         return doubtfulPings;
     }
 
+    boolean knowsPeriod() {
+        return clock.knowsPeriod();
+    }
+
     /** Gives up the lines that wait for a later report. */
-    List<FpingSummary> release() {
-        List<FpingSummary> released = List.copyOf(held);
+    List<Line> release() {
+        List<Line> released = List.copyOf(held);
         held.clear();
         return released;
     }
@@ -149,7 +152,7 @@ final class FpingIntervals {
         return steps.stream().anyMatch(step -> test.test(step.before(), step.now()));
     }
 
-    private List<FpingSummary> whileTotalsArePossible(List<Step> steps, boolean grew) throws Cumulative {
+    private List<Line> whileTotalsArePossible(List<Step> steps, boolean grew) throws Cumulative {
         if (reading == Reading.OPEN && isCumulative.getAsBoolean()) throw new Cumulative(assumedPings);
         if (reading == Reading.ASSUMED_ORDINARY && mostGrowths > 0) throw new Cumulative(assumedPings);
         int growthsBefore = mostGrowths;
@@ -168,12 +171,12 @@ final class FpingIntervals {
     }
 
     /** Gives up the reports that have long stood still. That is a guess, so it is for when no more input is at hand. */
-    List<FpingSummary> assume() {
+    List<Line> assume() {
         return standstills > MOST_STANDSTILLS ? releaseAssumed() : List.of();
     }
 
-    private List<FpingSummary> releaseAssumed() {
-        assumedPings += held.stream().mapToLong(FpingSummary::sent).sum();
+    private List<Line> releaseAssumed() {
+        assumedPings += held.stream().mapToLong(line -> line.pings().sent()).sum();
         return release();
     }
 }

@@ -33,6 +33,7 @@ final class FpingLines {
     private final Format.Sink sink;
     private final Supplier<@Nullable Long> millis;
     private final Map<Net, FpingTally> tallies = new HashMap<>();
+    private final Map<Net, FpingSequence> sequences = new HashMap<>();
 
     /** Their pings' numbers show that lines are missing, so a summary may have more replies than were seen. */
     private final Set<Net> withGaps = new HashSet<>();
@@ -44,15 +45,34 @@ final class FpingLines {
         this.millis = millis;
     }
 
-    /** @param time null for a ping that was lost */
-    void ping(Net target, long number, @Nullable String time) throws IOException {
+    void ping(Net target, FpingSequence.Ping ping) throws IOException {
         // A run that goes on shows that the reports were its own.
-        if (number > 0) since.reported.clear();
+        if (ping.number() > 0) since.reported.clear();
         endSummaries();
-        sink.row(Measurements.row(millis.get(), target, time == null ? null : TextValues.plainNumber(time)));
+        FpingSequence sequence = sequences.computeIfAbsent(target, _ -> new FpingSequence());
         FpingTally tally = tallies.computeIfAbsent(target, _ -> new FpingTally());
-        if (number > tally.pings()) withGaps.add(target);
-        tally.add(FpingSummary.ofEach(target, List.of(time == null ? FpingSummary.LOST : time)));
+        if (ping.number() > tally.pings()) withGaps.add(target);
+        String time = ping.time();
+        FpingSummary one = FpingSummary.ofEach(target, List.of(time == null ? FpingSummary.LOST : time));
+        switch (sequence.take(ping)) {
+            case NEW -> {
+                sink.row(Measurements.row(millis.get(), target, time == null ? null : TextValues.plainNumber(time)));
+                tally.add(one);
+            }
+            // The totals count it too.
+            case DUPLICATE -> tally.add(one);
+            case GIVEN_UP -> {
+                if (time != null)
+                    sink.bad(new MalformedException("a reply came so late that its ping has counted as lost"));
+            }
+        }
+        int unsent = sequence.giveUp(ping.millis());
+        Measurements.fromSummary(millis.get(), target, unsent, 0, List.of(), sink);
+        tally.losses += unsent;
+    }
+
+    void unreadableLine() {
+        sequences.values().forEach(FpingSequence::mayLackLines);
     }
 
     /** fping prints one before its final summary only if it has a line for each ping. */
@@ -93,6 +113,7 @@ final class FpingLines {
         else Measurements.fromSummary(millis.get(), target, unseenLosses, 0, List.of(), sink);
         since.inDoubt |= !vouched && tally.losses > 0 && unseenLosses > 0;
         tally.remove(total);
+        sequences.remove(target);
         if (tally.pings() == 0) {
             tallies.remove(target);
             withGaps.remove(target);

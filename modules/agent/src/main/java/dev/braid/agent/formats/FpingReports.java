@@ -1,169 +1,228 @@
 package dev.braid.agent.formats;
 
+import dev.braid.agent.formats.FpingRun.Entry;
 import dev.braid.frame.Net;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts one run's summary lines into reports and the final summary. A report follows a header, and has a line for each
- * entry of fping's list, in which a target may be twice. The final summary has the same lines, and no header.
+ * Sorts summary lines into reports and final summaries. A report follows a header, and has a line for each entry of fping's
+ * list, in which a target may be twice. The totals have the same lines and no header, so they begin with the same target.
  */
 final class FpingReports {
-    /** A target, and which of its mentions in fping's list. */
-    record Entry(Net target, int mention) {}
+    private final FpingLedger ledger;
+    private final FpingLines ownLines;
+    private final BooleanSupplier isCumulative;
 
-    interface Listener {
-        /** The entry's first line, whose pings are all new. */
-        void firstLine(FpingSummary line) throws IOException;
+    /** By their first targets. */
+    private final Map<Net, FpingRun> runs = new HashMap<>();
 
-        /** A whole report. Its entries that the last one lacked have been given to {@link #firstLine}. */
-        void report(int secondOfDay, Map<Entry, FpingSummary> lines) throws IOException;
+    private @Nullable Report open;
 
-        void finalLine(FpingSummary line) throws IOException;
+    /** Those that have had no line yet. Runs that start together report together. */
+    private int headers;
 
-        /** Whether it could include all that its target has had in reports. */
-        boolean couldBeTotal(FpingSummary line);
-
-        /** A first line's run has turned out to be over, so no later summary has its pings. */
-        void settled(FpingSummary line);
-    }
-
-    private enum State {
-        /** No header is open, so a line is the final summary's. */
-        OUTSIDE,
-        /** The list isn't known yet. */
-        IN_FIRST_REPORT,
-        IN_LATER_REPORT
-    }
-
-    private final Listener listener;
-    private final FpingRepeats repeats;
-
-    /** The list of each target's last report, which tells one fping's lines from another's. */
-    private final Map<Net, Set<Entry>> lists = new HashMap<>();
-
-    private final Map<Net, Integer> mentions = new HashMap<>();
-    private final List<FpingSummary> sinceHeader = new ArrayList<>();
-
-    /** Where the first of those lines' target comes again, so that the totals could begin there. */
-    private final List<Integer> restarts = new ArrayList<>();
-
-    private Map<Entry, FpingSummary> open = new LinkedHashMap<>();
-    private Set<Entry> listed = Set.of();
-    private State state = State.OUTSIDE;
     private int secondOfDay;
-    private int awaited;
 
-    FpingReports(Listener listener) {
-        this.listener = listener;
-        repeats = new FpingRepeats(listener);
+    FpingReports(FpingLedger ledger, FpingLines ownLines, BooleanSupplier isCumulative) {
+        this.ledger = ledger;
+        this.ownLines = ownLines;
+        this.isCumulative = isCumulative;
     }
 
-    void runEnds(Set<Net> targets) {
-        listed = Set.of();
-        lists.keySet().removeAll(targets);
-    }
-
-    /** A line of another kind has come. */
-    void interrupt() throws IOException {
-        close();
-        if (!repeats.isAmbiguous()) repeats.wereTotals();
-    }
-
-    boolean isInDoubt() {
-        return repeats.isInDoubt();
-    }
-
-    /** Comes after {@link #close}. */
-    void header(int secondOfDay) {
+    void header(int secondOfDay) throws IOException {
+        headers = open == null ? headers + 1 : 1;
         this.secondOfDay = secondOfDay;
-        state = listed.isEmpty() ? State.IN_FIRST_REPORT : State.IN_LATER_REPORT;
-        awaited = listed.size();
+        close();
+        ownLines.header();
     }
 
     void line(FpingSummary line) throws IOException {
-        if (isAnotherRunsTotal(line)) close();
-        boolean again = mentions.containsKey(line.target());
-        switch (state) {
-            case OUTSIDE -> listener.finalLine(line);
-            case IN_FIRST_REPORT -> {
-                // From the first target that comes again, only what follows can tell whose the lines are.
-                if (!again && sinceHeader.size() == open.size()) add(line);
-                if (again && line.target().equals(sinceHeader.getFirst().target())) restarts.add(sinceHeader.size());
-                sinceHeader.add(line);
-                if (startOfTotals() < sinceHeader.size()) close();
-            }
-            case IN_LATER_REPORT -> {
-                if (!again || listed.contains(entryFor(line))) add(line);
-                else {
-                    close();
-                    listener.finalLine(line);
-                }
-            }
-        }
+        if (headers > 0 && (open == null || (isRunning(line.target()) && !open.has(line) && !open.expects(line)))) {
+            close();
+            headers--;
+            open = new Report(runOf(line.target()), secondOfDay);
+            open.add(line);
+        } else if (open == null) summary(line, List.of());
+        else open.take(line);
     }
 
-    /** As from an fping beside the one that is reporting, with which it has no target in common. */
-    private boolean isAnotherRunsTotal(FpingSummary line) {
-        return !open.isEmpty()
-                && lists.get(line.target()) instanceof Set<Entry> own
-                && Collections.disjoint(own, open.keySet())
-                && listener.couldBeTotal(line);
+    /** The final summary of {@code -C}. */
+    void everyTime(Net target, List<String> times) throws IOException {
+        interrupt(target);
+        summary(FpingSummary.ofEach(target, times), times);
+    }
+
+    /** A line of another kind has come. That of another fping's target may land within a report. */
+    void interrupt(Net target) throws IOException {
+        if (open != null && open.mentions.containsKey(target)) close();
     }
 
     /** No more lines belong to the last header. */
     void close() throws IOException {
-        if (state == State.OUTSIDE) return;
-        int reportLines = startOfTotals();
-        List<FpingSummary> finalLines = List.copyOf(sinceHeader.subList(reportLines, sinceHeader.size()));
-        List<FpingSummary> sure = state == State.IN_FIRST_REPORT
-                ? repeats.sift(sinceHeader.subList(0, reportLines), finalLines.isEmpty() ? restarts : List.of())
-                : List.of();
-        for (int i = open.size(); i < sure.size(); i++) add(sure.get(i));
-        if (sure.size() == reportLines) {
-            if (state == State.IN_FIRST_REPORT || awaited > 0) listener.report(secondOfDay, open);
-            listed = Set.copyOf(open.keySet());
-            for (Entry entry : listed) lists.put(entry.target(), listed);
+        if (open != null) open.end();
+        open = null;
+    }
+
+    void inputRunsDry() throws IOException {
+        if (open != null) ledger.assumeOrdinary(open.run);
+    }
+
+    void inputEnds() throws IOException {
+        close();
+        for (FpingRun run : runs.values()) ledger.abandon(run);
+    }
+
+    private boolean isRunning(Net first) {
+        return runs.get(first) instanceof FpingRun run && run.end == null;
+    }
+
+    private FpingRun runOf(Net first) {
+        if (runs.get(first) instanceof FpingRun last) {
+            if (last.end == null) return last;
+            ledger.forget(last);
         }
-        open = new LinkedHashMap<>();
-        mentions.clear();
-        sinceHeader.clear();
-        restarts.clear();
-        state = State.OUTSIDE;
-        for (FpingSummary line : finalLines) listener.finalLine(line);
+        var run = new FpingRun(first, new FpingIntervals(isCumulative));
+        runs.put(first, run);
+        return run;
     }
 
-    private void add(FpingSummary line) throws IOException {
-        Entry entry = entryFor(line);
-        mentions.put(entry.target(), entry.mention());
-        open.put(entry, line);
-        if (!listed.contains(entry)) listener.firstLine(line);
-        else if (--awaited == 0) listener.report(secondOfDay, open);
+    private void summary(FpingSummary line, List<String> everyTime) throws IOException {
+        if (!ownLines.takesTotal(line)) ledger.summary(line, everyTime);
+        if (runs.get(line.target()) instanceof FpingRun run) ledger.abandon(run);
     }
 
-    private Entry entryFor(FpingSummary line) {
-        return new Entry(line.target(), mentions.getOrDefault(line.target(), 0) + 1);
-    }
+    /** The lines since a header. A quiet run's line among them passes for one of the report, and so counts once too. */
+    private final class Report {
+        private final FpingRun run;
+        private final int second;
+        private final boolean isFirst;
+        private final Map<Net, Integer> mentions = new HashMap<>();
+        private final List<FpingSummary> lines = new ArrayList<>();
 
-    /**
-     * Where the first report's lines begin to come again as totals, or else their end. A second mention is pinged later than the first,
-     * and so never has more pings. Totals that have none more are left to {@link FpingRepeats}.
-     */
-    private int startOfTotals() {
-        int end = sinceHeader.size();
-        for (int start : restarts)
-            if (end <= 2 * start
-                    && sinceHeader.getLast().sent()
-                            > sinceHeader.get(end - 1 - start).sent()
-                    && IntStream.range(start, end)
-                            .allMatch(i -> sinceHeader.get(i).couldInclude(sinceHeader.get(i - start)))) return start;
-        return end;
+        /** Those that are compared with the reports before and after. */
+        private final Map<Entry, FpingSummary> regular = new LinkedHashMap<>();
+
+        /** The newest lines, while they equal the first ones. */
+        private final List<FpingSummary> repeat = new ArrayList<>();
+
+        private boolean hasWithheld;
+
+        Report(FpingRun run, int second) {
+            this.run = run;
+            this.second = second;
+            isFirst = run.mentions.isEmpty();
+            run.mayBeSeveral |= isFirst && headers > 0;
+        }
+
+        boolean has(FpingSummary line) {
+            return mentions.containsKey(line.target());
+        }
+
+        boolean expects(FpingSummary line) {
+            return mentions.getOrDefault(line.target(), 0) < run.mentions.getOrDefault(line.target(), 0);
+        }
+
+        void take(FpingSummary line) throws IOException {
+            if (!repeat.isEmpty()) goOnRepeating(line);
+            else if (ledger.isTotalBeside(run, line)) summary(line, List.of());
+            else if (expects(line)) add(line);
+            else if (line.target().equals(run.first)) takeFirstTarget(line);
+            else add(line);
+        }
+
+        /** A second mention is pinged just after the first, so their counts differ by one at most. */
+        private void takeFirstTarget(FpingSummary line) throws IOException {
+            FpingSummary first = lines.getFirst();
+            if (!isFirst) totals(List.of(line));
+            else if (line.equals(first)) goOnRepeating(line);
+            else if (!hasWithheld && Math.abs(first.sent() - line.sent()) <= 1 && !line.couldInclude(first)) {
+                wereMentions();
+                add(line);
+            } else totals(List.of(line));
+        }
+
+        private void goOnRepeating(FpingSummary line) throws IOException {
+            FpingSummary earlier = lines.get(repeat.size());
+            // If two mentions that differ both come again, these are the totals.
+            if (line.equals(earlier) && (repeat.isEmpty() || !line.target().equals(run.first))) {
+                repeat.add(line);
+                if (repeat.size() == lines.size()) endRepeat();
+            } else if (line.couldInclude(earlier)) {
+                repeat.add(line);
+                totals(takeRepeat());
+            } else {
+                endRepeat();
+                take(line);
+            }
+        }
+
+        /** Totals repeat only a part if a quiet run has written before them. Mere chance must then be unlikely. */
+        private void endRepeat() throws IOException {
+            List<FpingSummary> repeated = takeRepeat();
+            if (repeated.isEmpty()) return;
+            hasWithheld |= repeated.size() == lines.size() || repeated.stream().anyMatch(FpingSummary::hasSpread);
+            if (!hasWithheld) {
+                wereMentions();
+                for (FpingSummary line : repeated) add(line);
+                return;
+            }
+            run.repeats.withhold(repeated.stream()
+                    .map(line -> new FpingRun.Line(nextEntry(line), line))
+                    .toList());
+            if (run.repeats.isOverfull()) ledger.dropRepeats(run);
+        }
+
+        private List<FpingSummary> takeRepeat() {
+            List<FpingSummary> repeated = List.copyOf(repeat);
+            repeat.clear();
+            return repeated;
+        }
+
+        private void wereMentions() throws IOException {
+            hasWithheld = false;
+            ledger.countRepeats(run);
+        }
+
+        private void totals(List<FpingSummary> totals) throws IOException {
+            close();
+            for (FpingSummary line : totals) summary(line, List.of());
+        }
+
+        void add(FpingSummary line) throws IOException {
+            Entry entry = nextEntry(line);
+            lines.add(line);
+            if (ownLines.takesReport(line)) return;
+            ledger.reported(run, entry, line);
+            boolean isKnown = run.entries.contains(entry);
+            if (isKnown || run.entries.isEmpty()) regular.put(entry, line);
+            if (!isKnown) ledger.count(entry, line);
+            else if (isWhole()) ledger.report(run, second, regular);
+        }
+
+        private Entry nextEntry(FpingSummary line) {
+            return new Entry(line.target(), mentions.merge(line.target(), 1, Integer::sum));
+        }
+
+        private boolean isWhole() {
+            return regular.size() == run.entries.size();
+        }
+
+        void end() throws IOException {
+            endRepeat();
+            if (hasWithheld) return;
+            if (isFirst && run.repeats.hasHadAny() && mentions.getOrDefault(run.first, 0) == 1)
+                ledger.beginAnewWith(run, regular);
+            if (!isWhole()) ledger.report(run, second, regular);
+            run.mentions = mentions;
+            run.entries = Set.copyOf(regular.keySet());
+        }
     }
 }

@@ -42,8 +42,9 @@ final class FpingTally {
 
     boolean couldBePartOf(FpingSummary total) {
         if (total.sent() < pings() || total.received() < replies) return false;
-        return replies == 0
-                || (total.least().doubleValue() <= leastMillis
-                        && total.greatest().doubleValue() >= greatestMillis);
+        if (replies == 0) return true;
+        return total.least().doubleValue() <= leastMillis
+                && total.greatest().doubleValue() >= greatestMillis
+                && (total.received() > replies || couldHaveRepliesOf(total));
     }
 }

@@ -1,0 +1,115 @@
+package dev.braid.agent.formats;
+
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the numbers of one target's pings. fping prints no line for a ping that it can't send, and with {@code -l} it prints
+ * one for each duplicate reply.
+ */
+final class FpingSequence {
+    /** About fping's longest default timeout, within which a later ping's line may overtake. */
+    private static final long OVERTAKING_MILLIS = 1900;
+
+    /** The totals make up for any more. */
+    private static final int MOST_SKIPPED = 10_000;
+
+    /** With a longer timeout, the newest of those that were given up may still get a line. */
+    private static final int MOST_LATE = 500;
+
+    /**
+     * A ping's own line.
+     *
+     * @param time null if it was lost
+     * @param mean of the run's replies so far
+     * @param lossPercent of the run so far, or -1 if the line has none
+     * @param millis its stamp, or else when it was read
+     * @param isStamped to the millisecond
+     */
+    record Ping(
+            long number,
+            @Nullable String time,
+            @Nullable String mean,
+            int lossPercent,
+            long millis,
+            boolean isStamped) {}
+
+    enum Verdict {
+        NEW,
+        DUPLICATE,
+        GIVEN_UP
+    }
+
+    /** Those whose lines may yet come, each with the time at which it was passed. */
+    private final NavigableMap<Long, Long> skipped = new TreeMap<>();
+
+    private final NavigableSet<Long> givenUp = new TreeSet<>();
+    private @Nullable Ping last;
+    private long next;
+    private int linesOfLast;
+
+    /** How often the target is in fping's list, or 0 if the input began after the first ping. */
+    private int mentions;
+
+    private boolean mayLackLines;
+
+    Verdict take(Ping ping) {
+        long number = ping.number();
+        if (last != null && last.number() == number && repeats(last, ping)) return Verdict.DUPLICATE;
+        if (last != null && last.number() == 0 && number == 1 && next > 2) restart();
+        if (number == 0) mentions++;
+        if (number > next && couldHaveLost(ping))
+            for (long each = next; each < number && skipped.size() < MOST_SKIPPED; each++)
+                skipped.put(each, ping.millis());
+        linesOfLast = last != null && last.number() == number ? linesOfLast + 1 : 1;
+        last = ping;
+        next = Math.max(next, number + 1);
+        mayLackLines = false;
+        skipped.remove(number);
+        return givenUp.remove(number) && number > 0 ? Verdict.GIVEN_UP : Verdict.NEW;
+    }
+
+    /** Returns how many skipped pings are now known to be lost. */
+    int giveUp(long nowMillis) {
+        int lost = 0;
+        for (; !skipped.isEmpty() && nowMillis - skipped.firstEntry().getValue() >= OVERTAKING_MILLIS; lost++)
+            givenUp.add(skipped.pollFirstEntry().getKey());
+        while (givenUp.size() > MOST_LATE) givenUp.removeFirst();
+        return lost;
+    }
+
+    /** A line that couldn't be read may have been this target's. */
+    void mayLackLines() {
+        mayLackLines = true;
+        skipped.clear();
+    }
+
+    /** Each mention's first line has its own time as the mean, and its ping was sent some milliseconds after the last. */
+    private boolean repeats(Ping earlier, Ping ping) {
+        if (earlier.time() == null || ping.time() == null) return false;
+        if (ping.number() > 0) return mentions > 0 && linesOfLast >= mentions;
+        if (ping.mean() == null) return false;
+        double slowerMillis = TextValues.plainNumber(ping.time())
+                .subtract(TextValues.plainNumber(earlier.time()))
+                .doubleValue();
+        boolean sentTogether = ping.isStamped() && Math.abs(ping.millis() - earlier.millis() - slowerMillis) < 0.9;
+        return sentTogether || !ping.mean().equals(ping.time());
+    }
+
+    /** Otherwise it is lines that are missing, as before the input began. */
+    private boolean couldHaveLost(Ping ping) {
+        long leastPercent = 100 * (ping.number() - next) / (ping.number() + 1);
+        return !mayLackLines && ping.lossPercent() >= leastPercent && (last != null || ping.time() != null);
+    }
+
+    /** Another run has begun, though the last printed no totals. */
+    private void restart() {
+        next = 1;
+        mentions = linesOfLast;
+        skipped.clear();
+        givenUp.clear();
+    }
+}
