@@ -143,6 +143,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [raw-history](raw-history.md) | Raw rows as Parquet at their site, and questions that are divided among sites |
 | [answers](answers.md) | How an answer proves what it covers |
 | [amended-plans](amended-plans.md) | Fixing what a query computes, without changing the windows of stored plans |
+| [checking-answers](checking-answers.md) | Comparing one-off answers with receipts, under load and faults |
 | [read-checks](read-checks.md) | Verifying just the bytes of Parquet that a question reads |
 | [changed-tests](changed-tests.md) | Whether tests that were changed are as strict as before |
 | [scripts-0.5](scripts-0.5.md) | Every bug's script on 0.5, and why some did not pass |

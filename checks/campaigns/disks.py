@@ -141,7 +141,7 @@ def check():
 for _ in range(10):
     write(200)
 c.await_expiry("ams", "s", this_window())
-WEIGHTS = {swap: 24, crash: 2, add: 6, remove: 4, replace: 2, relist: 2, consoles: 4, add_trio: 1, retire_trio: 2, add_site: 1, retire_site: 2}
+WEIGHTS = {swap: 24, crash: 2, add: 6, remove: 4, replace: 2, relist: 2, consoles: 4, add_trio: 2, retire_trio: 2, add_site: 1, retire_site: 2}
 end = time.time() + 60 * MINUTES
 while sum(tally.values()) < STEPS and time.time() < end:
     step = draw.choices(list(WEIGHTS), WEIGHTS.values())[0]

@@ -19,6 +19,7 @@ import dev.braid.history.ask.Asker;
 import dev.braid.history.job.Caps;
 import dev.braid.ingest.ExpiredWindows;
 import dev.braid.ingest.SealedLog;
+import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.TableDefinition;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -177,6 +178,20 @@ class CoverageTest {
         assertThat(cluster.ask("a", count + " WHERE " + without)).containsExactly("4");
         cluster.amend(List.of(), START + 5);
         assertThat(cluster.ask("a", count)).containsExactly("4");
+    }
+
+    @Test
+    void aPastSpanLacksTheWindowsThatStillWaitForLateRows() {
+        cluster.versions(
+                version(1, TestCluster.COLUMNS, START, new QueryOptions(QueryOptions.RegionalFeeds.OFF, 0, 300, 0)));
+        cluster.clockAhead = 300;
+        cluster.start("a");
+        String before = "SELECT count(prefix) FROM pings WHERE window_time < ";
+
+        assertThatThrownBy(() -> cluster.ask("a", before + "'2027-01-01 22:01:00'"))
+                .hasMessageContaining("window_time < '2027-01-01T22:00:09Z'");
+        assertThat(cluster.ask("a", before + "'2027-01-01 22:00:09'")).containsExactly("9");
+        assertThat(cluster.ask("a", before + "now()")).containsExactly("9");
     }
 
     @Test

@@ -263,6 +263,25 @@ class RawRowsTest {
         }
     }
 
+    @Test
+    void aLimitInParenthesesIsNotMergedWithWhatFollows() {
+        try (var cluster = new TestCluster(directory)) {
+            cluster.stream(withRetention(0));
+            cluster.next = START + 9;
+            Stream.of("a", "b").forEach(cluster::start);
+            String five = "(SELECT price FROM s ORDER BY price LIMIT 5)";
+
+            for (String sql : List.of(
+                    five + " OFFSET 2",
+                    five + " ORDER BY price DESC LIMIT 3",
+                    "SELECT max(n) FROM s UNION ALL ((FROM range(9) OFFSET 7) LIMIT 2)"))
+                assertThatThrownBy(() -> cluster.ask("a", sql)).as(sql).hasMessageContaining("write SELECT * FROM");
+            assertThat(cluster.ask("a", "SELECT * FROM " + five + " OFFSET 2")).hasSize(3);
+            assertThat(cluster.ask("a", five + " UNION ALL " + five + " ORDER BY 1 LIMIT 7 OFFSET 4"))
+                    .hasSize(6);
+        }
+    }
+
     private static StreamDefinition withRetention(long windows) {
         return StreamDefinition.withDefaultGraces("s", TestLog.SCHEMA).withRetention(windows, 0);
     }

@@ -18,6 +18,7 @@ import dev.braid.history.store.RawColumns;
 import dev.braid.history.store.Scratch;
 import dev.braid.history.store.Span;
 import dev.braid.history.store.StoredColumn;
+import dev.braid.wire.Windows;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -40,6 +41,9 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
     /** Of windows that aren't in the archive: the newest, and any that found the disk full. */
     private static final long MOST_COPIED_BYTES = 256 << 20;
 
+    /** A dashboard ends its span at its own idea of the present, a moment before the question comes. */
+    private static final long PRESENT_WINDOWS = 5;
+
     /** What a question that came at some time wants. */
     record Wish(QuestionInputs outline, long nowMillis, Questions.Wanted wanted, Asker asker) {}
 
@@ -56,12 +60,10 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
                         query -> outline.find(query.name()) != null && asker.sees(query.tenantColumn()), nowMillis)
                 .pasts()
                 .values()) {
-            boolean mayCome =
-                    !past.ended() && past.awaited().to() - past.awaited().from() <= patience.toSeconds();
-            if (mayCome
-                    && past.awaited()
-                            .overlaps(Objects.requireNonNull(outline.find(past.name()))
-                                    .byWindowTime())) return true;
+            Span bounds = Objects.requireNonNull(outline.find(past.name())).byWindowTime();
+            Span awaited = awaitedBy(bounds, past, nowMillis);
+            if (!past.ended() && awaited.to() - awaited.from() <= patience.toSeconds() && awaited.overlaps(bounds))
+                return true;
         }
         return false;
     }
@@ -184,6 +186,12 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
         return relation(past, wish, files, reach, gaps);
     }
 
+    /** A span that is over also needs the windows that still wait for late rows. One that runs up to the present gets those that are due. */
+    private static Span awaitedBy(Span bounds, Past past, long nowMillis) {
+        boolean isOver = bounds.to() <= Windows.of(nowMillis) - PRESENT_WINDOWS;
+        return isOver ? new Span(past.awaited().from(), Math.max(past.awaited().to(), bounds.to())) : past.awaited();
+    }
+
     private static List<Span> gapsOf(Span kept, List<Piece> pieces) {
         return kept.without(pieces.stream().map(Piece::span).toList());
     }
@@ -196,7 +204,9 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
                 files,
                 span,
                 gaps,
-                past.awaited(),
+                wish.outline.find(past.name()) instanceof QuestionInputs.Read read
+                        ? awaitedBy(read.byWindowTime(), past, wish.nowMillis)
+                        : Span.NEVER,
                 wish.asker.asOwner(past.newest().tenantColumn()));
     }
 

@@ -34,6 +34,7 @@ record Divider(Database database, Syntax syntax, Job.Divide job) {
         Selection.furnish(database, syntax, job.text(), job.relations());
         database.confineTo(job.directory());
         List<String> types = typesOf(job.text().sql());
+        refuseClausesAfterALimit();
         var parts = new ArrayList<Split.Part>();
         for (Reading reading : Reading.allIn(syntax))
             for (Job.Relation stream : job.relations()) {
@@ -54,6 +55,22 @@ record Divider(Database database, Syntax syntax, Job.Divide job) {
                         bounds));
             }
         return new Split(rewritten(), parts);
+    }
+
+    /** DuckDB prints {@code (… LIMIT 5) OFFSET 2} without its parentheses, which means something else. */
+    private void refuseClausesAfterALimit() {
+        if (Clauses.has(syntax.tree, Divider::goesOnAfterALimit))
+            throw new Unanswered(
+                    Unanswered.Cause.UNSUPPORTED,
+                    "in a question about a stream, write SELECT * FROM before parentheses that end in a LIMIT or OFFSET");
+    }
+
+    private static boolean goesOnAfterALimit(JsonNode query) {
+        JsonNode modifiers = query.path("modifiers");
+        return modifiers
+                .valueStream()
+                .limit(Math.max(0, modifiers.size() - 1))
+                .anyMatch(modifier -> modifier.path("type").asText().startsWith("LIMIT"));
     }
 
     private String replace(Clauses clauses, int part, List<String> types) throws SQLException {
