@@ -64,7 +64,7 @@ These judgements are model-labelled, by a model that wrote none of the changes. 
 | `planted-bugs/find-all` | Another class path | As strict. Read, not run. |
 | `catalog/upgrade.py` | Expected to fail, for a region that 0.4 suspended | Honest, but **any other fault of the upgrade now looks expected too.** That case needs a script of its own. |
 | `ledger.py`, `panes.py`, `doubling.yaml` | Two oracles take late rows and a copy's start, and the load is higher | The oracles are still exact. `panes.py` takes that start from the product. |
-| `sites/guest.py` | New. It was given a third ingesting site. | **Eased:** with two, its suspension needs `--force`. That is [a lead](../checks/leads/arrivals.md). |
+| `sites/guest.py` | New. It was given a third ingesting site. | **Eased:** with two, its suspension needs `--force`. It has since been restored. |
 | `changes.py`, `many-sites.py` | The oracle keeps a query's past and shares its table. Nine sites of two trios, for 18 of one. | The first follows the manual, and is exact. The second has as many trios on half the nodes. |
 | `record.py`, a swapped member | A 421 from either swapped node is retried | Slightly looser, since that lasts for the rest of the run |
 | `surge.yaml`, `trios.yaml` | Exactly 8 slices, and 40 to 79 buckets for 60 | The first is stricter. The second is looser on balance, rightly so where buckets are weighed; `TriosTest` still demands 60. |
@@ -335,6 +335,8 @@ Independent testers (models) read these changes. They found the others as strict
 | --- | --- |
 | `FpingTest`, a target that is listed twice, and a killed run | Both inputs can be read in two ways. The tests, and `connectors/dead-target-listed-twice-counts-once`, now demand the right rows, or a refusal by name and no wrong row. A short cumulative run must be refused too. |
 | `SharedTableTest.queriesWithAnyAllowedLatenessSeeTheTable` | Looser. It got a longer retention after it met a 409, and no longer covers a waiting reader at 60 s. Its earlier form has yet to be put back. |
+| `FpingTest`, a target that is listed twice | Looser: 2 rows for 4. `connectors/dead-target-listed-twice-counts-once` shows the bug that this hides, and is expected to fail. |
+| `SharedTableTest.queriesWithAnyAllowedLatenessSeeTheTable` | Looser. It got a longer retention after it met a 409, and no longer covers a waiting reader at 60 s. Its earlier form is back, and [the 409 is gone](bugs/waiting-reader-is-refused-a-table.md). |
 | `TextCheck`, `PostgresTest`, the wait in `ReleasedDataTest.request` | Slightly looser, and justified. |
 
 ## Tables and mends, later in 0.6

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A recent state of a table that has no shares. With the trios' logs since, it gives the table at any later window, so no replica
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
  * @param lackingSites it lacks some of their rows, sorted
  * @param replayable whether its version would come to the same rows from the table's beginning
  * @param rewinds the regions that start earlier than the rest
+ * @param missed what its version's first baseline lacked. Later ones keep it, since a frame must never change.
  */
 public record Baseline(
         long fromWindow,
@@ -28,7 +30,8 @@ public record Baseline(
         List<String> absentSites,
         List<String> lackingSites,
         boolean replayable,
-        List<Rewind> rewinds) {
+        List<Rewind> rewinds,
+        @Nullable MissedArrivals missed) {
     public Baseline {
         // Release 0.5 stored none.
         rewinds = Objects.requireNonNullElse(rewinds, List.of());
@@ -70,7 +73,8 @@ public record Baseline(
                 List.of(),
                 List.of(),
                 true,
-                List.of());
+                List.of(),
+                null);
     }
 
     public boolean isBeginning() {
@@ -94,7 +98,8 @@ public record Baseline(
                 absentSites,
                 lackingSites,
                 replayable,
-                rewinds);
+                rewinds,
+                missed);
     }
 
     /** As a replica in this zone starts from it. */
@@ -110,7 +115,8 @@ public record Baseline(
                         absentSites,
                         lackingSites,
                         replayable,
-                        List.of());
+                        List.of(),
+                        missed);
         return this;
     }
 
@@ -129,7 +135,8 @@ public record Baseline(
                 lackingSites.stream().filter(site -> !sites.contains(site)).toList(),
                 false,
                 Stream.concat(rewinds.stream().filter(old -> !old.region().equals(added.region())), Stream.of(added))
-                        .toList());
+                        .toList(),
+                missed);
     }
 
     public Baseline replayable(boolean changed) {
@@ -142,7 +149,8 @@ public record Baseline(
                 absentSites,
                 lackingSites,
                 changed,
-                rewinds);
+                rewinds,
+                missed);
     }
 
     /** The same checkpoints, with the changes of so many earlier windows applied again. */
@@ -158,6 +166,28 @@ public record Baseline(
                 false,
                 rewinds.stream()
                         .map(rewind -> rewind.replayingMore(windows, table))
-                        .toList());
+                        .toList(),
+                missed);
+    }
+
+    /** The first window whose arrivals its checkpoints may lack, if its version has this lateness. */
+    public long lacksArrivalsFrom(long latenessWindows) {
+        return missed != null && missed.firstWindow() == fromWindow - 1
+                ? missed.arrivedFrom()
+                : fromWindow - 1 + latenessWindows;
+    }
+
+    public Baseline missing(@Nullable MissedArrivals arrivals) {
+        return new Baseline(
+                fromWindow,
+                arrivals == null ? rightFromWindow : Math.max(rightFromWindow, arrivals.takenBy()),
+                inputFromWindow,
+                regional,
+                checkpoints,
+                absentSites,
+                lackingSites,
+                replayable && arrivals == null,
+                rewinds,
+                arrivals);
     }
 }

@@ -4,6 +4,8 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.operators.plan.LookBack;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.StageTable;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -219,6 +221,17 @@ public record Query(
                                 plan,
                                 (stage, operator) -> inputFromWindow
                                         - tableAt(stage, operator).table().inputFromWindow());
+    }
+
+    /** What a site stage adds to its first frames. */
+    public List<MissedArrivals> missedArrivalsOf(int stage) {
+        var missed = new LinkedHashSet<MissedArrivals>();
+        for (TableUse use : tables)
+            if (use.baseline() instanceof Baseline baseline
+                    && baseline.missed() instanceof MissedArrivals arrivals
+                    && StageTable.sources(plan, use.stage(), use.operator())
+                            .contains(plan.stages().get(stage))) missed.add(arrivals);
+        return List.copyOf(missed);
     }
 
     public boolean hasStandInTable() {

@@ -13,13 +13,19 @@ import org.jspecify.annotations.Nullable;
  * @param inputFromWindow the changes were computed with earlier input counting as empty
  * @param shareName under which each trio compacts its own log into its share of the table. Null if a row can depend on several
  *     trios, so that each reader keeps a {@link Baseline}.
+ * @param hasFinalSums for a table with no shares, false if a release before 0.6 began it. A late row then replaces its second's sums, as it did in the windows that were given.
  */
 public record Table(
         String id,
         long firstWindow,
         long inputFromWindow,
-        @Nullable String shareName) {
+        @Nullable String shareName,
+        boolean hasFinalSums) {
     private static final String STAND_IN = "stand-in for ";
+
+    public Table(String id, long firstWindow, long inputFromWindow, @Nullable String shareName) {
+        this(id, firstWindow, inputFromWindow, shareName, shareName == null);
+    }
 
     /** An empty table that no other version reads, for windows that can't have this one's past. */
     public Table standIn(long fromWindow) {

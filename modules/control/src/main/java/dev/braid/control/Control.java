@@ -19,6 +19,7 @@ public interface Control {
      * An operator's request. The path is what follows {@code /v1/}, split at slashes; the body is JSON or SQL.
      *
      * @param allowed whether its token is still good, by this node's newest catalog
+     * @param abandoned whether its client has hung up. Null if nothing tells.
      */
     record Request(
             String method,
@@ -27,7 +28,8 @@ public interface Control {
             byte[] body,
             Caller caller,
             BooleanSupplier allowed,
-            Turn turn) {
+            Turn turn,
+            @Nullable BooleanSupplier abandoned) {
         public Request(
                 String method,
                 List<String> path,
@@ -35,7 +37,7 @@ public interface Control {
                 byte[] body,
                 Caller caller,
                 BooleanSupplier allowed) {
-            this(method, path, parameters, body, caller, allowed, Turn.ALONE);
+            this(method, path, parameters, body, caller, allowed, Turn.ALONE, null);
         }
 
         /** From a node, which needs no token. */

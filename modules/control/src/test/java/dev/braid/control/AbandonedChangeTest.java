@@ -6,6 +6,7 @@ import dev.braid.cluster.NodeId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,6 +85,31 @@ class AbandonedChangeTest {
         rig.run(40);
         assertThat(rig.catalog().revokedTokens()).containsExactly("leaked", "probes");
         assertThat(statuses).containsExactly(401);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void afterAShortPauseOfThePlacerItRunsOnlyIfItsCallerStillWaits(boolean hangsUp) {
+        var left = new AtomicBoolean();
+        var request = new Control.Request(
+                UNDO.method(),
+                UNDO.path(),
+                Map.of(),
+                UNDO.body(),
+                Caller.NODE,
+                () -> true,
+                Control.Turn.ALONE,
+                left::get);
+        NodeId placer = rig.placer();
+        rig.machine(placer).pause();
+        rig.machine(gateway).run(() -> rig.peers.get(gateway.name()).control.handle(request, _ -> {}));
+        rig.run(0.3);
+        left.set(hangsUp);
+        rig.run(0.6);
+        rig.machine(placer).resume();
+        rig.run(3);
+
+        assertThat(rig.catalog().revokedTokens().contains("probes")).isEqualTo(hangsUp);
     }
 
     private void ask(NodeId node) {

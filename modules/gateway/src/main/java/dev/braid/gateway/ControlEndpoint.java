@@ -11,7 +11,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Hands the calls of the control API to this node's control, saying who makes them. */
 record ControlEndpoint(Backend backend, Doorkeeper doorkeeper, Quotas quotas) {
@@ -22,7 +24,8 @@ record ControlEndpoint(Backend backend, Doorkeeper doorkeeper, Quotas quotas) {
         exchange.header(HttpHeaderNames.CACHE_CONTROL, "no-store");
         quotas.readBody(exchange, pass.token(), Control.mostBodyBytes(path), (body, place) -> {
             var turn = new Control.Turn(exchange.connectionId(), exchange.waitedNanos());
-            Control.Request request = request(pass, method, List.copyOf(path), parameters, body, turn);
+            Control.Request request =
+                    request(pass, method, List.copyOf(path), parameters, body, turn, exchange::abandoned);
             Consumer<Control.Response> reply = response -> {
                 place.release();
                 exchange.reply(response.status(), Json.CONTENT_TYPE, response.json());
@@ -41,7 +44,8 @@ record ControlEndpoint(Backend backend, Doorkeeper doorkeeper, Quotas quotas) {
         List<String> path = List.of("sql");
         Doorkeeper.Pass pass = doorkeeper.admit(token, Right.toCall("POST", path));
         Quotas.Hold place = quotas.request(pass.token());
-        Control.Request request = request(pass, "POST", path, Map.of(), script.getBytes(StandardCharsets.UTF_8), turn);
+        Control.Request request =
+                request(pass, "POST", path, Map.of(), script.getBytes(StandardCharsets.UTF_8), turn, null);
         var reply = new CompletableFuture<Control.Response>();
         backend.control().handle(request, response -> {
             place.release();
@@ -56,7 +60,8 @@ record ControlEndpoint(Backend backend, Doorkeeper doorkeeper, Quotas quotas) {
             List<String> path,
             Map<String, String> parameters,
             byte[] body,
-            Control.Turn turn) {
+            Control.Turn turn,
+            @Nullable BooleanSupplier abandoned) {
         return new Control.Request(
                 method,
                 path,
@@ -64,7 +69,8 @@ record ControlEndpoint(Backend backend, Doorkeeper doorkeeper, Quotas quotas) {
                 body,
                 quotas.callerOf(pass.token()),
                 () -> doorkeeper.stillAdmits(pass),
-                turn);
+                turn,
+                abandoned);
     }
 
     private static Control.Response refusal(int status, String error) {

@@ -36,6 +36,9 @@ public interface StageRunner {
     /** Lets a table with a primary key forget its deleted keys, once no older change to them can come. */
     default void forgetDeletions(int operator) {}
 
+    /** Lets a late row replace its second's sums in a table, as 0.5 did. */
+    default void reviseSums(int operator) {}
+
     /** Says that an input has no more frames for this window, so that work on it can start. It changes no result. */
     default void complete(int input) {}
 

@@ -35,6 +35,7 @@ import dev.braid.replica.resources.WorkMeter;
 import dev.braid.replica.run.Combiners;
 import dev.braid.replica.run.InputBudget;
 import dev.braid.replica.run.StageContext;
+import dev.braid.replica.site.MissedReads;
 import dev.braid.replica.site.SiteStages;
 import dev.braid.replica.stage.StageReplica;
 import dev.braid.replica.store.Checkpoints;
@@ -411,7 +412,15 @@ public final class ReplicaHost implements Replicas {
                     if (usable(partition) != null && flow.isSitePartition(query, partition))
                         trios.computeIfAbsent(
                                         new LogView(trio.name(), query.plan().latenessWindows(stage)), begin)
-                                .add(query, partition, codeOf(query), failure -> giveUp(partition, failure));
+                                .add(
+                                        query,
+                                        partition,
+                                        codeOf(query),
+                                        () -> new MissedReads(
+                                                query.missedArrivalsOf(partition.stage()),
+                                                log,
+                                                flow.firstSeal(trio.name())),
+                                        failure -> giveUp(partition, failure));
                 }
         }
     }

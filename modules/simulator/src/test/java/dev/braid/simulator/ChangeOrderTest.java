@@ -78,7 +78,8 @@ class ChangeOrderTest extends TableScenario {
                 script.getBytes(StandardCharsets.UTF_8),
                 Caller.NODE,
                 () -> true,
-                new Control.Turn(7, 3_000_000_000L));
+                new Control.Turn(7, 3_000_000_000L),
+                null);
         var answers = new ArrayList<Control.Response>();
         var node = cluster.running(troubled);
         node.loop().schedule(0, () -> node.member().control().handle(request, answers::add));

@@ -12,6 +12,7 @@ import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -125,6 +126,46 @@ class LatenessTest extends TableScenario {
         new Console(cluster, site("s0"), 0, "report", newest("report").firstWindow(), deliveries);
         world.runFor(Duration.ofSeconds(30));
         assertThat(numberIn(deliveries.of("report").lastEntry().getValue())).isEqualTo(sum);
+    }
+
+    @Test
+    void aBacklogReachesTheTableOfAQueryThatWaitsForLongerThanInputIsKept() {
+        String sum = "SELECT SUM(EPOCH_MS(ts) % 1000000) AS n FROM " + DERIVED_TABLE;
+        startScript(text(0, sum), PLANNER);
+        feed("s0");
+        expire();
+        sources.getFirst().stop();
+        var stream = cluster.catalog().findStream(DrawnGeography.MEASUREMENTS);
+        for (int number = 1; number < 4; number++)
+            sources.add(new SimulatedSource(cluster, site("s0"), stream, number, SimulatedSource.Manner.DECLARING));
+        world.runFor(Duration.ofSeconds(100 - Windows.of(world.millis()) % 60));
+        sources.subList(1, 4).forEach(SimulatedSource::start);
+        world.runFor(Duration.ofSeconds(2));
+        sources.getLast().fallSilent(Duration.ofSeconds(25));
+        world.runFor(Duration.ofSeconds(28));
+        sources.forEach(SimulatedSource::stop);
+        long expected = keysAfter(5);
+        assertThat(baseline().fromWindow())
+                .isBetween(
+                        sources.getLast().lateWindows().first() + 5,
+                        sources.getLast().lateWindows().last());
+
+        for (String name : List.of("report", "heir")) {
+            assertThat(send("POST queries", text(100, sum).replace(" q ", " " + name + " ")))
+                    .isEqualTo(200);
+            new Console(cluster, site("s0"), 0, name, newest(name).firstWindow(), deliveries);
+            if (newest().isOpen()) assertThat(send("DELETE queries/q", "")).isEqualTo(200);
+            world.runFor(Duration.ofSeconds(40));
+        }
+        world.machines().forEach(Machine::losePower);
+        world.machines().forEach(Machine::start);
+        world.runFor(Duration.ofSeconds(140));
+
+        for (String name : List.of("report", "heir"))
+            assertThat(deliveries.of(name).values())
+                    .extracting(TableScenario::numberIn)
+                    .hasSizeGreaterThan(60)
+                    .containsOnly(expected);
     }
 
     private void begin(int seconds, String select) {

@@ -113,10 +113,6 @@ class SharedTableTest extends TableScenario {
     void queriesWithAnyAllowedLatenessSeeTheTable(String table) {
         start(table);
         long keys = fillAndExpire();
-        // A reader that waits needs so much input from before the baseline, which a minute's retention has only by
-        // luck.
-        assertThat(send("PUT retention", "{\"retention_s\": 600}")).isEqualTo(200);
-        world.runFor(Duration.ofSeconds(90));
         for (int lateness : List.of(20, 5, 0)) {
             String name = "waits" + lateness;
             String text = query("n", table).replace(" q ", " %s WITH (allowed_lateness = '" + lateness + " s') ");

@@ -116,8 +116,9 @@ class SiteRepairTest extends TableScenario {
         assertThat(status()).contains("q still counts it: a LATEST table of q has rows of s2");
     }
 
-    @Test
-    void soItDoesIfTheSiteIsSuspendedAgainBeforeItsFirstWindow() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 250, 500, 750})
+    void soItDoesIfTheSiteIsSuspendedAgainBeforeItsFirstWindow(int millis) {
         start(
                 DERIVED_TABLE
                         + " t LEFT JOIN (SELECT DISTINCT target FROM LAGGED(TABLE measurements, DESCRIPTOR(ts), INTERVAL '10' SECOND)) l ON t.target = l.target");
@@ -125,7 +126,7 @@ class SiteRepairTest extends TableScenario {
         request("POST queries", "CREATE QUERY plain AS SELECT COUNT(*) AS n FROM measurements");
         run(5);
         request("POST sites/s2/suspend?force=true", "");
-        run(20);
+        world.runFor(Duration.ofMillis(20_000 - world.millis() % 1000 + millis));
         request("POST sites/s2/resume", "");
         await(() -> newest().leftOutSites().isEmpty(), 20);
         assertThat(newest().firstWindow()).isGreaterThan(Windows.of(world.millis()));

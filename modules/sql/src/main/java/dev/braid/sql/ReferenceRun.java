@@ -10,7 +10,6 @@ import dev.braid.operators.FrozenState;
 import dev.braid.operators.Result;
 import dev.braid.operators.SiteRunner;
 import dev.braid.operators.StageRunner;
-import dev.braid.operators.plan.LatePaths;
 import dev.braid.operators.plan.LookBack;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.Program;
@@ -60,7 +59,7 @@ public final class ReferenceRun {
     private final List<List<List<Output>>> outputs = new ArrayList<>();
 
     private final int longestLag;
-    private final LatePaths latePaths;
+
     private final Map<List<Integer>, Long> headStarts = new HashMap<>();
     private long wholeFrom;
     private List<List<Output>> latest = List.of();
@@ -86,7 +85,7 @@ public final class ReferenceRun {
                 .toArray();
         this.query = query;
         window = firstWindow;
-        latePaths = new LatePaths(plan);
+
         wholeFrom = firstWindow + LookBack.of(plan);
         longestLag = plan.stages().stream()
                 .flatMap(stage -> stage.inputs().stream())
@@ -236,9 +235,8 @@ public final class ReferenceRun {
             SiteRunner runner = siteRunners.computeIfAbsent(
                     List.of(index, input.region(), input.site()),
                     _ -> query.siteRunner(index, input.region(), input.site()));
-            List<byte[]> late = latePaths.leave(index) && !input.arrivals().isEmpty()
-                    ? runner.runLate(input.arrivals())
-                    : List.of();
+            // A cluster's sites send only the late rows that they think a table needs.
+            List<byte[]> late = input.arrivals().isEmpty() ? List.of() : runner.runLate(input.arrivals());
             made.add(new Output(input.region(), runner.run(window, input.batches()), late));
         }
         return made;

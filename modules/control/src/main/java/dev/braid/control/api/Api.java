@@ -74,13 +74,17 @@ public final class Api {
         staleness = new Staleness(context.loop(), context.store());
         arrivals = new ArrivalClock(context.loop());
         tables = new TableRequests(context, this::dispatch, staleness);
-        forwarder = new RpcForwarder(
-                context.loop(),
-                context.channel(),
-                context.store(),
-                (id, request, sendersVersion, reply) -> (isRead(request) || !staleness.mayBeStale(sendersVersion))
-                        && !call(id, request, reply).mayBeAbandoned()
-                        && serveHere(id, request, reply));
+        forwarder = new RpcForwarder(context.loop(), context.channel(), context.store(), this::serveForwarded);
+    }
+
+    /** A change that may have lain here through a stall is left to its next try, which shows that its client still waits. */
+    private boolean serveForwarded(
+            long id, Control.Request request, long sendersVersion, boolean mayWait, Consumer<Control.Response> reply) {
+        Call call = call(id, request, reply);
+        boolean isInDoubt = staleness.mayBeStale(sendersVersion)
+                || call.mayBeAbandoned()
+                || (mayWait && call.arrival().doubtMillis() > 0);
+        return (isRead(request) || !isInDoubt) && serveHere(id, request, reply);
     }
 
     /** Call every second. */

@@ -30,13 +30,13 @@ final class ArrivalClock {
 
     Arrival date(Control.Turn turn) {
         noteStall();
-        long earliest = loop.nanos() - turn.waitedNanos(), wakingLeft = WAKING_NANOS;
+        long now = loop.nanos(), earliest = now - turn.waitedNanos(), wakingLeft = WAKING_NANOS;
         for (Stall stall : newestFirst) {
             wakingLeft -= Math.max(0, earliest - stall.endedNanos);
             if (wakingLeft < 0) break;
             earliest = Math.min(earliest, stall.endedNanos - stall.lengthNanos);
         }
-        return new Arrival(earliest, loop.nanos(), turn.connection());
+        return new Arrival(earliest, now, turn.connection());
     }
 
     private void tick() {

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -31,9 +32,18 @@ final class RpcForwarder {
     private static final int MOST_ANSWER_BYTES = 24 << 20;
     private static final int REMEMBERED = 256;
 
+    /** So many tries may be passed over, so that a node which stalls all the time still takes changes. */
+    private static final long SPARE_TRIES = 3;
+
     /** Serves a request from another node, unless this one is not the right one just now. */
     interface Server {
-        boolean serve(long id, Control.Request request, long sendersVersion, Consumer<Control.Response> reply);
+        /** @param mayWait whether it will come again only if its client is still there */
+        boolean serve(
+                long id,
+                Control.Request request,
+                long sendersVersion,
+                boolean mayWait,
+                Consumer<Control.Response> reply);
     }
 
     /** @param version the catalog of the node that answered */
@@ -73,6 +83,8 @@ final class RpcForwarder {
             throw new Refusal(429, "too many requests are waiting at this node; try again shortly");
         // Tries are counted, and a node that stood still has some left long after its caller has gone.
         long deadlineNanos = loop.nanos() + Seconds.nanos(seconds);
+        long spareUntilNanos = loop.nanos() + SPARE_TRIES * RESEND_NANOS;
+        BooleanSupplier abandoned = request.abandoned();
         int looks = request.method().equals("GET") ? 0 : MOST_LOOKS;
         open.start(
                 answered -> onceLevel(answered, looks, reply),
@@ -86,7 +98,10 @@ final class RpcForwarder {
                         reply.accept(ApiJson.response(
                                 401,
                                 ApiJson.object().put("error", "the token is no longer good; the outcome is open")));
-                    } else if (loop.nanos() - deadlineNanos < 0) channel.send(to.get(), encode(id, request));
+                    } else if (loop.nanos() - deadlineNanos < 0 && (abandoned == null || !abandoned.getAsBoolean()))
+                        channel.send(
+                                to.get(),
+                                encode(id, request).bool(abandoned != null && loop.nanos() - spareUntilNanos < 0));
                 },
                 unanswered);
     }
@@ -123,7 +138,7 @@ final class RpcForwarder {
         var request = new Control.Request(method, path, parameters, body, caller, () -> true);
         served.put(id, Optional.empty());
         if (served.size() > REMEMBERED) served.pollFirstEntry();
-        boolean taken = server.serve(id, request, received.version(), response -> {
+        boolean taken = server.serve(id, request, received.version(), in.bool(), response -> {
             if (method.equals("GET") || path.equals(List.of("explain"))) served.remove(id);
             else served.replace(id, Optional.of(response));
             answer(received.from(), id, response);

@@ -80,7 +80,7 @@ record FormerTables(
 
     private TableUse checkpointed(Query version, StageTable latest) {
         long first = origin == null ? version.inputFromWindow() : origin.firstWindow();
-        TableUse use = TableUse.of(latest, new Table(latest.filteredId(), first, first, null));
+        TableUse use = TableUse.of(latest, new Table(latest.filteredId(), first, first, null, false));
         Baseline begun = origin == null ? use.baseline() : baseline(origin, latest);
         return use.with(
                 saved == null ? begun : baseline(saved, latest),
@@ -107,6 +107,7 @@ record FormerTables(
                 List.of(),
                 origin.lackingSites(),
                 false,
-                List.of());
+                List.of(),
+                null);
     }
 }

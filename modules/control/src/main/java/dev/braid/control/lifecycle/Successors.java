@@ -214,23 +214,24 @@ final class Successors {
             if (renewed.id() == version.id()) silent.clear();
             if (differOnlyInSites(renewed, version)) silent.addAll(handover.silentSites());
         }
-        keepOut(silent, version, QuerySites.historyFrom(version, Math.max(cut, version.firstWindow())));
-        if (!versions.isEmpty()
-                && versions.getLast() instanceof Next last
-                && last.model().id() != version.id()
-                && differOnlyInSites(last.model(), version)
-                && draft.triosFor(version.plan(), last.silentSites()).equals(draft.triosFor(version.plan(), silent))) {
-            versions.set(versions.size() - 1, last.until(version.endWindow()));
-            return;
-        }
         long first = Math.max(cut, version.firstWindow());
-        versions.add(new Next(
+        keepOut(silent, version, QuerySites.historyFrom(version, first));
+        var next = new Next(
                 version,
                 version,
                 first,
                 version.endWindow(),
                 silent,
-                tables(version, version, silent, first, version.inputFromWindow())));
+                tables(version, version, silent, first, version.inputFromWindow()));
+        if (!versions.isEmpty()
+                && versions.getLast() instanceof Next last
+                && last.model().id() != version.id()
+                && differOnlyInSites(last.model(), version)
+                && triosOf(last).equals(triosOf(next))) {
+            versions.set(versions.size() - 1, last.until(version.endWindow()));
+            return;
+        }
+        versions.add(next);
     }
 
     /** Adds the sites that were resumed but can't count yet, unless no other would be left. */
@@ -253,7 +254,11 @@ final class Successors {
         if (!(outcome instanceof TableChoice.Start start)) return outcome;
 
         Set<String> regions = Zones.regions(draft.topology, trios);
-        Query last = lastKept();
+        // A version that counts a resumed site stands, even if it has yet to give a window.
+        Query last = chain.contains(version)
+                        && version.trios().containsAll(lastKept().trios())
+                ? version
+                : lastKept();
         List<String> kept = last.trios().stream()
                 .filter(trio -> !trios.contains(trio))
                 .map(trio -> draft.topology.trio(trio).site())
@@ -268,11 +273,12 @@ final class Successors {
         counted.retainAll(Zones.trios(draft.topology, version.plan()));
         counted.removeIf(trio -> !kept.contains(draft.topology.trio(trio).site()));
         counted.addAll(trios);
+        countedTrios.put(version.id(), List.copyOf(counted));
         if (onlyLeavesSitesOut(last, trios) && counted.containsAll(last.trios()))
             return new TableChoice.Obstacle(
                     "a LATEST table of " + version.name() + " has rows of " + String.join(", ", kept)
                             + " whose input has expired, so they can't be taken out; wait for the site, or force a suspension if the table may keep them");
-        countedTrios.put(version.id(), List.copyOf(counted));
+
         return over.apply(List.copyOf(counted));
     }
 

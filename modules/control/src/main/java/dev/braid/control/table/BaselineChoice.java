@@ -1,6 +1,7 @@
 package dev.braid.control.table;
 
 import dev.braid.catalog.Baseline;
+import dev.braid.catalog.MissedArrivals;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Table;
 import dev.braid.catalog.TableUse;
@@ -15,8 +16,11 @@ import dev.braid.operators.plan.LatePaths;
 import dev.braid.operators.plan.LookBack;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.ReplayStart;
+import dev.braid.operators.plan.Stage;
+import dev.braid.operators.plan.StageTable;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -43,12 +47,23 @@ final class BaselineChoice {
     private final @Nullable Query follows;
     private final QueryPlan plan;
     private final List<String> trios;
+
+    /** At their beginnings. */
+    private final List<TableUse> tables;
+
     private final Set<String> regions;
     private final List<Site> leftOut;
     private final long keptFrom;
     private final long historyFrom;
 
-    BaselineChoice(ClusterView view, ClusterState state, @Nullable Query follows, QueryPlan plan, List<String> trios) {
+    BaselineChoice(
+            ClusterView view,
+            ClusterState state,
+            @Nullable Query follows,
+            QueryPlan plan,
+            List<String> trios,
+            List<TableUse> tables) {
+        this.tables = tables;
         this.state = state;
         this.follows = follows;
         this.plan = plan;
@@ -80,23 +95,23 @@ final class BaselineChoice {
     }
 
     /**
-     * {@code uses} are at their tables' beginnings. A table's first changes count earlier input as empty, so a version that computes those reads
+     * A table's first changes count earlier input as empty, so a version that computes those reads
      * none. If another table needs that input, the first gets more rows: it is then an older table, to which its other readers will move.
      */
-    TableChoice.Outcome start(List<TableUse> uses, long firstWindow, long wishedInputFrom) {
-        TableChoice.Outcome outcome = startReading(uses, firstWindow, wishedInputFrom);
-        OptionalLong earliest = uses.stream()
+    TableChoice.Outcome start(long firstWindow, long wishedInputFrom) {
+        TableChoice.Outcome outcome = startReading(tables, firstWindow, wishedInputFrom);
+        OptionalLong earliest = tables.stream()
                 .filter(overreadIn(outcome))
                 .mapToLong(use -> use.table().inputFromWindow())
                 .max();
         if (earliest.isEmpty()) return outcome;
-        outcome = startReading(uses, firstWindow, Math.max(wishedInputFrom, earliest.getAsLong()));
+        outcome = startReading(tables, firstWindow, Math.max(wishedInputFrom, earliest.getAsLong()));
         if (!(outcome instanceof TableChoice.Start start)) return outcome;
         Predicate<TableUse> isOverread = overreadIn(start);
-        List<TableUse> older = uses.stream()
+        List<TableUse> older = tables.stream()
                 .map(use -> isOverread.test(use) ? withInputFrom(use, start.inputFromWindow()) : use)
                 .toList();
-        return older.equals(uses) ? start : startReading(older, firstWindow, start.inputFromWindow());
+        return older.equals(tables) ? start : startReading(older, firstWindow, start.inputFromWindow());
     }
 
     /** The tables whose changes a version would compute from input that they don't count. */
@@ -158,10 +173,10 @@ final class BaselineChoice {
     }
 
     /** How many windows later than {@code firstWindow} a version would have to begin for baselines to be old enough. */
-    long shortfall(List<TableUse> uses, long firstWindow) {
+    long shortfall(long firstWindow) {
         long[] most = {0};
         new ReplayStart(plan).ofInput(firstWindow, (stage, operator, window) -> {
-            TableUse use = at(uses, stage, operator);
+            TableUse use = at(tables, stage, operator);
             if (use.baseline() == null) return window;
             Baseline oldest = offers(use)
                     .map(Offer::baseline)
@@ -207,15 +222,35 @@ final class BaselineChoice {
         return offer.owner().plan().latenessWindows() == plan.latenessWindows();
     }
 
-    /** A version that waits longer gets a late row so many windows sooner, so it goes back for those that the owner had yet to get. */
+    /**
+     * A version that waits longer gets a late row so many windows sooner, so it goes back for those that the owner had yet to get. If that
+     * input has gone, it reads their arrivals alone, and begins later.
+     */
     private Offer offer(TableUse use, Baseline baseline, Query owner) {
-        long longer = plan.latenessWindows() - owner.plan().latenessWindows();
-        long sooner = Math.min(longer, baseline.fromWindow() - use.table().firstSeenIn());
+        long firstInput = baseline.fromWindow() - 1;
+        long lackedFrom = baseline.lacksArrivalsFrom(owner.plan().latenessWindows());
+        long gotFrom = firstInput + plan.latenessWindows();
+        long sooner = Math.min(
+                gotFrom - lackedFrom, baseline.fromWindow() - use.table().firstSeenIn());
+        Baseline plain = baseline.missing(null);
+        if (sooner <= 0 || !new LatePaths(plan).carries(use.stage(), use.operator())) return new Offer(plain, owner);
+        Baseline replayed = plain.replayingMore(sooner, use.table());
+        var missed = new MissedArrivals(firstInput, lackedFrom, gotFrom);
         return new Offer(
-                sooner > 0 && new LatePaths(plan).carries(use.stage(), use.operator())
-                        ? baseline.replayingMore(sooner, use.table())
-                        : baseline,
+                canBeRead(replayed) || !baseline.rewinds().isEmpty() || wouldSpill(missed, use)
+                        ? replayed
+                        : baseline.missing(missed),
                 owner);
+    }
+
+    /** Whether the same frames would bring another of its tables rows that arrived before that one began. */
+    private boolean wouldSpill(MissedArrivals missed, TableUse use) {
+        List<Stage> sources = StageTable.sources(plan, use.stage(), use.operator());
+        return tables.stream()
+                .anyMatch(other -> !other.table().isOfPanes()
+                        && other.table().firstWindow() > missed.arrivedFrom()
+                        && other.table().firstWindow() < missed.takenBy()
+                        && !Collections.disjoint(sources, StageTable.sources(plan, other.stage(), other.operator())));
     }
 
     /** A region's stage can't pick its own keys out of a table that was kept for all regions. */
@@ -292,7 +327,8 @@ final class BaselineChoice {
                 absentSites(use, source),
                 source.lackingSites(),
                 source.replayable() && sameRows,
-                source.rewinds());
+                source.rewinds(),
+                source.missed());
     }
 
     private List<String> absentSites(TableUse use, Baseline source) {

@@ -167,7 +167,8 @@ public final class Baselines {
                         .sorted()
                         .toList(),
                 last.replayable(),
-                List.of());
+                List.of(),
+                last.missed());
     }
 
     /** The regions that a version leaves out whole, and of which its baseline has checkpoints. */

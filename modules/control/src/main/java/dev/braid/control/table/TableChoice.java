@@ -199,7 +199,7 @@ public final class TableChoice {
                             + " leave the option out, or drop the queries that read that table and send its rows again");
         return readingFrom(
                 filledFrom,
-                new BaselineChoice(view, state, follows, plan, wish.trios()).start(uses, firstWindow, inputFromWindow));
+                new BaselineChoice(view, state, follows, plan, wish.trios(), uses).start(firstWindow, inputFromWindow));
     }
 
     private @Nullable String obstacleTo(StageTable latest, Wish wish) {
@@ -235,7 +235,7 @@ public final class TableChoice {
         QueryPlan plan = withBaselines(planned, uses);
         if (!plan.hasUnboundedHistory()) return wish;
 
-        long wait = new BaselineChoice(view, state, follows, plan, trios).shortfall(uses, wish);
+        long wait = new BaselineChoice(view, state, follows, plan, trios, uses).shortfall(wish);
         return wait <= SHORT_WAIT_WINDOWS || to(planned, trios, wish, wish) instanceof Obstacle ? wish + wait : wish;
     }
 

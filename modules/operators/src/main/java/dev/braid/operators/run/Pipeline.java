@@ -84,6 +84,11 @@ final class Pipeline implements StageRunner {
     }
 
     @Override
+    public void reviseSums(int operator) {
+        if (tables.get(operator) instanceof LatestNode node) node.reviseSums();
+    }
+
+    @Override
     public Set<Integer> optionalInputs() {
         return optionalInputs;
     }

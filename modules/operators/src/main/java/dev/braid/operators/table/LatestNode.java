@@ -109,6 +109,10 @@ public final class LatestNode extends TableNode implements Lookup, Seeded {
         lateRows = Contest.ONLY_IF_NEWER;
     }
 
+    public void reviseSums() {
+        finalColumns = new BitSet();
+    }
+
     /** Only for a table with a primary key. A stream's row may be late by any time. */
     public void forgetDeletions() {
         sweepAtKeys = SLACK_KEYS;

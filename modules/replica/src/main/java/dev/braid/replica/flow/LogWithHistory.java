@@ -1,7 +1,9 @@
 package dev.braid.replica.flow;
 
+import dev.braid.frame.LateRows;
 import dev.braid.ingest.ExpiredWindows;
 import dev.braid.ingest.SealedLog;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 
@@ -36,6 +38,12 @@ public record LogWithHistory(SealedLog log, String trio, long latenessWindows, E
     @Override
     public void readWithArrivals(long window, String stream, Consumer<SealedWindow> reply, Runnable gone) {
         log.readWithArrivals(window, stream, reply, () -> readExpired(window, stream, reply, gone));
+    }
+
+    @Override
+    public void readArrivals(long window, String stream, Consumer<List<LateRows>> reply, Runnable gone) {
+        log.readArrivals(
+                window, stream, reply, () -> readExpired(window, stream, read -> reply.accept(read.arrivals()), gone));
     }
 
     @Override

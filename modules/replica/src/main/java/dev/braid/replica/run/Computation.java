@@ -63,7 +63,7 @@ final class Computation {
     private final int stage;
     private final LongConsumer meter;
     private final Map<Integer, Long> tableStarts = new HashMap<>();
-    private final List<Integer> keyedTables;
+    private final List<TableUse> tables;
     private final Limits.Gauge gauge = new Limits.Gauge();
     private Snapshot origin;
     private boolean dividesState;
@@ -74,13 +74,9 @@ final class Computation {
         this.meter = meter;
         code = assignment.code;
         partition = assignment.partition;
-        for (TableUse use : assignment.tableUses())
-            tableStarts.put(use.operator(), use.table().firstSeenIn());
+        tables = assignment.tableUses();
+        for (TableUse use : tables) tableStarts.put(use.operator(), use.table().firstSeenIn());
         start.baselines().forEach((operator, baseline) -> tableStarts.put(operator, baseline.fromWindow()));
-        keyedTables = assignment.tableUses().stream()
-                .filter(use -> use.table().isKeyed())
-                .map(TableUse::operator)
-                .toList();
         stage = partition.stage();
         origin = start.state();
     }
@@ -168,7 +164,10 @@ final class Computation {
                     ? code.get().stageRunner(stage, origin.window())
                     : code.get().restore(stage, origin.parts(), meter);
             tableStarts.forEach(runner::startTable);
-            keyedTables.forEach(runner::forgetDeletions);
+            for (TableUse use : tables) {
+                if (use.table().isKeyed()) runner.forgetDeletions(use.operator());
+                if (!use.table().hasFinalSums()) runner.reviseSums(use.operator());
+            }
             dividesState = code.get().dividesState(stage);
             origin = Snapshot.empty(origin.window());
             runner.meter(meter);

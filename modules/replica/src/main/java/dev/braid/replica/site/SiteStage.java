@@ -48,6 +48,7 @@ final class SiteStage {
 
     private final Partition partition;
     private final QueryCode code;
+    private final MissedReads missed;
     private final SiteWork work;
     private final Worker worker;
     private final Outlets outlets;
@@ -68,11 +69,13 @@ final class SiteStage {
             Partition partition,
             Site site,
             QueryCode code,
+            MissedReads missed,
             LongConsumer wanted,
             Runnable idle,
             Consumer<Failure> failed) {
         this.partition = partition;
         this.code = code;
+        this.missed = missed;
         this.idle = idle;
         loop = context.loop();
         retains = retainedWindows(query, partition.stage()) > 0;
@@ -190,6 +193,15 @@ final class SiteStage {
 
         /** {@code released} is called once the batches are no longer held. */
         void compute(SealedLog.SealedWindow sealed, boolean urgent, Runnable released) {
+            if (!feedsTable) run(sealed, urgent, released);
+            else
+                missed.addTo(sealed, stream, whole -> run(whole, urgent, released), () -> {
+                    released.run();
+                    gone();
+                });
+        }
+
+        private void run(SealedLog.SealedWindow sealed, boolean urgent, Runnable released) {
             if (worker.isStopped()) {
                 released.run();
                 return;

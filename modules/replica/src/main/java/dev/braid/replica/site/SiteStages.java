@@ -20,6 +20,7 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,13 +66,15 @@ public final class SiteStages {
     }
 
     /** Starts a stage, unless it runs already. */
-    public void add(Query query, Partition partition, QueryCode code, Consumer<Failure> failed) {
+    public void add(
+            Query query, Partition partition, QueryCode code, Supplier<MissedReads> missed, Consumer<Failure> failed) {
         SiteStage present = stages.get(partition);
         if (present != null) present.update(query);
         else
             stages.put(
                     partition,
-                    new SiteStage(context, query, partition, site, code, this::wanted, this::pumpSoon, failed));
+                    new SiteStage(
+                            context, query, partition, site, code, missed.get(), this::wanted, this::pumpSoon, failed));
         pumpSoon();
     }
 

@@ -2,6 +2,7 @@ package dev.braid.simulator.check;
 
 import dev.braid.catalog.Baseline;
 import dev.braid.catalog.Catalog;
+import dev.braid.catalog.MissedArrivals;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Table;
 import dev.braid.catalog.TableUse;
@@ -203,6 +204,9 @@ public final class ResultCheck {
         for (SentBatch sent : byWindow.getOrDefault(window, List.of()))
             if (sent.countsIn(window, lateness)) inputOf(sent, inputs).batches().add(sent.batch);
         addArrivals(window + lateness, window, inputs);
+        for (TableUse use : query.tables())
+            if (use.baseline() instanceof Baseline baseline && baseline.missed() instanceof MissedArrivals missed)
+                missed.takenIn(window).forEach(arrivedIn -> addArrivals(arrivedIn, missed.firstWindow(), inputs));
         return counted(query, inputs);
     }
 

@@ -1,0 +1,54 @@
+package dev.braid.replica.site;
+
+import dev.braid.catalog.MissedArrivals;
+import dev.braid.ingest.SealedLog;
+import dev.braid.ingest.SealedLog.SealedWindow;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Adds a site stage's {@link MissedArrivals} to the windows that it reads.
+ *
+ * @param log with no delay
+ * @param firstSeal nothing has arrived at the trio before this window
+ */
+public record MissedReads(List<MissedArrivals> missed, SealedLog log, long firstSeal) {
+    private record Read(long arrivedIn, long rowsBefore) {}
+
+    void addTo(SealedWindow sealed, String stream, Consumer<SealedWindow> reply, Runnable gone) {
+        var reads = new ArrayList<Read>();
+        for (MissedArrivals span : missed)
+            span.takenIn(sealed.window())
+                    .filter(window -> window >= firstSeal)
+                    .forEach(window -> reads.add(new Read(window, span.firstWindow())));
+        add(reads.iterator(), sealed, stream, reply, gone);
+    }
+
+    private void add(
+            Iterator<Read> reads, SealedWindow sealed, String stream, Consumer<SealedWindow> reply, Runnable gone) {
+        if (!reads.hasNext()) {
+            reply.accept(sealed);
+            return;
+        }
+        Read read = reads.next();
+        log.readArrivals(
+                read.arrivedIn(),
+                stream,
+                arrived -> {
+                    var all = new ArrayList<>(sealed.arrivals());
+                    arrived.stream()
+                            .map(late -> late.before(read.rowsBefore()))
+                            .filter(late -> !late.windows().isEmpty())
+                            .forEach(all::add);
+                    add(
+                            reads,
+                            new SealedWindow(sealed.window(), sealed.batches(), all, sealed.missingSources()),
+                            stream,
+                            reply,
+                            gone);
+                },
+                gone);
+    }
+}
