@@ -130,22 +130,32 @@ WITH terms AS (
   SELECT customer, name, kind, prefix, bound, places, COUNT(*) AS seconds, ARG_MAX(seen, ts) AS seen
   FROM HOP(TABLE bad_seconds, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '10' SECOND)
   GROUP BY customer, name, kind, prefix, bound, places
-), met AS (
-  SELECT THIS_SECOND() AS ts, b.customer, b.name, b.kind, b.prefix, b.bound, b.places, b.seen,
-         COALESCE(r.muted_until > THIS_SECOND(), FALSE) AS muted
+), troubled AS (
+  SELECT THIS_SECOND() AS ts, b.customer, b.name, b.kind, b.prefix, b.bound, b.places, b.seen, b.seconds >= r.seconds AS met
   FROM recent b JOIN terms r ON r.customer = b.customer AND r.name = b.name
-  WHERE r.kind = b.kind AND r.prefix = b.prefix AND r.bound = b.bound AND r.places = b.places AND b.seconds >= r.seconds
+  WHERE r.kind = b.kind AND r.prefix = b.prefix AND r.bound = b.bound AND r.places = b.places
     AND EXISTS (SELECT * FROM holdings h WHERE h.customer = b.customer AND h.prefix CONTAINS b.prefix)
 ), alerts AS (
-  SELECT customer, name, kind, prefix, ARG_MAX(seen, ts) AS seen, MAX(ts) AS last_met, COUNT(*) AS times,
-         ARG_MAX(bound, ts) AS bound, ARG_MAX(places, ts) AS places, ARG_MAX(muted, ts) AS muted
-  FROM HOP(TABLE met, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '31' SECOND)
+  SELECT customer, name, kind, prefix, ARG_MAX(seen, ts) AS seen, MAX(ts) FILTER (WHERE met) AS last_met, COUNT(*) FILTER (WHERE met) AS times,
+         ARG_MAX(bound, ts) FILTER (WHERE met) AS bound, ARG_MAX(places, ts) FILTER (WHERE met) AS places
+  FROM HOP(TABLE troubled, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '31' SECOND)
   GROUP BY customer, name, kind, prefix
+), states AS (
+  SELECT THIS_SECOND() AS ts, a.customer, a.name, a.kind, a.prefix, a.seen, a.last_met, a.times,
+         COALESCE(r.muted_until > THIS_SECOND(), FALSE) AS muted,
+         r.kind = a.kind AND r.prefix = a.prefix AND r.bound = a.bound AND r.places = a.places AS has_its_terms
+  FROM alerts a LEFT JOIN terms r ON r.customer = a.customer AND r.name = a.name
+  WHERE a.times > 0
+), newest AS (
+  SELECT customer, name, kind, prefix, ARG_MAX(seen, ts) AS seen, MAX(last_met) AS last_met, ARG_MAX(times, ts) AS times,
+         ARG_MAX(muted, ts) OR ARG_MAX(muted, ts) FILTER (WHERE has_its_terms) AS muted
+  FROM HOP(TABLE states, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '31' SECOND)
+  GROUP BY customer, name, kind, prefix
+  HAVING MAX(ts) = THIS_SECOND()
 )
-SELECT a.customer, a.name, a.kind, a.prefix, a.seen, a.last_met,
-       a.times = 1 AND a.last_met = THIS_SECOND() AS opened,
-       a.last_met + INTERVAL '30' SECOND = THIS_SECOND() AS closed,
-       COALESCE(r.muted_until > THIS_SECOND(), FALSE)
-         OR a.muted AND (r.kind = a.kind AND r.prefix = a.prefix AND r.bound = a.bound AND r.places = a.places) IS NOT TRUE AS braid_muted
-FROM alerts a LEFT JOIN terms r ON r.customer = a.customer AND r.name = a.name
-ORDER BY a.customer, a.name;
+SELECT customer, name, kind, prefix, seen, last_met,
+       times = 1 AND last_met = THIS_SECOND() AS opened,
+       last_met + INTERVAL '30' SECOND = THIS_SECOND() AS closed,
+       muted AS braid_muted
+FROM newest
+ORDER BY customer, name;

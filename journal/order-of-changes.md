@@ -35,6 +35,9 @@ A `DELETE` whose own reading was slow has met a fault that may have held others 
 **What is left.** An `INSERT` can still outlive a later `DELETE` by a condition if its last reading came before the trace, and it is saved after the `DELETE`'s reading. That takes a fault which ends within about a round trip of the `DELETE`,
 or a batch of over 256 KiB, which doesn't read again. Reading again before every late try made a tenant's change take 3.75 s through a cut, where `TenantChangeTest` allows 3 s. So a tenant's reading is old only after 2 s.
 
+I tried making every `DELETE` by a condition wait so. The test of that race then passed all 300 tries. But each such `DELETE` took 2 to 3 s, and a node's changes take turns, so the ones behind it got 503.
+Nine storms of `KeyedTableTest` then had too few acknowledged changes, some of them none, and a tenant's `PUT` was refused in `TenantQuotaTest`. That is worse than the race, and I undid it.
+
 ## Dropped and lost tables
 
 | Option | Verdict |

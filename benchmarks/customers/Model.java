@@ -53,8 +53,10 @@ final class Model {
     /** Each customer's rows, as JSON. */
     SortedMap<String, List<String>> next(long window) {
         Map<Net, Map<String, Sums>> paths = measure(window);
-        if (window % 15 == 0) readings.put(window, paths);
-        readings.getOrDefault(window - 10, Map.of()).forEach((prefix, regions) -> addTo(usual, prefix, regions));
+        readings.put(window, paths);
+        if ((window - 10) % 15 == 14)
+            for (long read = window - 24; read <= window - 10; read++)
+                if (readings.containsKey(read)) readings.remove(read).forEach((prefix, regions) -> addTo(usual, prefix, regions));
         for (Rule rule : rules.values()) {
             Trouble trouble = rule.isAboutRoutes() ? routeTrouble(rule) : pathTrouble(rule, paths.get(rule.prefix()));
             if (trouble.places() >= rule.places() && isHeld(rule))
@@ -66,6 +68,7 @@ final class Model {
         var opened = new HashSet<Key>();
         badSeconds.forEach((key, sightings) -> {
             sightings.removeIf(sighting -> sighting.window() <= window - 10);
+            if (!sightings.isEmpty()) open.computeIfPresent(key, (_, met) -> new Sighting(met.window(), lastSeen(sightings)));
             if (sightings.size() < rules.get(List.of(key.customer(), key.name())).seconds()) return;
             if (open.put(key, new Sighting(window, lastSeen(sightings))) == null) opened.add(key);
         });

@@ -102,13 +102,12 @@ def sightings(rule, window, routes):
 
 def model(key):
     """The rule's rows by window and labels, and the first window that the words leave open."""
-    rows, routes, alerts, bad, terms = {}, {}, {}, [], None
+    rows, routes, alerts, bad_by_terms = {}, {}, {}, {}
     for window in range(start, last + 1):
         routes.update(changes[window - 1])
         rule = ([None] + [text for first, text in texts[key] if first <= window])[-1]
-        present = rule and (rule.kind, rule.prefix, rule.limit, rule.places or 1)
-        if present != terms:
-            bad, terms = [], present
+        terms = rule and (rule.kind, rule.prefix, rule.limit, rule.places or 1)
+        bad = bad_by_terms.setdefault(terms, [])
         muted = bool(rule and window < (rule.muted_until or 0))
         if rule and any(within(rule.prefix, held) for held in HOLDINGS[key[0]]):
             labels, found = (*key, rule.kind, str(rule.prefix)), sightings(rule, window, routes)

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Three sentences of docs/recipes.md, each with a rule of its own. `seen` is that of the last bad second. An alert that is muted after its trouble stays muted
-when its rule is deleted. A rule whose limit is changed, and changed back, counts afresh. With --control there is no later bad second, deletion or change back."""
+when its rule is deleted. A rule whose limit is changed, and changed back, counts the bad seconds of that limit again, and only then. With --control there is no later bad second, deletion or change back."""
 from rig.customers import *
 
 c = Cluster({"ams": 3}, RECIPE, heap="512m").form()
@@ -39,4 +39,4 @@ rows = {row["name"]: row for row in c.windows("ams-1", "customer_alerts", start,
 need({"seen", "muted"} <= set(rows), "the alerts did not open")
 conclude([f"seen is {rows['seen']['seen']}"] * (rows["seen"]["seen"] != (150 if CONTROL else 900))
          + ["the deleted rule's alert is no longer muted"] * (not rows["muted"]["braid_muted"])
-         + ["a second from before the changes opened an alert"] * ("afresh" in rows))
+         + ["the earlier bad second counts wrongly"] * (("afresh" in rows) == CONTROL))

@@ -34,6 +34,7 @@ class CustomerRulesTest {
     private final Set<String> unmuted = new TreeSet<>();
     private ReferenceRun run;
     private long window;
+    private JsonNode lastRow;
 
     @Test
     void lossThatFlickersIsOneAlertOnceEnoughPlacesAndSecondsSeeIt() throws IOException {
@@ -175,6 +176,18 @@ class CustomerRulesTest {
         assertThat(unmuted).containsExactly("loud", "unmuted");
     }
 
+    @Test
+    void anOpenAlertFollowsLaterBadSecondsAndMutes() throws IOException {
+        String rule = "'c1', 'r', 'latency', '10.1.1.0/24', 100, NULL, 1, 2";
+        changes("(" + rule + ")", second -> {
+            ping("europe", "10.1.1.1", second < 2 ? "150000" : second == 12 ? "900000" : "20000");
+            if (second == 25) change("INSERT INTO rules VALUES (" + rule + ", TIMESTAMP '2100-01-01 00:00:00')");
+            if (second == 30) change("DELETE FROM rules");
+        });
+        assertThat(lastRow.get("seen").asInt()).isEqualTo(900);
+        assertThat(lastRow.get("braid_muted").asBoolean()).isTrue();
+    }
+
     /** The openings and closings of two minutes, each after its second. */
     private List<String> changes(String rules, IntConsumer eachSecond) throws IOException {
         start(rules);
@@ -185,6 +198,7 @@ class CustomerRulesTest {
             eachSecond.accept(second);
             for (JsonNode row :
                     new ObjectMapper().readTree(run.nextDelivered(inputs).rowsJson())) {
+                lastRow = row;
                 String alert = second + " " + row.get("name").asText();
                 if (!row.get("braid_muted").asBoolean())
                     unmuted.add(row.get("name").asText());
