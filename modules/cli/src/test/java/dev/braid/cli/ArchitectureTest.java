@@ -15,9 +15,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -75,6 +78,22 @@ class ArchitectureTest {
                 .containsAll(braid.getPackage("dev.braid").getSubpackages().stream()
                         .map(JavaPackage::getRelativeName)
                         .toList());
+    }
+
+    @Test
+    void theInvariantsNameOnlyClassesAndScriptsThatExist() throws IOException {
+        var names = new HashSet<String>();
+        var folders = new ArrayList<>(List.of(Installation.ROOT.resolve("checks")));
+        for (File module : Installation.ROOT.resolve("modules").toFile().listFiles())
+            folders.add(module.toPath().resolve("src"));
+        for (Path folder : folders)
+            try (var paths = Files.walk(folder)) {
+                paths.forEach(path -> names.add(path.getFileName().toString().replace(".java", "")));
+            }
+        String page = Files.readString(Installation.ROOT.resolve("docs/internals/invariants.md"));
+        assertThat(Pattern.compile("`([\\w.-]+)`").matcher(page).results().map(name -> name.group(1)))
+                .isNotEmpty()
+                .allMatch(names::contains);
     }
 
     @Test

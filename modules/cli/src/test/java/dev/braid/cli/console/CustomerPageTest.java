@@ -2,6 +2,7 @@ package dev.braid.cli.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,6 +65,23 @@ class CustomerPageTest extends ScriptedSite {
         run("site.remove('deleted'); document.querySelector('.rules tbody button').click()");
         tab.await(".rules:not(:has(td:text-is('deleted')))");
         assertThat(saved("name")).isEqualTo("edited");
+    }
+
+    @Test
+    @ExpectedToFail(
+            because = "A table has no write that holds only if its row is unchanged",
+            with = "the edit after the reading")
+    void norAnEditThatComesBetweenItsReadingAndItsWriting() {
+        openWithRules("edge");
+        run("""
+    const send = window.fetch;
+    void (window.fetch = (url, options) => {
+      if (options?.method === 'POST' && String(url).includes('rules/rows')) site.put({name: 'edge', threshold: 20});
+      return send(url, options);
+    })""");
+        press("edge", "Mute 1 h");
+        tab.await(".rules tr:has-text('Muted until')");
+        assertThat(saved("threshold")).as("the edit after the reading").isEqualTo("20");
     }
 
     @Test
