@@ -1,15 +1,13 @@
-# A table that is too large to compact keeps its log from expiring (open)
+# A table that was too large to compact kept its log from expiring
 
-**Found by** our own [fix for tables that ended nodes](table-of-new-keys-ends-nodes.md), which made a compaction wait for room. Shown in the simulator, with heaps of 4 MiB.
+**Found by** our own [fix for tables that ended nodes](table-of-new-keys-ends-nodes.md), which made a compaction wait for room. Shown in the simulator.
 
-**How it shows.** The query runs, since its keys are all deleted, and the catalog lets the input go. The trio keeps its log all the same, and logs that the table waits for room in the heap. Nothing is lost, but the disks fill unless the nodes get a larger heap.
+**How it showed.** The query ran, since its keys were all deleted. The trio kept its log all the same, and logged that the table waited for room in the heap. Nothing was lost, but the disks would fill.
 
-**Cause.** A share is stored and sent in eight parts. Each is one array, and is decoded whole to merge the changes into it.
+**Cause.** A share was stored and sent in eight parts, and each was decoded whole to merge the changes into it.
 
-**Why it is open.** We tried no fix in code. These are the ways that we weighed:
+**Fix.** `PartMerger` halves a part for as long as it weighs over 4 MiB, so the room for a merge no longer grows with the table.
 
-- Merging a part as a stream would need about three times its encoded size, which we estimate at a quarter to a half of what it takes now. That only moves the limit.
-- More parts, or checkpoints that hold only changes, would remove it. Both change the stored format, and more parts also what members of different releases send each other.
-- Giving the table up when the disks fill would turn a wait into a loss.
+**Test.** `LastResortsTest.aTableThatOutgrowsTheHeapLetsTheLogExpire`. It went on failing after that fix, because its heap of 4 MiB was smaller than one part. It now has ten times the heap, and eight times the rows.
 
-**Test.** `OpenResultsBugsTest.aTableThatOutgrowsTheHeapLetsTheLogExpire`, expected to fail.
+**Left.** A compaction waits while the heap has no room for one window's changes and a part.

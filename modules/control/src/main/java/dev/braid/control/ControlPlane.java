@@ -90,8 +90,7 @@ public final class ControlPlane implements Control {
             Ingest ingest,
             Replicas replicas,
             Results results,
-            Ceilings ceilings,
-            long heapBytes) {
+            Ceilings ceilings) {
         loop = platform.loop();
         this.self = self;
         this.file = file;
@@ -108,8 +107,7 @@ public final class ControlPlane implements Control {
         bootstrap = new Bootstrap(loop, channel, store, catalogAcceptor, proposer, election, file, planner);
         pledger = new Pledger(loop, channel, ceilings);
         witness = new Witness(loop, channel);
-        reportBuilder = new ReportBuilder(
-                platform, self, routes, ingest, replicas, results, witness, this::warnings, heapBytes);
+        reportBuilder = new ReportBuilder(platform, self, routes, ingest, replicas, results, witness, this::warnings);
         reporter = new Reporter(loop, channel, reportBuilder);
         placer = new Placer(loop, self, store, view, catalogAcceptor, proposer, election, planner, platform.metrics());
         api = new Api(new ApiContext(
@@ -125,8 +123,7 @@ public final class ControlPlane implements Control {
                 routes,
                 ingest,
                 replicas,
-                this::warnings,
-                heapBytes));
+                this::warnings));
         channel.onStranger(this::metStranger);
         store.watch(this::announce);
         if (store.encoded() != null) announce();

@@ -26,8 +26,7 @@ final class Peer implements Messenger {
         topology = rig.file.topology();
         data = new DataPath(rig, id, loop);
         ceilings = new Ceilings(loop, id);
-        control = new ControlPlane(
-                platform, id, rig.file, new Plans(), this, data, data, data, data, ceilings, rig.heapBytes);
+        control = new ControlPlane(platform, id, rig.file, new Plans(), this, data, data, data, data, ceilings);
         control.watch(catalog -> {
             rig.witness(catalog);
             topology = catalog.topology();

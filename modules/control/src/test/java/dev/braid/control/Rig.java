@@ -127,10 +127,12 @@ final class Rig {
     }
 
     Machine add(Node node) {
-        return world.add(
+        Machine machine = world.add(
                 node.id().name(),
                 node.peer(),
                 platform -> peers.put(node.id().name(), new Peer(this, node.id(), platform)));
+        machine.heapBytes = () -> heapBytes;
+        return machine;
     }
 
     Machine machine(NodeId node) {

@@ -312,6 +312,10 @@ public final class Batch {
         return isOnDisk() ? new Batch(bytes()) : this;
     }
 
+    public static int peekRowCount(byte[] head, int size) {
+        return new Batch(head, size, null).rowCount;
+    }
+
     /** Where a batch begins, from just the first of its bytes. */
     public static long peekFrom(byte[] head) {
         var in = new WireReader(head);
@@ -389,7 +393,7 @@ public final class Batch {
             };
         }
         int copies = 1 + (hasTexts ? 1 : 0) + (relay ? 1 : 0);
-        return (long) copies * size + rowBytes * rowCount;
+        return (long) copies * size + rowBytes * rowCount + schema.size() * Column.wastedBytes(rowCount);
     }
 
     /** The length of its {@link #bytes()}. */

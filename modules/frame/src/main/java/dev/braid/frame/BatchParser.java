@@ -25,7 +25,7 @@ public final class BatchParser {
     public static final int MAX_ROWS = 1_000_000;
 
     /** A column that a row leaves out still takes memory, so a wide stream's batches have fewer rows. */
-    private static final int MAX_VALUES = 5_000_000;
+    public static final int MAX_VALUES = 5_000_000;
 
     /** How much of a one-off is read again, over all its earlier columns. */
     private static final int REREAD_BYTES = 32 << 20;

@@ -61,7 +61,7 @@ final class BatchIntake {
         queue = new BatchQueue(
                 loop,
                 runtime.availableProcessors(),
-                runtime.maxMemory() / sharers,
+                loop.heap().bytes() / sharers,
                 () -> inlet.condition().isStartingTogether());
         receiptTiming = metrics.timing("braid_http_receipt_seconds", "From a batch's last byte to its receipt");
         repeatedBodies = metrics.counter(
@@ -198,18 +198,28 @@ final class BatchIntake {
             else
                 largeParses.enter(
                         loop,
-                        () -> start(inlet.condition(), offLoop, () -> {
+                        () -> startLarge(() -> {
                             largeParses.leave();
                             done.run();
                         }));
         }
 
-        private void start(IngestCondition condition, boolean offLoop, Runnable done) {
-            if (weight > BatchQueue.LARGE_BYTES && largeParses.haveExpandedTooFar()) {
+        private void startLarge(Runnable done) {
+            long rows = binary ? BodyPreview.binaryRows(body.head(), bodyBytes) : body.count((byte) '{');
+            Runnable giveBack = largeParses.haveExpandedTooFar()
+                    ? null
+                    : largeParses.reserve(bodyBytes, rows, stream.schema().size());
+            if (giveBack == null) {
                 refuse();
                 done.run();
-                return;
-            }
+            } else
+                start(inlet.condition(), true, () -> {
+                    giveBack.run();
+                    done.run();
+                });
+        }
+
+        private void start(IngestCondition condition, boolean offLoop, Runnable done) {
             Runnable handedOver = isBacklog ? () -> inlet.whenBacklogHasRoom(done) : () -> inlet.whenTaken(done);
             // A question would cost the node's loop more than a small parse costs a client loop, and delays any
             // receipt.

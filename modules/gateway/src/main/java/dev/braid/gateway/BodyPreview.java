@@ -62,6 +62,15 @@ final class BodyPreview {
         }
     }
 
+    /** How many rows a binary body claims, or 0 if its header is malformed. */
+    static int binaryRows(byte[] head, int size) {
+        try {
+            return Batch.peekRowCount(head, size);
+        } catch (MalformedException _) {
+            return 0;
+        }
+    }
+
     /** The window in which a batch seems to begin, from its first bytes. It only orders the queue, so it needn't be right. */
     static long firstWindow(byte[] body, boolean binary) {
         if (binary) {

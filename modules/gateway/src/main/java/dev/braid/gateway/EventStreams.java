@@ -10,6 +10,7 @@ import dev.braid.gateway.live.LargeWindows;
 import dev.braid.gateway.live.Subscription;
 import dev.braid.gateway.live.WindowSubscriber;
 import dev.braid.gateway.live.WindowSubscriptions;
+import dev.braid.platform.HeapUse;
 import dev.braid.platform.Metrics;
 import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
@@ -45,7 +46,7 @@ final class EventStreams {
         this.doorkeeper = doorkeeper;
         subscriptions = new WindowSubscriptions(backend.loop());
         metrics.gauge("braid_console_streams", "Open subscriptions to queries", subscriptions::size);
-        largeWindows = new LargeWindows(backend.loop(), Runtime.getRuntime().maxMemory() / 16);
+        largeWindows = new LargeWindows(backend.loop(), backend.loop().heap().room(HeapUse.UNREAD_WINDOWS));
         metrics.gauge(
                 "braid_console_held_bytes", "Large windows that consoles have yet to take", largeWindows::heldBytes);
         String help = "Windows handed to consoles, replays included";

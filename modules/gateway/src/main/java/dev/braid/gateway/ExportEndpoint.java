@@ -7,6 +7,8 @@ import dev.braid.gateway.http.Exchange;
 import dev.braid.gateway.http.HttpError;
 import dev.braid.gateway.http.ReplyStream;
 import dev.braid.ingest.ExportOutcome;
+import dev.braid.platform.Heap;
+import dev.braid.platform.HeapUse;
 import dev.braid.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,6 +29,9 @@ final class ExportEndpoint {
 
     private static final int HUGE_LINE_BYTES = 4 << 20;
 
+    private static final long ROOM_RETRY_NANOS = 100_000_000;
+    private static final int MOST_ROOM_RETRIES = 200;
+
     private final Backend backend;
     private final Doorkeeper doorkeeper;
     private final Loop loop;
@@ -45,12 +50,16 @@ final class ExportEndpoint {
     /** Apart, so that a slow reader of a huge line holds up only others like it. */
     private final ExportBudget hugeRowBytes = new ExportBudget(16 << 20);
 
+    /** Counts the pages and the rows. */
+    private final Heap.Room room;
+
     private int running;
 
     ExportEndpoint(Backend backend, Doorkeeper doorkeeper) {
         this.backend = backend;
         this.doorkeeper = doorkeeper;
         loop = backend.loop();
+        room = loop.heap().room(HeapUse.EXPORTS);
     }
 
     void serve(Exchange exchange, Doorkeeper.Pass pass, String streamName) {
@@ -92,6 +101,7 @@ final class ExportEndpoint {
 
         private long ownPageBytes;
         private long ownRowBytes;
+        private int roomRetries;
         private ExportBudget ownRowBudget = rowBytes;
         private boolean working;
         private boolean closed;
@@ -153,6 +163,7 @@ final class ExportEndpoint {
             long batches = page.isEmpty() ? ownPageBytes : 0;
             ownRowBytes = 0;
             ownPageBytes -= batches;
+            room.add(-rows - batches);
             ownRowBudget.giveBack(rows);
             pageBytes.giveBack(batches);
         }
@@ -175,11 +186,27 @@ final class ExportEndpoint {
             long bytes = decodedBytes(page.element());
             if (bytes > STEP_BYTES) {
                 ownRowBudget = bytes > HUGE_LINE_BYTES ? hugeRowBytes : rowBytes;
-                if (!ownRowBudget.hasRoom(bytes, this::carryOnSoon)) return;
+                if (!ownRowBudget.hasRoom(bytes, this::carryOnSoon) || !takeRoomOrRetry(bytes)) return;
                 ownRowBudget.take(bytes);
                 ownRowBytes = bytes;
             }
             encodeSome();
+        }
+
+        /** The exports' own turns bound their sum, so a line waits here only while the heap is short. */
+        private boolean takeRoomOrRetry(long bytes) {
+            if (room.limitBytes() >= Math.min(room.heldBytes() + bytes, room.mostBytes())) {
+                room.add(bytes);
+                roomRetries = 0;
+                return true;
+            }
+            if (++roomRetries < MOST_ROOM_RETRIES) loop.schedule(ROOM_RETRY_NANOS, this::carryOn);
+            else
+                fail(
+                        new HttpError(
+                                503,
+                                "the export is incomplete: this node's heap has no room for a large batch; ask again, or ask another node"));
+            return false;
         }
 
         private long decodedBytes(ExportOutcome.SavedBatch saved) {
@@ -192,6 +219,7 @@ final class ExportEndpoint {
                             saved.batch().isOnDisk() ? 0 : saved.batch().size())
                     .sum();
             pageBytes.take(ownPageBytes);
+            room.add(ownPageBytes);
             // A late try at stamping a one-off got no receipt, and another took its place.
             for (ExportOutcome.SavedBatch saved : batches)
                 if (!saved.batch().isStamped() || saved.lateWindows().isEmpty()) page.add(saved);

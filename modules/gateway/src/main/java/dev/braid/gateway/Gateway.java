@@ -42,8 +42,7 @@ public final class Gateway implements HttpServer.Handler {
         this.backend = backend;
         doorkeeper = new Doorkeeper(backend, secrets);
         sessions = new Sessions(backend, doorkeeper);
-        var largeParses =
-                new LargeParses(BatchQueue.largePlaces(Runtime.getRuntime().maxMemory()));
+        var largeParses = new LargeParses(backend.loop().heap());
         batches = new BatchEndpoint(backend, Inlet.direct(backend.ingest()), largeParses, doorkeeper, metrics);
         var inlets = new Inlets(backend.loop(), backend.ingest(), batches::oldestUntakenNanos, moves);
         metrics.gauge(

@@ -2,6 +2,7 @@ package dev.braid.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.platform.Heap;
 import dev.braid.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -55,6 +56,11 @@ class BatchQueueTest {
         @Override
         public RandomGenerator random() {
             throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Heap heap() {
+            return new Heap(384 << 20);
         }
 
         @Override

@@ -2,6 +2,7 @@ package dev.braid.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.platform.Heap;
 import dev.braid.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,7 +13,7 @@ class LargeParsesTest {
     @Test
     void loopsShareThePlacesInTurn() {
         var world = new World(1);
-        var parses = new LargeParses(2);
+        var parses = new LargeParses(new Heap(1 << 30));
         var begun = new ArrayList<String>();
         for (String name : List.of("a", "b", "c", "d"))
             world.add(name, name + ":1", platform -> parses.enter(platform.loop(), () -> begun.add(name)))

@@ -24,6 +24,7 @@ import dev.braid.history.sites.Sites;
 import dev.braid.history.store.Archives;
 import dev.braid.ingest.ExpiredWindows;
 import dev.braid.overlay.Messenger;
+import dev.braid.platform.Heap;
 import dev.braid.platform.Warning;
 import dev.braid.results.HistoryGaps;
 import java.nio.file.Path;
@@ -66,6 +67,7 @@ public final class History implements AutoCloseable {
             Tables tables,
             Messenger messenger,
             Caps caps,
+            Heap heap,
             Duration pause) {
         self = live.self();
         archives = new Archives(directory.toAbsolutePath().normalize());
@@ -80,7 +82,7 @@ public final class History implements AutoCloseable {
         rowKeeper = new RowKeeper(logs, peers, packing, chores, pause);
         survey = new Survey(live, logs, archives);
         this.pause = pause;
-        replays = new Replays(logs, rowKeeper, archives);
+        replays = new Replays(logs, rowKeeper, archives, heap);
         questions = new Questions(
                 new Relations(live, archives, tables, archivist::start),
                 cluster,

@@ -16,6 +16,7 @@ import dev.braid.history.job.Unanswered;
 import dev.braid.history.postgres.PostgresServer;
 import dev.braid.history.postgres.Visit;
 import dev.braid.platform.FreePorts;
+import dev.braid.platform.Heap;
 import java.math.BigDecimal;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -53,7 +54,7 @@ class PostgresTest {
         cluster.next = START + 100;
         server = new PostgresServer(new InetSocketAddress("127.0.0.1", PORT));
         Questions questions = cluster.start("a").questions();
-        server.serve(token -> new Guest(questions, token).checked(), null);
+        server.serve(new Heap(384 << 20), token -> new Guest(questions, token).checked(), null);
     }
 
     private record Guest(Questions questions, String token) implements Visit {

@@ -25,6 +25,7 @@ import dev.braid.history.sites.LiveCluster;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.overlay.Messenger;
+import dev.braid.platform.Heap;
 import dev.braid.platform.Warning;
 import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
@@ -203,6 +204,7 @@ final class TestCluster implements AutoCloseable {
                         _ -> CompletableFuture.completedFuture(tablePage.get().getBytes(StandardCharsets.UTF_8))),
                 new Link(self),
                 caps,
+                new Heap(384 << 20),
                 Duration.ofMillis(20));
         history.catalog(clusterId, catalog);
         nodes.put(name, history);

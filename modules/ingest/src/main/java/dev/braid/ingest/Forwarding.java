@@ -9,6 +9,8 @@ import dev.braid.ingest.closing.Soundness;
 import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.store.Content;
 import dev.braid.overlay.Messenger;
+import dev.braid.platform.Heap;
+import dev.braid.platform.HeapUse;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
@@ -42,8 +44,7 @@ final class Forwarding {
     /** Lets the member copy a batch over a link of 8 Mbit/s. Over a slower one it goes on, and a resend finds the pieces there. */
     private static final long COPY_NANOS_PER_BYTE = 1000;
 
-    private static final long MAX_FORWARDED_BYTES = 40 << 20;
-    private static final int FORWARDING_OVERHEAD_BYTES = 2048;
+    private static final long FORWARDING_OVERHEAD_BYTES = 2048;
 
     /** Enough for a node with old news, the old trio, the new trio and a way back. */
     private static final int MOST_HOPS = 4;
@@ -65,7 +66,7 @@ final class Forwarding {
     /** By shard, oldest first. A batch that the trio stamps is left out, since it may be waiting for a seal. */
     private final Map<String, SequencedSet<Save>> unanswered = new HashMap<>();
 
-    private long forwardedBytes;
+    private final Heap.Room room;
     private long failedAt = ReadThrough.NEVER;
 
     Forwarding(Loop loop, Calls calls, ReadThrough readThrough) {
@@ -73,12 +74,13 @@ final class Forwarding {
         this.readThrough = readThrough;
         this.calls = calls;
         parcels = new Parcels(loop, calls);
+        room = loop.heap().room(HeapUse.FORWARDING);
     }
 
     void save(Trio trio, String shard, Offer offer, Consumer<SaveOutcome> reply) {
         if (offer.hops() == MOST_HOPS)
             reply.accept(new SaveOutcome.Unavailable("the site's nodes differ on which trio keeps this batch"));
-        else if (forwardedBytes > MAX_FORWARDED_BYTES) {
+        else if (room.isOver()) {
             failedAt = readThrough.nowAt();
             reply.accept(new SaveOutcome.Overloaded("too many batches are being forwarded"));
         } else new Save(trio, shard, offer, reply).begin();
@@ -343,7 +345,7 @@ final class Forwarding {
             Collections.rotate(untried, batch.source().hashCode());
             if (!batch.isStamped())
                 unanswered.computeIfAbsent(shard, _ -> new LinkedHashSet<>()).add(this);
-            forwardedBytes += batch.bytes().length + FORWARDING_OVERHEAD_BYTES;
+            room.add(batch.bytes().length + FORWARDING_OVERHEAD_BYTES);
         }
 
         /** A request that can't be repeated has one try, so it goes to a member that has just shown itself able. */
@@ -464,7 +466,7 @@ final class Forwarding {
             ended = true;
             if (!batch.isStamped() && unable) failedAt = readThrough.nowAt();
             if (unanswered.get(shard) instanceof SequencedSet<Save> saves) saves.remove(this);
-            forwardedBytes -= batch.bytes().length + FORWARDING_OVERHEAD_BYTES;
+            room.add(-batch.bytes().length - FORWARDING_OVERHEAD_BYTES);
             // Another member may have the batch still to read, and will judge it by a later time.
             reply.accept(
                     attempt > 1 && outcome instanceof SaveOutcome.OutOfTime refusal

@@ -3,6 +3,8 @@ package dev.braid.ingest;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.link.Calls;
 import dev.braid.overlay.Messenger;
+import dev.braid.platform.Heap;
+import dev.braid.platform.HeapUse;
 import dev.braid.platform.Loop;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
@@ -18,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Parcels {
     private static final int RANGE_BYTES = 64 << 10, RANGES_AT_ONCE = 8;
-    /** Of the batches that are being sent to this node or saved for others. One of any size is taken while there is none. */
-    private static final long MOST_HELD_BYTES = 16 << 20;
 
     private static final long ABANDONED_NANOS = 5_000_000_000L;
 
@@ -46,10 +46,13 @@ final class Parcels {
     private final Loop loop;
     private final Calls calls;
     private final Map<Long, Incoming> incoming = new HashMap<>();
-    private long heldBytes;
+
+    /** For the batches that are being sent to this node or saved for others. */
+    private final Heap.Room room;
 
     Parcels(Loop loop, Calls calls) {
         this.loop = loop;
+        room = loop.heap().room(HeapUse.PARCELS);
         this.calls = calls;
     }
 
@@ -68,8 +71,7 @@ final class Parcels {
     WireWriter receive(WireReader in) {
         long id = in.i64();
         int size = in.bounded(Messenger.MAX_MESSAGE_BYTES), from = in.bounded(size), length = in.remaining();
-        if (from == 0 && !incoming.containsKey(id) && (heldBytes == 0 || heldBytes + size <= MOST_HELD_BYTES)) {
-            heldBytes += size;
+        if (from == 0 && !incoming.containsKey(id) && room.tryTakeOrAlone(size)) {
             incoming.put(id, new Incoming(size));
             dropIfStillAt(id, length);
         }
@@ -92,7 +94,7 @@ final class Parcels {
     }
 
     void release(int takenBytes) {
-        heldBytes -= takenBytes;
+        room.add(-takenBytes);
     }
 
     /** Fetches the large batch that ended the last page of an export. It gives null if that fails. */

@@ -35,7 +35,7 @@ final class ShardLoop {
     }
 
     /** What all of a node's loops share. */
-    record Common(NodeId self, long machine, Hearing hearing, LogBudget budget, long heapBytes, AtomicLong cluster) {}
+    record Common(NodeId self, long machine, Hearing hearing, LogBudget budget, AtomicLong cluster) {}
 
     final Common common;
     final Platform platform;

@@ -80,8 +80,7 @@ public final class TrioIngest implements Ingest {
     private boolean isChecking;
 
     /** @param retentionBytes the most that this node's logs may take together, if batches may go early for that */
-    public TrioIngest(
-            Platform platform, NodeId self, Messengers messengers, OptionalLong retentionBytes, long heapBytes) {
+    public TrioIngest(Platform platform, NodeId self, Messengers messengers, OptionalLong retentionBytes) {
         this.self = self;
         loop = platform.loop();
         life = loop.random().nextLong();
@@ -89,8 +88,8 @@ public final class TrioIngest implements Ingest {
         hearing = new Hearing(loop, readThrough);
         disk = platform.disk();
         budget = new LogBudget(retentionBytes.orElse(Long.MAX_VALUE));
-        var common = new ShardLoop.Common(
-                self, platform.host().hardware().machine(), hearing, budget, heapBytes, new AtomicLong());
+        var common =
+                new ShardLoop.Common(self, platform.host().hardware().machine(), hearing, budget, new AtomicLong());
         ownLoop = new ShardLoop(
                 platform,
                 common,

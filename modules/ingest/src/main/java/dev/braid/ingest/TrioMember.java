@@ -61,6 +61,8 @@ import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Beat;
+import dev.braid.platform.Heap;
+import dev.braid.platform.HeapUse;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
@@ -117,7 +119,7 @@ final class TrioMember implements TrioPeer.Handler {
     private final Loop loop;
     private final NodeId self;
     private final String name;
-    private final long heapBytes;
+    private final Heap.Room indexRoom;
     private final Hearing hearing;
     private final Alarms alarms;
     final OutageDetector outages;
@@ -167,7 +169,7 @@ final class TrioMember implements TrioPeer.Handler {
         messenger = on.messenger;
         readThrough = on.readThrough;
         hearing = on.hearing;
-        heapBytes = on.common.heapBytes();
+        indexRoom = platform.loop().heap().room(HeapUse.INGEST_INDEX);
         alarms = new Alarms(platform.loop());
         loop = platform.loop();
         pulse = new Pulse(loop);
@@ -180,7 +182,7 @@ final class TrioMember implements TrioPeer.Handler {
         watchdog = new Watchdog(loop, this::check);
         parsedBodies = new ParsedBodies(store, peers);
         ledger = new Ledger(store, firstWindow);
-        roster = new Roster(ledger, availability);
+        roster = new Roster(ledger, availability, store.heapShare());
         disputes = new Disputes(loop, pulse, store, peers, new Disputing());
         endorsements = new Endorsements(store, peers, disputes);
         admission = new Admission(store, ledger, roster, peers, disputes);
@@ -283,7 +285,9 @@ final class TrioMember implements TrioPeer.Handler {
         catalogFence.configure(catalog);
         moves.configure(catalog);
         store.heapShare()
-                .configure(heapBytes, moves.buckets().shardsOf(trio.name()).size());
+                .configure(
+                        loop.heap().bytes(),
+                        moves.buckets().shardsOf(trio.name()).size());
         if (moves.buckets().planned() != null) pulse.wake();
         roster.configure(catalog::findStream);
         intake.configure(catalog::findStream);
@@ -326,6 +330,7 @@ final class TrioMember implements TrioPeer.Handler {
         withdraw();
         sealed.retire();
         retention.retire();
+        indexRoom.set(0);
     }
 
     private void withdraw() {
@@ -542,7 +547,7 @@ final class TrioMember implements TrioPeer.Handler {
     public void opened(TrioPeer peer) {
         copies[peer.slot()] = new Copies(peer, admission, transfers, store.log(), disputes, agreement::onTimeFrom);
         recovery.greet(peer);
-        peer.send(Item.HEAP).varint(heapBytes);
+        peer.send(Item.HEAP).varint(loop.heap().bytes());
         receipts.forget(peer);
     }
 
@@ -660,8 +665,13 @@ final class TrioMember implements TrioPeer.Handler {
         return Math.max(ledger.judgedBefore(), roster.peersJudgedBefore()) > ledger.sealedBefore();
     }
 
+    private void countIndex() {
+        if (!retired) indexRoom.set(store.heapBytes() + roster.heapBytes());
+    }
+
     private void check() {
         if (retired) return;
+        countIndex();
         peerWatch.wake();
         boolean overdue =
                 Math.max(unsealedMillis(), (loop.nanos() - receipts.oldestNanos()) / 1_000_000) > OVERDUE_MILLIS;
@@ -824,6 +834,7 @@ final class TrioMember implements TrioPeer.Handler {
 
         @Override
         public void sealed(long window, Seal seal) {
+            countIndex();
             if (!recovery.isReady()) return;
             long now = peers.siteMillis();
             if (!seal.missing().isEmpty()) LOG.debug("Window {} is sealed without {}", window, seal.missing());

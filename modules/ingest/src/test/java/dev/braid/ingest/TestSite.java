@@ -130,15 +130,14 @@ final class TestSite {
         for (int i = 0; i < nodes; i++) {
             int index = i;
             ids.add(new NodeId("ams-" + i));
-            world.add("ams-" + i, "10.0.0." + i + ":7001", platform -> {
+            Machine machine = world.add("ams-" + i, "10.0.0." + i + ":7001", platform -> {
                 running.put(
                         index,
                         new TrioIngest(
                                 platform,
                                 ids.get(index),
                                 new OverlayRelay(platform.loop(), wires.messenger(ids.get(index)))::forLoop,
-                                retentionBytes,
-                                heapBytes[index]));
+                                retentionBytes));
                 var queue = new ArrayDeque<Long>();
                 unparsed.put(index, queue);
                 loops.put(index, platform.loop());
@@ -146,6 +145,7 @@ final class TestSite {
                 reading.put(index, new HashSet<>());
                 tell(index);
             });
+            machine.heapBytes = () -> heapBytes[index];
         }
         trios.add(trio(SITE, 0, 1, 2));
     }

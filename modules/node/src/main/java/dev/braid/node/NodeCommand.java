@@ -37,12 +37,7 @@ public final class NodeCommand implements Tool {
         try (var node =
                 new RunningNode(cluster, self, data, RunningNode.Shell.ofThisProcess(lastWords::halt), platform -> {
                     lastWords.readLastDeath();
-                    NodeCore member = NodeCore.start(
-                            platform,
-                            cluster,
-                            self,
-                            new SqlPlanner(),
-                            Runtime.getRuntime().maxMemory());
+                    NodeCore member = NodeCore.start(platform, cluster, self, new SqlPlanner());
                     lastWords.watch(member.replicas());
                     return member;
                 })) {

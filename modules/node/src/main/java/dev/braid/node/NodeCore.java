@@ -16,6 +16,7 @@ import dev.braid.overlay.Identity;
 import dev.braid.overlay.Messenger;
 import dev.braid.overlay.Overlay;
 import dev.braid.overlay.Routes;
+import dev.braid.platform.HeapUse;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
 import dev.braid.replica.ReplicaHost;
@@ -23,6 +24,7 @@ import dev.braid.replica.Replicas;
 import dev.braid.results.ResultKeeper;
 import dev.braid.results.Results;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -36,16 +38,24 @@ public record NodeCore(
         Messenger messenger,
         Consumer<List<byte[]>> secretsListener) {
     /** Call on the platform's loop. */
-    public static NodeCore start(Platform platform, ClusterFile file, NodeId self, Planner planner, long heapBytes) {
+    public static NodeCore start(Platform platform, ClusterFile file, NodeId self, Planner planner) {
+        for (HeapUse use : HeapUse.values())
+            platform.metrics()
+                    .gauge(
+                            "braid_heap_held_bytes",
+                            "What each kind of buffer holds of the heap",
+                            () -> (double) platform.loop().heap().heldBytes(use),
+                            "use",
+                            use.name().toLowerCase(Locale.ROOT));
         var overlay = new Overlay(platform, self, file.topology(), file.secrets(), file.relayBytesPerSecond());
         var siteMessengers = new SiteMessengers(platform.loop(), self, file.topology(), file.secrets(), overlay);
-        var ingest = new TrioIngest(platform, self, siteMessengers::forLoop, file.retentionBytes(), heapBytes);
+        var ingest = new TrioIngest(platform, self, siteMessengers::forLoop, file.retentionBytes());
         var ceilings = new Ceilings(platform.loop(), self);
         var gated = new GatedStreams(overlay, ceilings);
-        var replicas = new ReplicaHost(platform, self, overlay, gated, ingest, Engine::compile, heapBytes);
+        var replicas = new ReplicaHost(platform, self, overlay, gated, ingest, Engine::compile);
         var results = new ResultKeeper(platform, self, overlay, overlay, ceilings, Engine::compile);
-        var control = new ControlPlane(
-                platform, self, file, planner, overlay, overlay, ingest, replicas, results, ceilings, heapBytes);
+        var control =
+                new ControlPlane(platform, self, file, planner, overlay, overlay, ingest, replicas, results, ceilings);
         overlay.onIdentity(new Identity() {
             @Override
             public void metStranger(NodeId node) {

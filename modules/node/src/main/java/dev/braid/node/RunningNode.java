@@ -28,6 +28,7 @@ import dev.braid.node.shell.Niceness;
 import dev.braid.node.shell.RealHost;
 import dev.braid.node.shell.Sockets;
 import dev.braid.node.shell.UdpNetwork;
+import dev.braid.node.shell.UncountedHeap;
 import dev.braid.node.shell.WarmUp;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
@@ -71,6 +72,7 @@ public final class RunningNode implements AutoCloseable {
     private final NettyLoop loop;
     private final DataDirectory disk;
     private final RealHost host;
+    private final UncountedHeap uncounted;
     private final List<FileWatch<?>> watches = new ArrayList<>();
     private List<byte[]> secretsInUse;
     private @Nullable Alerts alerts;
@@ -94,6 +96,7 @@ public final class RunningNode implements AutoCloseable {
                 ? new PostgresServer(resolveForTokens("PostgreSQL", address))
                 : null;
         loop = new NettyLoop(shell.sockets(), shell.fatal());
+        uncounted = new UncountedHeap(loop.heap());
         try {
             disk = new DataDirectory(data, self, loop, metrics);
             var network = new UdpNetwork(loop, metrics);
@@ -109,6 +112,7 @@ public final class RunningNode implements AutoCloseable {
             listenForSiteMates(network, peerAddress);
         } catch (IOException refusal) {
             loop.close();
+            uncounted.close();
             if (postgres != null) postgres.close();
             throw refusal;
         }
@@ -131,6 +135,7 @@ public final class RunningNode implements AutoCloseable {
     @Override
     public void close() throws IOException {
         loop.close();
+        uncounted.close();
         host.close();
         if (clientLoops instanceof ClientLoops open) open.close();
         if (postgres != null) postgres.close();
@@ -156,16 +161,13 @@ public final class RunningNode implements AutoCloseable {
         loop.afterEachSample(() -> {
             clients.review();
             heap.review();
+            uncounted.fade();
         });
         clientLoops = clients;
-        if (postgres != null) postgres.serve(gateway.admission(), certificate == null ? null : certificate::context);
+        if (postgres != null)
+            postgres.serve(loop.heap(), gateway.admission(), certificate == null ? null : certificate::context);
         warmUp.start(loop);
-        var sender = new Alerts(
-                loop,
-                loop::execute,
-                member.results(),
-                metrics,
-                Runtime.getRuntime().maxMemory() / 8);
+        var sender = new Alerts(loop, loop::execute, member.results(), metrics);
         alerts = sender;
         sender.use(cluster.live().alertmanager());
         if (cluster.file() instanceof Path file)
@@ -236,6 +238,7 @@ public final class RunningNode implements AutoCloseable {
                 tables,
                 member.messenger(),
                 Caps.forThisMachine(),
+                loop.heap(),
                 History.PAUSE);
         control.watch(catalog -> started.catalog(control.clusterId(), catalog));
         control.reportHistory(started::warnings, started::isCopyingRows, started::gaps);

@@ -55,6 +55,9 @@ public interface FrameStreams {
 
     /** The receiving side. It is never called from within a call on its subscription. */
     interface Sink {
+        /** Frames of so many more bytes, or fewer, have begun to arrive and are not yet whole. It must not close the subscription. */
+        default void assembling(long bytes) {}
+
         /** Each window once, in order. */
         void frame(long window, byte[] frame);
 

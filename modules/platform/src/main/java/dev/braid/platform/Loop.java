@@ -97,6 +97,9 @@ public interface Loop {
     /** How much of the CPU that this node may use was in use lately, by anyone, from 0 to 1. */
     double load();
 
+    /** The same for all of a node's loops. */
+    Heap heap();
+
     /** Among how many threads to divide work that takes so long. Dividing costs CPU, so short work stays whole. */
     default int threadsFor(long cpuNanos) {
         return 1;

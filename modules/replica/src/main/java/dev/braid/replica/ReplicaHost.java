@@ -111,8 +111,7 @@ public final class ReplicaHost implements Replicas {
             Messenger messenger,
             FrameStreams unfenced,
             Ingest ingest,
-            Function<QueryPlan, CompiledQuery> compiler,
-            long heapBytes) {
+            Function<QueryPlan, CompiledQuery> compiler) {
         this.platform = platform;
         streams = new FencedStreams(unfenced);
         this.self = self;
@@ -122,7 +121,6 @@ public final class ReplicaHost implements Replicas {
         var poller = new StatusPoller(platform.loop(), messenger, Messenger.Channel.REPLICA);
         var memory = new MemoryBudget(
                 platform.loop(),
-                heapBytes,
                 (partition, bytes, reason) ->
                         giveUp(partition, new Failure(Failure.Kind.SHORT_OF_MEMORY, reason), bytes));
         shedder = new LoadShedder(platform.loop());
@@ -137,9 +135,9 @@ public final class ReplicaHost implements Replicas {
                 new SnapshotShelf(platform.loop(), messenger),
                 new SnapshotFetches(platform.loop(), messenger),
                 new WorkMeter(platform.loop(), memory::enforce),
-                new InputBudget(),
+                new InputBudget(platform.loop().heap()),
                 memory,
-                new FrameCache.Budget(heapBytes));
+                new FrameCache.Budget(platform.loop()));
         combiners = new Combiners(context);
         keptCheckpoints = new KeptCheckpoints(
                 platform,
@@ -360,8 +358,7 @@ public final class ReplicaHost implements Replicas {
     private void beat() {
         context.shelf().tidy();
         context.meter().functions.review(this::stop);
-        boolean changed =
-                failures.retry(context.memory().limitBytes() - context.memory().heldBytes());
+        boolean changed = failures.retry(context.memory().freeBytes());
         if (shedder.review(context.meter().takeSample(), ingest.readLagNanos(), runningCode)) {
             followShedder();
             changed = true;

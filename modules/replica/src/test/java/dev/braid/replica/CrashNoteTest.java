@@ -22,7 +22,7 @@ class CrashNoteTest {
     }
 
     private @Nullable CrashNote blame(long mebibytes, List<QueryCode> underWay) {
-        var budget = new MemoryBudget(new TestLoop(), 200 << 20, (_, _, _) -> {});
+        var budget = new MemoryBudget(new TestLoop(), (_, _, _) -> {});
         budget.open(new Partition(1, 0, "trio", 0, 1), query).accept(mebibytes << 20);
         return CrashNote.ofFullHeap(underWay, budget.largestUnprotected(), List.of(query));
     }

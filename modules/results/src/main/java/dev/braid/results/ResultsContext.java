@@ -28,7 +28,7 @@ final class ResultsContext {
     final StatusPoller poller;
     final WorkMeter meter;
     final AnswerBudget answers = new AnswerBudget();
-    final WindowCache.Room cached = new WindowCache.Room();
+    final WindowCache.Room cached;
 
     private final Messenger messenger;
     private final Gate gate;
@@ -42,6 +42,7 @@ final class ResultsContext {
         this.messenger = messenger;
         this.streams = streams;
         loop = platform.loop();
+        cached = new WindowCache.Room(loop);
         meter = new WorkMeter(loop, () -> {});
         poller = new StatusPoller(loop, messenger, Messenger.Channel.RESULTS);
     }

@@ -1,5 +1,8 @@
 package dev.braid.results;
 
+import dev.braid.platform.Heap;
+import dev.braid.platform.HeapUse;
+import dev.braid.platform.Loop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -11,8 +14,6 @@ final class WindowCache {
 
     /** What all of a node's caches share, since each keeps its last window however large that is. */
     static final class Room {
-        /** Twice the largest result, so the one that is being handed out always fits. */
-        private static final long ROOM_BYTES = 32 << 20;
 
         /** These are not worth a read from disk, and large ones must not push them out. */
         private static final int SMALL_BYTES = 4096;
@@ -20,20 +21,30 @@ final class WindowCache {
         private record Held(WindowCache cache, long window) {}
 
         private final LinkedHashSet<Held> held = new LinkedHashSet<>();
-        private long bytes;
+        private final Heap.Room share;
+
+        Room(Loop loop) {
+            share = loop.heap().room(HeapUse.CACHED_WINDOWS);
+            loop.heap().whenShort(loop, this::trim);
+        }
 
         private void take(WindowCache cache, ResultWindow window) {
             if (window.rowsJson().length <= SMALL_BYTES) return;
             held.add(new Held(cache, window.window()));
-            bytes += window.rowsJson().length;
-            while (bytes > ROOM_BYTES) {
+            share.add(window.rowsJson().length);
+            trim();
+        }
+
+        /** The newest stays, since it is being handed out. */
+        private void trim() {
+            while (share.isOver() && held.size() > 1) {
                 Held oldest = held.getFirst();
                 oldest.cache().remove(oldest.window());
             }
         }
 
         private void release(WindowCache cache, ResultWindow window) {
-            if (held.remove(new Held(cache, window.window()))) bytes -= window.rowsJson().length;
+            if (held.remove(new Held(cache, window.window()))) share.add(-window.rowsJson().length);
         }
     }
 

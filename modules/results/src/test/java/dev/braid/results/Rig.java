@@ -18,6 +18,7 @@ import dev.braid.operators.plan.QueryPlan;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.overlay.Messenger;
 import dev.braid.overlay.Overlay;
+import dev.braid.platform.Heap;
 import dev.braid.platform.Platform;
 import dev.braid.replica.ReplicaHost;
 import dev.braid.replica.Replicas;
@@ -52,7 +53,7 @@ final class Rig {
     static final List<String> REGIONS = List.of("a", "b", "c");
 
     /** What runs on a node. */
-    record Program(Overlay overlay, ReplicaHost replicas, ResultKeeper results) {}
+    record Program(Overlay overlay, ReplicaHost replicas, ResultKeeper results, Heap heap) {}
 
     final World world;
     final Topology topology;
@@ -100,7 +101,7 @@ final class Rig {
         topology = new Topology(sites);
         for (Node node : topology.nodes()) {
             knobs.put(node.id().name(), new ToyQuery.Knobs());
-            world.add(node.id().name(), node.peer(), platform -> boot(platform, node.id()));
+            world.add(node.id().name(), node.peer(), platform -> boot(platform, node.id())).heapBytes = () -> heapBytes;
         }
         world.network().change(path -> {
             String from = path.from.name();
@@ -343,9 +344,10 @@ final class Rig {
                 self.name(),
                 new Program(
                         overlay,
-                        new ReplicaHost(platform, self, overlay, overlay, ingest, compiler, heapBytes),
+                        new ReplicaHost(platform, self, overlay, overlay, ingest, compiler),
                         new ResultKeeper(
-                                platform, self, overlay, resultStreams.apply(overlay), (_, _, _) -> true, compiler)));
+                                platform, self, overlay, resultStreams.apply(overlay), (_, _, _) -> true, compiler),
+                        platform.loop().heap()));
         tell(self.name());
     }
 

@@ -226,8 +226,7 @@ class IdentityTest {
                             host(number),
                             node.peer(),
                             platform -> members.put(
-                                    number,
-                                    NodeCore.start(platform, file, node.id(), new RememberingPlanner(), 384L << 20)))
+                                    number, NodeCore.start(platform, file, node.id(), new RememberingPlanner())))
                     .start();
         }
     }

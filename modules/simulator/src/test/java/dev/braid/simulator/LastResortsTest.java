@@ -67,16 +67,13 @@ class LastResortsTest extends TableScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            because = "An eighth of the trio's share is merged in the heap, and the log is kept until that fits",
-            with = "to be true but was false")
     void aTableThatOutgrowsTheHeapLetsTheLogExpire() {
         start("measurements");
-        cluster.heapBytes = 4 << 20;
+        cluster.heapBytes = 40 << 20;
         world.machines().forEach(Machine::kill);
         world.machines().forEach(Machine::start);
         world.runFor(Duration.ofSeconds(15));
-        String copies = IntStream.range(0, 5).mapToObj(i -> "(" + i + ")").collect(Collectors.joining(", "));
+        String copies = IntStream.range(0, 40).mapToObj(i -> "(" + i + ")").collect(Collectors.joining(", "));
         Requests.ok(
                 cluster,
                 new NodeId("s0-1"),

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A virtual computer with one program, and all that can go wrong with it. */
@@ -40,6 +41,9 @@ public final class Machine {
 
     /** What its program is told. More cores let that start more loops, and make nothing faster. */
     public Hardware hardware;
+
+    /** The heap of each start of its program. */
+    public LongSupplier heapBytes = () -> 384L << 20;
 
     /** What {@link Loop#load()} says, beyond what was charged. */
     public double load = 0.05;

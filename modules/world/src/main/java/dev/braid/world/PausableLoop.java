@@ -1,5 +1,6 @@
 package dev.braid.world;
 
+import dev.braid.platform.Heap;
 import dev.braid.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -63,6 +64,11 @@ public final class PausableLoop implements Loop {
     @Override
     public RandomGenerator random() {
         return process.random();
+    }
+
+    @Override
+    public Heap heap() {
+        return process.heap();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.braid.world;
 
 import dev.braid.platform.Connections;
+import dev.braid.platform.Heap;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Network;
 import dev.braid.platform.RunQueue;
@@ -30,6 +31,7 @@ final class VirtualProcess implements Loop, Network {
 
     private final World world;
     private final Machine machine;
+    private final Heap heap;
     private final SplittableRandom random;
     private final SplittableRandom programRandom;
     private final long nanosOrigin;
@@ -65,6 +67,7 @@ final class VirtualProcess implements Loop, Network {
         this.machine = machine;
         this.random = random;
         host = new VirtualHost(machine, this);
+        heap = new Heap(machine.heapBytes.getAsLong());
         programRandom = random.split();
         nanosOrigin = random.nextLong(1L << 40, 1L << 50);
         runQueue = new RunQueue<>(1, world.nanos());
@@ -233,6 +236,11 @@ final class VirtualProcess implements Loop, Network {
     @Override
     public int threadsFor(long cpuNanos) {
         return machine.threads;
+    }
+
+    @Override
+    public Heap heap() {
+        return heap;
     }
 
     @Override

@@ -47,8 +47,7 @@ public record ApiContext(
         Routes routes,
         Ingest ingest,
         Replicas replicas,
-        Supplier<List<Warning>> warnings,
-        long heapBytes) {
+        Supplier<List<Warning>> warnings) {
     private static final long LOOK_NANOS = Seconds.nanos(0.1);
 
     /** Well past the time for which a node sends a request again. */

@@ -10,6 +10,7 @@ import dev.braid.control.catalog.Refusal;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.table.Arrival;
 import dev.braid.control.table.TableAccess;
+import dev.braid.control.table.TableRoom;
 import dev.braid.frame.Rows;
 import dev.braid.operators.plan.TableChange;
 import java.nio.charset.StandardCharsets;
@@ -29,7 +30,11 @@ record TableBackups(ApiContext context, TableRequests.ToPlacer placer, PlanningQ
 
     /** Adds every table's rows to a backup, and answers with it. */
     void backUp(Call call, ObjectNode backup) {
-        backUp(call, backup, context.state().catalog().keyedTables().iterator(), context.heapBytes() / 8);
+        backUp(
+                call,
+                backup,
+                context.state().catalog().keyedTables().iterator(),
+                TableRoom.mostBytes(context.loop().heap()));
     }
 
     private void backUp(Call call, ObjectNode backup, Iterator<KeyedTable> left, long roomBytes) {

@@ -61,8 +61,7 @@ final class TableRequests {
                 context.replicas(),
                 context.channel(),
                 () -> context.store().encoded() == null ? null : context.state().catalog(),
-                staleness::hasJustWoken,
-                context.heapBytes()));
+                staleness::hasJustWoken));
     }
 
     static boolean mayChangeRows(Call script) {

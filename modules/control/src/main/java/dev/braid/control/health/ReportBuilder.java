@@ -74,9 +74,8 @@ public final class ReportBuilder {
             Replicas replicas,
             Results results,
             Witness witness,
-            Supplier<List<Warning>> ownWarnings,
-            long heapBytes) {
-        this.heapBytes = heapBytes;
+            Supplier<List<Warning>> ownWarnings) {
+        heapBytes = platform.loop().heap().bytes();
         this.platform = platform;
         this.self = self;
         this.routes = routes;

@@ -8,6 +8,8 @@ import dev.braid.control.messaging.ControlChannel;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.ingest.Ingest;
 import dev.braid.operators.plan.TableChange;
+import dev.braid.platform.Heap;
+import dev.braid.platform.HeapUse;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
 import dev.braid.sql.ChangeOrder;
@@ -26,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** Reads and changes tables with a primary key, from any node and with no placer. Changes to one table that wait here are saved together. */
 public final class TableAccess {
     private static final int MOST_WAITING = 256;
-    private static final long MOST_WAITING_BYTES = 48 << 20;
 
     private static final long LEAST_TIME_NANOS = Seconds.nanos(3);
 
@@ -41,13 +42,7 @@ public final class TableAccess {
             Replicas replicas,
             ControlChannel channel,
             Supplier<@Nullable Catalog> catalog,
-            BooleanSupplier hasJustWoken,
-            long heapBytes) {
-        /** For reading a table. Its rows are copied a few times more on their way into a reply or a batch. */
-        long roomBytes() {
-            return heapBytes / 8;
-        }
-    }
+            BooleanSupplier hasJustWoken) {}
 
     public sealed interface Outcome {}
 
@@ -100,6 +95,7 @@ public final class TableAccess {
     private final List<Request> waiting = new ArrayList<>();
     private final TenantReads tenantReads;
     private final TrioChecks checks;
+    private final Heap.Room room;
 
     /** The {@link Request#soleTenant} of each session that is under way, which may be null. */
     private final Set<@Nullable String> busy = new HashSet<>();
@@ -108,6 +104,7 @@ public final class TableAccess {
         this.node = node;
         tenantReads = new TenantReads(node);
         checks = new TrioChecks(node);
+        room = node.loop().heap().room(HeapUse.TABLE_CHANGES);
         TenantPartServer.start(node);
     }
 
@@ -120,13 +117,15 @@ public final class TableAccess {
             Arrival arrival,
             long deadlineNanos,
             Consumer<Outcome> reply) {
-        if (waiting.size() >= MOST_WAITING
-                || waiting.stream().mapToLong(Request::bytes).sum() + bytes > MOST_WAITING_BYTES) {
+        if (waiting.size() >= MOST_WAITING || !room.tryTakeOrAlone(bytes)) {
             reply.accept(new Refused(new Refusal(
                     429, "too many changes to tables are waiting here; nothing was changed, so try again shortly")));
             return;
         }
-        waiting.add(new Request(table, changes, caller, bytes, arrival, deadlineNanos, reply));
+        waiting.add(new Request(table, changes, caller, bytes, arrival, deadlineNanos, outcome -> {
+            room.add(-bytes);
+            reply.accept(outcome);
+        }));
         next();
     }
 

@@ -85,8 +85,8 @@ final class TableCuts {
     }
 
     private Outcome cut(KeyedTable table, long window, List<byte[]> parts) {
-        try {
-            return new Cut(window, TenantParts.ofRows(table.definition(), window, parts, node.roomBytes()));
+        try (var room = new TableRoom(node.loop().heap(), parts)) {
+            return new Cut(window, TenantParts.ofRows(table.definition(), window, parts, room.bytes()));
         } catch (QueryLimitException | MalformedException e) {
             return new Refused(String.valueOf(e.getMessage()));
         }

@@ -198,14 +198,15 @@ final class TableSession {
     /** Gives the step to take on the loop. */
     private Runnable edit(OpenChanges.Found changes, List<byte[]> parts) {
         long window = changes.window();
-        try {
+        var room = new TableRoom(node.loop().heap(), parts);
+        try (room) {
             var edit = new TableEdit(
                     table.definition(),
                     window,
                     claimedAtMillis.orElse(changes.arrivedMillis()),
                     doubtMillis,
                     writer,
-                    node.roomBytes());
+                    room.bytes());
             parts.forEach(edit::addPart);
             edit.addDeletedKeys(deletedKeys);
             changes.saved().forEach(edit::addSaved);

@@ -1,8 +1,9 @@
 package dev.braid.gateway.alerts;
 
+import dev.braid.platform.Heap;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.LongSupplier;
+import java.util.function.IntSupplier;
 
 /**
  * Bounds the alerts that fire at one Alertmanager: each query's by number, and all by their bytes. Nobody gets more
@@ -21,11 +22,14 @@ final class AlertBudget {
         static final Use NONE = new Use(0, 0);
     }
 
-    private final LongSupplier limitBytes;
+    private final Heap.Room room;
+    private final IntSupplier alertmanagers;
     private long usedBytes;
 
-    AlertBudget(LongSupplier limitBytes) {
-        this.limitBytes = limitBytes;
+    /** @param room which so many Alertmanagers share equally */
+    AlertBudget(Heap.Room room, IntSupplier alertmanagers) {
+        this.room = room;
+        this.alertmanagers = alertmanagers;
     }
 
     /** What one query's tenants hold. */
@@ -36,7 +40,7 @@ final class AlertBudget {
         boolean hasRoom(String tenant, AlertRow row) {
             Use use = byTenant.getOrDefault(tenant, Use.NONE);
             return use.alerts() < Math.min(MOST_FIRING, MOST_FOR_A_QUERY - alerts)
-                    && use.bytes() + cost(tenant, row) <= limitBytes.getAsLong() - usedBytes;
+                    && use.bytes() + cost(tenant, row) <= room.limitBytes() / alertmanagers.getAsInt() - usedBytes;
         }
 
         void take(String tenant, AlertRow row) {
@@ -53,6 +57,7 @@ final class AlertBudget {
             else byTenant.put(tenant, new Use(use.alerts() + count, use.bytes() + bytes));
             alerts += count;
             usedBytes += bytes;
+            room.add(bytes);
         }
     }
 

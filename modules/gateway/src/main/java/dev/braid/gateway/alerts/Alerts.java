@@ -2,6 +2,8 @@ package dev.braid.gateway.alerts;
 
 import dev.braid.cluster.AlertmanagerSettings;
 import dev.braid.gateway.live.WindowSubscriptions;
+import dev.braid.platform.Heap;
+import dev.braid.platform.HeapUse;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Warning;
@@ -29,30 +31,28 @@ public final class Alerts {
     private final Metrics metrics;
     private final WindowSubscriptions subscriptions;
     private final Executor thread;
-    private final long limitBytes;
-    private volatile long bytesForEach;
+    private final Heap.Room room;
+    private volatile int sharers = 1;
     private @Nullable AlertmanagerSettings inUse;
     private List<Target> targets = List.of();
     private Loop.Timer nextLook = () -> {};
 
-    /** @param limitBytes of heap, for all firing alerts */
-    public Alerts(Loop loop, Executor onLoop, Results results, Metrics metrics, long limitBytes) {
+    public Alerts(Loop loop, Executor onLoop, Results results, Metrics metrics) {
         this(
                 loop,
                 onLoop,
                 results,
                 metrics,
-                limitBytes,
                 Executors.newSingleThreadExecutor(
                         Thread.ofPlatform().daemon().name("alerts").factory()));
     }
 
-    Alerts(Loop loop, Executor onLoop, Results results, Metrics metrics, long limitBytes, Executor thread) {
+    Alerts(Loop loop, Executor onLoop, Results results, Metrics metrics, Executor thread) {
         this.loop = loop;
         this.onLoop = onLoop;
         this.results = results;
         this.metrics = metrics;
-        this.limitBytes = limitBytes;
+        room = loop.heap().room(HeapUse.ALERTS);
         this.thread = thread;
         subscriptions = new WindowSubscriptions(loop);
     }
@@ -81,7 +81,7 @@ public final class Alerts {
             target.client().close();
         }
         targets = wanted;
-        bytesForEach = limitBytes / Math.max(1, targets.size());
+        sharers = Math.max(1, targets.size());
         follow();
     }
 
@@ -98,7 +98,7 @@ public final class Alerts {
     private Target open(HttpClient http, AlertmanagerSettings.Receiver receiver) {
         var client = new AlertmanagerClient(loop, onLoop, http, receiver);
         client.watch(() -> inUse != null && inUse.queries().stream().anyMatch(query -> results.feed(query) != null));
-        return new Target(client, new AlertBudget(() -> bytesForEach), new TreeMap<>());
+        return new Target(client, new AlertBudget(room, () -> sharers), new TreeMap<>());
     }
 
     private void route(Target target, List<String> queries) {

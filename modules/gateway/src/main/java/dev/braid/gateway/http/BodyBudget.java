@@ -1,8 +1,8 @@
 package dev.braid.gateway.http;
 
+import dev.braid.platform.Heap;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** The memory that all request bodies share, from their first byte until their reply. Each loop has a view with its own spare blocks. */
 final class BodyBudget {
@@ -11,23 +11,18 @@ final class BodyBudget {
     /** Bodies over this size leave a quarter of the budget to the smaller ones, which are a site's live batches. */
     private static final int LARGE_BYTES = 256 << 10;
 
-    private final long limitBytes;
+    private final Heap.Room room;
     private final Deque<byte[]> idleBlocks = new ArrayDeque<>();
     private int leastIdleBlocks;
-    private final AtomicLong usedBytes;
+
     private long usedHereBytes;
 
-    BodyBudget(long limitBytes) {
-        this(limitBytes, new AtomicLong());
-    }
-
-    private BodyBudget(long limitBytes, AtomicLong usedBytes) {
-        this.limitBytes = limitBytes;
-        this.usedBytes = usedBytes;
+    BodyBudget(Heap.Room room) {
+        this.room = room;
     }
 
     BodyBudget forAnotherLoop() {
-        return new BodyBudget(limitBytes, usedBytes);
+        return new BodyBudget(room);
     }
 
     boolean isUnusedHere() {
@@ -35,16 +30,18 @@ final class BodyBudget {
     }
 
     boolean tryGrow(int fromBytes, int toBytes) {
+        long limitBytes = room.limitBytes();
         long limit = toBytes > LARGE_BYTES ? limitBytes - limitBytes / 4 : limitBytes;
         usedHereBytes += toBytes - fromBytes;
-        if (usedBytes.addAndGet(toBytes - fromBytes) <= limit) return true;
+        room.add((long) toBytes - fromBytes);
+        if (room.heldBytes() <= limit) return true;
         release(toBytes - fromBytes);
         return false;
     }
 
     void release(int bytes) {
         usedHereBytes -= bytes;
-        usedBytes.addAndGet(-bytes);
+        room.add(-bytes);
     }
 
     /** It holds what its last body left there. */
@@ -55,16 +52,17 @@ final class BodyBudget {
     }
 
     void giveBack(byte[] block) {
-        idleBlocks.add(block);
+        if (!room.isShort()) idleBlocks.add(block);
     }
 
     /** Lets go of half of the blocks that nothing has needed since the last call. */
     void trim() {
-        for (int spare = Math.ceilDiv(leastIdleBlocks, 2); spare > 0; spare--) idleBlocks.remove();
+        if (room.isShort()) idleBlocks.clear();
+        else for (int spare = Math.ceilDiv(leastIdleBlocks, 2); spare > 0; spare--) idleBlocks.remove();
         leastIdleBlocks = idleBlocks.size();
     }
 
     long usedBytes() {
-        return usedBytes.get();
+        return room.heldBytes();
     }
 }

@@ -17,6 +17,11 @@ sealed interface Conversation permits HttpConversation, SharedConversation {
     /** Whether it waits for something other than input, so that none should be read. */
     boolean isHoldingBack();
 
+    /** At most what it holds of a request that has yet to begin. */
+    default int headBytes() {
+        return 0;
+    }
+
     /** Whether it could go on on another loop from here. */
     boolean canMove();
 

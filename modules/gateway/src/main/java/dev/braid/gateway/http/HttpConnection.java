@@ -328,6 +328,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     /** Under TLS an orderly close would say that a reply is complete. */
     void evict() {
+        if (!channel.isOpen() || hasMoved()) return;
         if (conversation.exchanges().isEmpty()) channel.close();
         else reset(channel);
     }
@@ -366,6 +367,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (!bytes.isReadable()) input = Unpooled.EMPTY_BUFFER;
         else if (!input.isReadable())
             input = Unpooled.buffer(bytes.readableBytes()).writeBytes(bytes);
+        if (!hasMoved() && channel.isOpen())
+            loop.unreadRequests.hold(this, input.capacity() + conversation.headBytes());
         if (!hasMoved() && paused != conversation.isHoldingBack()) {
             paused = !paused;
             channel.config().setAutoRead(!paused);

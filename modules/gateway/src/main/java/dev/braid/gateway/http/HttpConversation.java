@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class HttpConversation implements Conversation {
     private static final int MOST_AT_ONCE = 64;
 
+    /** The longest address and headers, with the decoder's copy of a line. */
+    private static final int MOST_HEAD_BYTES = 20 << 10;
+
     /** Well within any grace, and longer than receipts take. */
     private static final long STALL_NANOS = 150_000_000;
 
@@ -65,6 +68,11 @@ final class HttpConversation implements Conversation {
     @Override
     public boolean isHoldingBack() {
         return waiting != null;
+    }
+
+    @Override
+    public int headBytes() {
+        return waiting != null || reader.isInAHead() ? MOST_HEAD_BYTES : 0;
     }
 
     @Override

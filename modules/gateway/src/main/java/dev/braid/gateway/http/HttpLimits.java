@@ -1,6 +1,7 @@
 package dev.braid.gateway.http;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.braid.platform.HeapUse;
 import java.lang.management.ManagementFactory;
 
 /**
@@ -18,8 +19,8 @@ public record HttpLimits(
     /** Clients must never use up the descriptors that the data files need. */
     private static final int RESERVED_DESCRIPTORS = 1024;
 
-    /** Twice what a connection holds at worst, with its headers half read. */
-    private static final int HEAP_BYTES_PER_CONNECTION = 32 << 10;
+    /** What a connection holds between requests. */
+    static final long CONNECTION_BYTES = 4 << 10;
 
     /** Limits that fit this process's heap and descriptors. */
     public static HttpLimits forThisProcess() {
@@ -28,8 +29,9 @@ public record HttpLimits(
                 ? unix.getMaxFileDescriptorCount()
                 : Long.MAX_VALUE;
         long spareDescriptors = Math.max(descriptors / 2, descriptors - RESERVED_DESCRIPTORS);
-        int connections = Math.clamp(Math.min(heapBytes / HEAP_BYTES_PER_CONNECTION, spareDescriptors), 1, 1 << 20);
-        return new HttpLimits(connections, Math.max(24 << 20, heapBytes / 8), 30, 300, 10, 60);
+        int connections = Math.clamp(
+                Math.min(HeapUse.CONNECTIONS.mostBytes(heapBytes) / CONNECTION_BYTES, spareDescriptors), 1, 1 << 20);
+        return new HttpLimits(connections, HeapUse.BODIES.mostBytes(heapBytes), 30, 300, 10, 60);
     }
 
     int secondsForBody(int receivedBytes) {

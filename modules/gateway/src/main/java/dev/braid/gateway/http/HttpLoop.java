@@ -28,6 +28,7 @@ public final class HttpLoop {
     final BodyBudget bodyBudget;
     final LostReplies lostReplies;
     final KnownHeads knownHeads = new KnownHeads();
+    final UnreadRequests unreadRequests;
 
     /** Every connection uses this same memory, which so stays in the processor's cache. */
     private final ByteBuf output = Unpooled.directBuffer();
@@ -46,6 +47,7 @@ public final class HttpLoop {
         this.io = io;
         this.loop = loop;
         this.bodyBudget = bodyBudget;
+        unreadRequests = new UnreadRequests(server.unreadRequests, loop, server::failedClients);
         lostReplies = new LostReplies(loop, LostReplies::isResending, server::failedClients);
         leftNanos = loop.nanos() - ECHO_NANOS;
         io.scheduleWithFixedDelay(this::tick, TICK_SECONDS, TICK_SECONDS, TimeUnit.SECONDS);
@@ -125,6 +127,7 @@ public final class HttpLoop {
 
     void forget(HttpConnection connection) {
         connections.remove(connection);
+        unreadRequests.hold(connection, 0);
         leftNanos = loop.nanos();
         if (strangers.remove(connection)) strangerCount.decrementAndGet();
     }

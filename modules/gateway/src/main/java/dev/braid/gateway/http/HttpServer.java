@@ -1,6 +1,8 @@
 package dev.braid.gateway.http;
 
 import dev.braid.gateway.inlet.MovingConnections;
+import dev.braid.platform.Heap;
+import dev.braid.platform.HeapUse;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import io.netty.bootstrap.ServerBootstrap;
@@ -59,12 +61,14 @@ public final class HttpServer {
 
     final HttpLimits limits;
     final HttpLoop own;
+    final Heap.Room unreadRequests;
     final Dealer dealer = new Dealer();
     private final MovingConnections moves = new MovingConnections();
     private final ReusedReceiveBuffer input = new ReusedReceiveBuffer(READ_BYTES, 1, READS_PER_PASS);
     private final @Nullable Certificate certificate;
     private final Metrics metrics;
     private final ReplyBudget replyBudget;
+    private final Heap.Room connectionRoom;
     private final List<HttpLoop> loops = new ArrayList<>();
     private final AtomicInteger open = new AtomicInteger();
     private final AtomicInteger trusted = new AtomicInteger();
@@ -75,8 +79,10 @@ public final class HttpServer {
         this.limits = limits;
         this.certificate = certificate;
         this.metrics = metrics;
-        replyBudget = new ReplyBudget(limits.bodyBytes());
-        own = new HttpLoop(this, io, loop, new BodyBudget(limits.bodyBytes()));
+        replyBudget = new ReplyBudget(loop.heap().room(HeapUse.UNREAD_REPLIES, limits.bodyBytes()));
+        connectionRoom = loop.heap().room(HeapUse.CONNECTIONS);
+        unreadRequests = loop.heap().room(HeapUse.UNREAD_REQUESTS);
+        own = new HttpLoop(this, io, loop, new BodyBudget(loop.heap().room(HeapUse.BODIES, limits.bodyBytes())));
         loops.add(own);
         dealer.dealTo(loops);
         metrics.gauge("braid_http_connections", "Open client connections", open::get);
@@ -187,15 +193,20 @@ public final class HttpServer {
             channel.unsafe().closeForcibly();
             return;
         }
-        open.incrementAndGet();
+        countOpen(1);
         HttpLoop loop = dealer.deal(0);
         loop.run(() -> {
             channel.config().setWriteBufferWaterMark(UNSENT_BYTES).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
             if (certificate != null) channel.pipeline().addLast(certificate.newHandler(channel.alloc()));
             else channel.config().setRecvByteBufAllocator(input);
             loop.admit(channel);
-            channel.closeFuture().addListener(_ -> open.decrementAndGet());
+            channel.closeFuture().addListener(_ -> countOpen(-1));
         });
+    }
+
+    private void countOpen(int change) {
+        open.addAndGet(change);
+        connectionRoom.add(change * HttpLimits.CONNECTION_BYTES);
     }
 
     /** A pass that accepts all it may leaves others in the kernel's backlog, which drops them in silence once it is full. */

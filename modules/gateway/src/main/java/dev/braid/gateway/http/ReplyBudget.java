@@ -1,38 +1,37 @@
 package dev.braid.gateway.http;
 
+import dev.braid.platform.Heap;
+
 /** The memory of large replies that their clients have not yet read. One of any size is allowed while there is no other. */
 final class ReplyBudget {
     /** Smaller ones are bounded by the number of connections and of pipelined requests. */
     static final int LARGE_BYTES = 4 << 10;
 
-    private final long limitBytes;
-    private long usedBytes;
+    private final Heap.Room room;
 
-    ReplyBudget(long limitBytes) {
-        this.limitBytes = limitBytes;
+    ReplyBudget(Heap.Room room) {
+        this.room = room;
     }
 
     synchronized boolean tryTake(int bytes) {
-        if (usedBytes > 0 && usedBytes + bytes > limitBytes) return false;
-        usedBytes += bytes;
-        return true;
+        return room.tryTakeOrAlone(bytes);
     }
 
     /** Takes only what leaves the room far from short. */
     synchronized boolean tryTakeSpare(int bytes) {
-        return usedBytes + bytes <= limitBytes / 2 && tryTake(bytes);
+        return room.heldBytes() + bytes <= room.limitBytes() / 2 && tryTake(bytes);
     }
 
     /** For a reply that has had room on another loop. */
-    synchronized void takeAgain(int bytes) {
-        usedBytes += bytes;
+    void takeAgain(int bytes) {
+        room.add(bytes);
     }
 
-    synchronized void release(int bytes) {
-        usedBytes -= bytes;
+    void release(int bytes) {
+        room.add(-bytes);
     }
 
-    synchronized boolean isShort() {
-        return usedBytes > limitBytes / 2;
+    boolean isShort() {
+        return room.heldBytes() > room.limitBytes() / 2;
     }
 }

@@ -33,6 +33,7 @@ final class RequestReader {
     /** Only while it reads a request. */
     private @Nullable Decoder decoder;
 
+    private boolean isInAHead;
     private long declaredBytes;
 
     /** Of a recognised request's body. */
@@ -88,6 +89,10 @@ final class RequestReader {
         return input.readSlice(length).retain();
     }
 
+    boolean isInAHead() {
+        return isInAHead;
+    }
+
     boolean isBetweenRequests() {
         return decoder == null && remainingBytes == 0;
     }
@@ -109,6 +114,7 @@ final class RequestReader {
 
     private @Nullable Request decodeHead(Decoder from, ByteBuf input) {
         HttpObject next = from.next(input);
+        isInAHead = next == null;
         if (next == null) return null;
         if (isMalformed(next)) return Request.UNREADABLE;
         var head = (HttpRequest) next;

@@ -1,5 +1,6 @@
 package dev.braid.gateway.live;
 
+import dev.braid.platform.Heap;
 import dev.braid.platform.Loop;
 import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
@@ -17,7 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the memory of large windows that clients have yet to take. Clients share one copy of each. While the room is
+ * Bounds the memory of large windows that clients have yet to take. Clients share one copy of each. While the room is half
  * full, reads of such history wait, and clients that take nothing are reset. Very large ones leave the disk one at a
  * time, each for a client that can send it.
  */
@@ -64,24 +65,24 @@ public final class LargeWindows {
     }
 
     private final Loop loop;
-    private final long limitBytes;
+    private final Heap.Room room;
     private final Set<ResultSeries> largeFeeds = Collections.newSetFromMap(new WeakHashMap<>());
     private final SequencedMap<Key, Copy> copies = new LinkedHashMap<>();
     private final Map<Client, Key> held = new HashMap<>();
     private final Map<Key, SharedRead> reading = new HashMap<>();
     private final List<Read> waiting = new ArrayList<>();
     private final Set<Read> loads = new LinkedHashSet<>();
-    private long heldBytes;
+
     private boolean loadDue;
     private boolean watching;
 
-    public LargeWindows(Loop loop, long limitBytes) {
+    public LargeWindows(Loop loop, Heap.Room room) {
         this.loop = loop;
-        this.limitBytes = limitBytes;
+        this.room = room;
     }
 
     public long heldBytes() {
-        return heldBytes;
+        return room.heldBytes();
     }
 
     /** As {@link ResultSeries#read}. */
@@ -123,11 +124,11 @@ public final class LargeWindows {
         if (whole.rowsJson().length > LARGE_BYTES) largeFeeds.add(key.feed());
         if (window.rowsJson().length <= LARGE_BYTES) return window;
         release(client);
-        if (!copies.containsKey(key)) heldBytes += window.rowsJson().length;
+        if (!copies.containsKey(key)) room.add(window.rowsJson().length);
         Copy copy = copies.computeIfAbsent(key, _ -> new Copy(window));
         copy.clients.put(client, Integer.MAX_VALUE);
         held.put(client, key);
-        if (heldBytes > 2 * limitBytes) loop.defer(this::resetOldest);
+        if (room.isOver()) loop.defer(this::resetOldest);
         watch();
         return copy.window;
     }
@@ -140,7 +141,7 @@ public final class LargeWindows {
         copy.clients.remove(client);
         if (!copy.clients.isEmpty()) return;
         copies.remove(key);
-        heldBytes -= copy.window.rowsJson().length;
+        room.add(-copy.window.rowsJson().length);
         admitSoon();
     }
 
@@ -177,7 +178,7 @@ public final class LargeWindows {
         long reads = reading.values().stream()
                 .filter(read -> loop.nanos() - read.sinceNanos() < READ_NANOS)
                 .count();
-        return heldBytes + reads * READ_BYTES < limitBytes;
+        return heldBytes() + reads * READ_BYTES < room.limitBytes() / 2;
     }
 
     private void start(Read read) {
@@ -216,7 +217,7 @@ public final class LargeWindows {
 
     /** Live windows never wait, so clients that take them at a trickle must give way. */
     private void resetOldest() {
-        while (heldBytes > 2 * limitBytes && copies.size() > 1)
+        while (room.isOver() && copies.size() > 1)
             List.copyOf(copies.firstEntry().getValue().clients.keySet()).forEach(this::reset);
     }
 
@@ -231,7 +232,7 @@ public final class LargeWindows {
                     if (client.unsentBytes() == before) stalled.add(client);
                     return client.unsentBytes();
                 });
-            if (heldBytes >= limitBytes) stalled.forEach(this::reset);
+            if (heldBytes() >= room.limitBytes() / 2) stalled.forEach(this::reset);
             admitSoon();
             loadSoon();
             if (!copies.isEmpty() || !waiting.isEmpty() || !loads.isEmpty()) watch();

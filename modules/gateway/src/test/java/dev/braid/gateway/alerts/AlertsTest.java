@@ -140,7 +140,7 @@ class AlertsTest implements Results {
     }
 
     private void start() {
-        alerts = new Alerts(platform.loop(), forLoop::add, this, platform.metrics(), 1 << 20, Runnable::run);
+        alerts = new Alerts(platform.loop(), forLoop::add, this, platform.metrics(), Runnable::run);
         use("trouble");
     }
 

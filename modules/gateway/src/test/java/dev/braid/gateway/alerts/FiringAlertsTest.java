@@ -9,6 +9,8 @@ import dev.braid.frame.Schema;
 import dev.braid.gateway.live.MemoryFeed;
 import dev.braid.gateway.live.WindowSubscriptions;
 import dev.braid.operators.TenantLayout;
+import dev.braid.platform.Heap;
+import dev.braid.platform.HeapUse;
 import dev.braid.platform.Loop;
 import dev.braid.results.ResultWindow;
 import dev.braid.wire.Windows;
@@ -33,7 +35,7 @@ class FiringAlertsTest {
     private final World world = new World(1);
     private final Map<String, Long> leaseEnds = new HashMap<>();
     private final List<JsonNode> notifications = new ArrayList<>();
-    private final AlertBudget budget = new AlertBudget(() -> 24 << 20);
+    private final AlertBudget budget = new AlertBudget(new Heap(192 << 20).room(HeapUse.ALERTS), () -> 1);
     private final Machine node;
     private int largestPost;
     private boolean reachable = true;

@@ -2,6 +2,8 @@ package dev.braid.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.platform.Heap;
+import dev.braid.platform.HeapUse;
 import dev.braid.wire.Digest;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
@@ -11,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class BodyTest {
     private static final int BLOCK = BodyBudget.BLOCK_BYTES;
 
-    private final BodyBudget budget = new BodyBudget(1 << 20);
+    private final BodyBudget budget = new BodyBudget(new Heap(384 << 20).room(HeapUse.BODIES, 1 << 20));
     private final Random random = new Random(1);
 
     @Test

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.platform.HeapUse;
 import dev.braid.platform.Loop;
 import dev.braid.world.World;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ class LargeWindowsTest {
 
     LargeWindowsTest() {
         world.add("node", "node:1", platform -> loop = platform.loop()).start();
-        large = new LargeWindows(loop, LIMIT);
+        large = new LargeWindows(loop, loop.heap().room(HeapUse.UNREAD_WINDOWS, 2L * LIMIT));
         feed = new MemoryFeed(loop, 0);
         for (int i = 0; i < 20; i++) feed.add("x".repeat(BYTES));
     }

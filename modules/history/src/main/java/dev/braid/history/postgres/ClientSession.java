@@ -5,6 +5,7 @@ import dev.braid.history.ask.Questions;
 import dev.braid.history.job.Answer;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
+import dev.braid.platform.Heap;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
@@ -16,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
@@ -49,7 +49,7 @@ final class ClientSession {
     /** When the messages that are being served began to arrive. */
     private long arrivedNanos;
 
-    ClientSession(Wire wire, Visit visit, Settings settings, Semaphore memory) {
+    ClientSession(Wire wire, Visit visit, Settings settings, Heap.Room memory) {
         this.wire = wire;
         this.visit = visit;
         transaction =

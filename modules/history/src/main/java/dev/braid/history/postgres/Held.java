@@ -2,9 +2,9 @@ package dev.braid.history.postgres;
 
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
+import dev.braid.platform.Heap;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
 
 /** What a session keeps by name, charged to the memory that all sessions share. */
 final class Held<T> {
@@ -16,11 +16,11 @@ final class Held<T> {
     private record Entry<T>(T value, int bytes) {}
 
     private final String kind;
-    private final Semaphore shared;
+    private final Heap.Room shared;
     private final Map<String, Entry<T>> entries = new HashMap<>();
     private int heldBytes;
 
-    Held(String kind, Semaphore shared) {
+    Held(String kind, Heap.Room shared) {
         this.kind = kind;
         this.shared = shared;
     }
@@ -28,7 +28,7 @@ final class Held<T> {
     void put(String name, T value, int bytes) {
         remove(name);
         int weight = bytes + name.length() + ENTRY_BYTES;
-        if (!shared.tryAcquire(borrowed(heldBytes + weight) - borrowed(heldBytes)))
+        if (!shared.tryTake(borrowed(heldBytes + weight) - borrowed(heldBytes)))
             throw new Unanswered(Cause.BUSY, "this node holds too many statements and unread answers; ask again");
         heldBytes += weight;
         entries.put(name, new Entry<>(value, weight));
@@ -50,11 +50,11 @@ final class Held<T> {
     }
 
     private void release(int bytes) {
-        shared.release(borrowed(heldBytes) - borrowed(heldBytes - bytes));
+        shared.add(borrowed(heldBytes - bytes) - borrowed(heldBytes));
         heldBytes -= bytes;
     }
 
-    private static int borrowed(int bytes) {
+    private static long borrowed(int bytes) {
         return Math.max(0, bytes - OWN_BYTES);
     }
 }

@@ -1,6 +1,8 @@
 package dev.braid.history.postgres;
 
 import dev.braid.history.job.Unanswered;
+import dev.braid.platform.Heap;
+import dev.braid.platform.HeapUse;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -29,15 +31,12 @@ public final class PostgresServer implements AutoCloseable {
     /** Beyond this many that have shown no token, the oldest is closed, so that they can't keep others out. */
     private static final int MOST_STRANGERS = 128;
 
-    /** For all sessions' statements and unread answers. */
-    private static final int MOST_HELD_BYTES = 32 << 20;
-
     private static final Duration TOKEN_PAUSE = Duration.ofMillis(400);
     private static final Duration ACCEPT_PAUSE = Duration.ofMillis(100);
 
     private final ServerSocket listener;
     private final Semaphore places = new Semaphore(MOST_SESSIONS);
-    private final Semaphore memory = new Semaphore(MOST_HELD_BYTES);
+
     private final Map<Long, ClientSession> sessions = new ConcurrentHashMap<>();
     private final ArrayDeque<Socket> strangers = new ArrayDeque<>();
     private final SecureRandom random = new SecureRandom();
@@ -56,13 +55,14 @@ public final class PostgresServer implements AutoCloseable {
     }
 
     /** @param tls if there is one, every client must use it */
-    public void serve(Logins admission, @Nullable Supplier<SSLContext> tls) {
+    public void serve(Heap heap, Logins admission, @Nullable Supplier<SSLContext> tls) {
+        Heap.Room memory = heap.room(HeapUse.POSTGRES_SESSIONS);
         Thread.ofVirtual().name("postgres").start(() -> {
             while (!listener.isClosed()) {
                 try {
                     Socket socket = listener.accept();
                     meet(socket);
-                    Thread.startVirtualThread(() -> converse(socket, admission, tls));
+                    Thread.startVirtualThread(() -> converse(socket, memory, admission, tls));
                 } catch (IOException _) {
                     // It is closed, or out of file descriptors for now.
                     LockSupport.parkNanos(ACCEPT_PAUSE.toNanos());
@@ -77,7 +77,7 @@ public final class PostgresServer implements AutoCloseable {
         for (ClientSession session : sessions.values()) session.cancel();
     }
 
-    private void converse(Socket socket, Logins admission, @Nullable Supplier<SSLContext> tls) {
+    private void converse(Socket socket, Heap.Room memory, Logins admission, @Nullable Supplier<SSLContext> tls) {
         try (socket) {
             socket.setTcpNoDelay(true);
             probeWhenIdle(socket);

@@ -2,10 +2,10 @@ package dev.braid.history.postgres;
 
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.job.Unanswered.Cause;
+import dev.braid.platform.Heap;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -58,7 +58,7 @@ final class Transaction {
     private int characters;
 
     /** @param sender as {@link Visit#change} */
-    Transaction(Function<String, List<Long>> sender, Settings atLogin, Semaphore memory) {
+    Transaction(Function<String, List<Long>> sender, Settings atLogin, Heap.Room memory) {
         this.sender = sender;
         this.atLogin = atLogin;
         committed = atLogin;

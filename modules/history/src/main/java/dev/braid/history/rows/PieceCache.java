@@ -9,6 +9,8 @@ import dev.braid.history.store.Archive;
 import dev.braid.history.store.Piece;
 import dev.braid.history.store.RawColumns;
 import dev.braid.history.store.SpoolWriter;
+import dev.braid.platform.Heap;
+import dev.braid.platform.HeapUse;
 import dev.braid.wire.Windows;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,8 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What replays have lately decoded of some pieces, so that a row group is read once for all its windows. One thread at a time. */
 final class PieceCache {
-    /** About a dozen row groups. */
-    private static final long MOST_BYTES = 32 << 20;
+
+    /** One piece's notes, and a row group by each index. With less, every window would decode its group again. */
+    private static final int LEAST_HELD = 4;
 
     private static final int BATCH_OVERHEAD_BYTES = 200;
     private static final int CHUNK_DESCRIPTION_BYTES = 600;
@@ -55,7 +58,16 @@ final class PieceCache {
     /** The least lately used first. */
     private final LinkedHashMap<Object, Held> held = new LinkedHashMap<>(16, 0.75f, true);
 
-    private long bytes;
+    private final Heap.Room room;
+
+    PieceCache(Heap heap) {
+        room = heap.room(HeapUse.REPLAYED_HISTORY);
+    }
+
+    void clear() {
+        held.clear();
+        room.set(0);
+    }
 
     /** Null if it is of an earlier stream with that name. */
     @Nullable
@@ -125,8 +137,8 @@ final class PieceCache {
     }
 
     private void hold(Object key, Object value, long size) {
-        bytes += size - (held.put(key, new Held(value, size)) instanceof Held old ? old.bytes() : 0);
-        while (bytes > MOST_BYTES && held.size() > 1)
-            bytes -= Objects.requireNonNull(held.pollFirstEntry()).getValue().bytes();
+        room.add(size - (held.put(key, new Held(value, size)) instanceof Held old ? old.bytes() : 0));
+        while (room.isOver() && held.size() > LEAST_HELD)
+            room.add(-Objects.requireNonNull(held.pollFirstEntry()).getValue().bytes());
     }
 }

@@ -11,6 +11,7 @@ import dev.braid.history.store.Shelf;
 import dev.braid.history.store.Span;
 import dev.braid.ingest.ExpiredWindows;
 import dev.braid.ingest.SealedLog;
+import dev.braid.platform.Heap;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,14 +35,18 @@ public final class Replays implements ExpiredWindows, AutoCloseable {
     private final LiveLogs logs;
     private final RowKeeper keeper;
     private final Archives archives;
-    private static final ThreadLocal<PieceCache> CACHES = ThreadLocal.withInitial(PieceCache::new);
+
+    @SuppressWarnings("ThreadLocalUsage") // The threads are this object's own.
+    private final ThreadLocal<PieceCache> caches;
+
     /** Each stage and each compaction asks for one window at a time, which bounds the queue. */
     private final ThreadPoolExecutor thread;
 
-    public Replays(LiveLogs logs, RowKeeper keeper, Archives archives) {
+    public Replays(LiveLogs logs, RowKeeper keeper, Archives archives, Heap heap) {
         this.logs = logs;
         this.keeper = keeper;
         this.archives = archives;
+        caches = ThreadLocal.withInitial(() -> new PieceCache(heap));
         thread = new ThreadPoolExecutor(
                 0,
                 1,
@@ -51,6 +56,7 @@ public final class Replays implements ExpiredWindows, AutoCloseable {
                 work -> Thread.ofPlatform().daemon().name("rows-replay").unstarted(() -> {
                     logs.yieldToLiveWork().run();
                     work.run();
+                    caches.get().clear();
                 }),
                 new ThreadPoolExecutor.DiscardPolicy());
     }
@@ -105,7 +111,7 @@ public final class Replays implements ExpiredWindows, AutoCloseable {
         List<Piece> pieces = archive.piecesIn(arrivals);
         if (pieces.isEmpty() || !without(arrivals, pieces).isEmpty()) return null;
 
-        PieceCache cache = CACHES.get();
+        PieceCache cache = caches.get();
         var window = new StoredWindow(cache, schema, read.window(), read.latenessWindows());
         for (Piece piece : pieces)
             try {

@@ -5,6 +5,7 @@ import dev.braid.frame.StreamDefinition;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.seal.Seal;
 import dev.braid.ingest.store.Entry;
+import dev.braid.ingest.store.HeapShare;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Marks;
 import dev.braid.ingest.store.Page;
@@ -36,6 +37,7 @@ public final class Roster {
 
     private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
     private static final int MAX_SOURCES = 100_000;
+    private static final long BYTES_PER_SOURCE = 400;
 
     /** A vote may name every source twice, and must fit into one message. */
     private static final int MAX_NAME_BYTES = 8 << 20;
@@ -53,6 +55,7 @@ public final class Roster {
     long lastStopAt = ReadThrough.NEVER;
 
     private final Ledger ledger;
+    private final HeapShare heapShare;
     private final SealedWithout sealedWithout;
     private final LinkedHashMap<SourceId, Source> sources = new LinkedHashMap<>();
     private long nameBytes;
@@ -71,7 +74,8 @@ public final class Roster {
     private int checked;
     private int checkedHere;
 
-    public Roster(Ledger ledger, Availability availability) {
+    public Roster(Ledger ledger, Availability availability, HeapShare heapShare) {
+        this.heapShare = heapShare;
         this.ledger = ledger;
         this.availability = availability;
         sealedWithout = new SealedWithout(ledger);
@@ -83,9 +87,13 @@ public final class Roster {
     }
 
     public boolean hasRoomFor(SourceId id) {
-        return (sources.size() < MAX_SOURCES && nameBytes < MAX_NAME_BYTES)
+        return (sources.size() < heapShare.of(MAX_SOURCES) && nameBytes < heapShare.of(MAX_NAME_BYTES))
                 || sources.containsKey(id)
                 || id.equals(SourceId.VOTES);
+    }
+
+    public long heapBytes() {
+        return sources.size() * BYTES_PER_SOURCE + nameBytes;
     }
 
     /** Whether a source has been awaited in every window from this one on. */

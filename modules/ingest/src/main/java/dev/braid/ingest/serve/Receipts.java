@@ -18,6 +18,8 @@ import dev.braid.ingest.store.HeapShare;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Log;
 import dev.braid.ingest.store.Notice;
+import dev.braid.platform.Heap;
+import dev.braid.platform.HeapUse;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
@@ -37,7 +39,7 @@ import java.util.function.Consumer;
  */
 public final class Receipts {
     private static final int MAX_WAITING = 16_384;
-    private static final long MAX_WAITING_BYTES = 40 << 20;
+
     private static final long TIMEOUT_NANOS = 2_500_000_000L;
 
     /** A receipt that takes longer may be waiting for a seal. */
@@ -136,7 +138,7 @@ public final class Receipts {
     private final List<Waiting> inPieces = new ArrayList<>();
 
     private long sealsSeen;
-    private long waitingBytes;
+    private final Heap.Room room;
     private int waitingReplies;
 
     public Receipts(
@@ -157,6 +159,7 @@ public final class Receipts {
         this.peers = peers;
         this.log = log;
         this.heapShare = heapShare;
+        room = loop.heap().room(HeapUse.RECEIPTS);
         this.lateness = lateness;
         this.disputes = disputes;
         this.endorsements = endorsements;
@@ -185,7 +188,7 @@ public final class Receipts {
     }
 
     boolean isOverloaded() {
-        return waitingReplies >= heapShare.of(MAX_WAITING) || waitingBytes >= heapShare.of(MAX_WAITING_BYTES);
+        return waitingReplies >= heapShare.of(MAX_WAITING) || room.isOver();
     }
 
     /** Takes a batch that is in the log under this label, and has not lost a dispute. If it does, it overlaps, and covers nothing. */
@@ -205,7 +208,7 @@ public final class Receipts {
                     log.barrier(),
                     loop.nanos());
             waiting.put(label.key(), batch);
-            waitingBytes += content.head().length;
+            room.add(content.head().length);
             if (!content.isWhole()) inPieces.add(batch);
             batch.repeat = repeat;
             for (int slot = 0; slot < 2; slot++) copy(peers.get(slot), batch);
@@ -459,7 +462,7 @@ public final class Receipts {
     private void answer(Waiting batch, SaveOutcome outcome) {
         batch.answered = true;
         waiting.remove(batch.label.key());
-        waitingBytes -= batch.content.head().length;
+        room.add(-batch.content.head().length);
         if (!batch.content.isWhole()) inPieces.remove(batch);
         // A silent peer may owe its answer for seconds more.
         batch.content = Content.EMPTY;

@@ -40,6 +40,10 @@ final class ContentCache {
         return lastChunk << CHUNK_SHIFT | (long) at << OFFSET_SHIFT | batch.length;
     }
 
+    long heapBytes() {
+        return (lastChunk - firstChunk + 1) * CHUNK_BYTES;
+    }
+
     boolean has(long address) {
         return address >> CHUNK_SHIFT >= firstChunk;
     }

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,6 +139,12 @@ final class PageIndex {
 
     long shrunkPages() {
         return shrunkPages;
+    }
+
+    long heapBytes() {
+        return Stream.concat(pages.values().stream(), outlines.values().stream())
+                .mapToLong(Page::bytes)
+                .sum();
     }
 
     int liveEntries() {

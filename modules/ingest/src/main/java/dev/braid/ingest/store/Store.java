@@ -345,6 +345,11 @@ public final class Store {
     }
 
     /** How many entries the live pages keep in memory. */
+    /** About what its index and its cache take. */
+    public long heapBytes() {
+        return index.heapBytes() + cache.heapBytes();
+    }
+
     public int liveEntries() {
         return index.liveEntries();
     }

@@ -1,6 +1,8 @@
 package dev.braid.ingest.transport;
 
 import dev.braid.ingest.link.Envelope;
+import dev.braid.platform.Heap;
+import dev.braid.platform.HeapUse;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
@@ -17,12 +19,14 @@ import java.util.function.Consumer;
 final class MessageStream {
     static final int MOST_MESSAGE_BYTES = 1 << 20;
     private static final int RECORD_BYTES = 256 << 10;
-    private static final int MOST_UNACKNOWLEDGED_BYTES = 48 << 20;
+
+    /** So that what waits for a paused peer can't end the session with a sound one. */
+    private static final int ASSURED_BYTES = 2 << 20;
 
     final SecureConnection connection;
     private final ArrayDeque<byte[]> unacknowledged = new ArrayDeque<>();
     private final ArrayDeque<byte[]> unsent = new ArrayDeque<>();
-    private long keptBytes;
+    private final Heap.Room room;
     private long acknowledged;
     private long received;
 
@@ -32,14 +36,15 @@ final class MessageStream {
     private boolean acknowledgementOwed;
     private int ticksWithoutProgress;
 
-    MessageStream(SecureConnection connection) {
+    MessageStream(SecureConnection connection, Heap heap) {
+        room = heap.room(HeapUse.MESSAGES);
         this.connection = connection;
     }
 
     /** False if too much is waiting. */
     boolean add(byte[] message) {
-        if (keptBytes + message.length > MOST_UNACKNOWLEDGED_BYTES) return false;
-        keptBytes += message.length;
+        if (room.heldBytes() < ASSURED_BYTES) room.add(message.length);
+        else if (!room.tryTake(message.length)) return false;
         unsent.add(message);
         if (!Envelope.isOfASession(message)) awaitAll();
         return true;
@@ -62,7 +67,7 @@ final class MessageStream {
         long upTo = record.varint();
         if (upTo > acknowledged + unacknowledged.size()) throw new MalformedException("it acknowledges the unsent");
         for (; acknowledged < upTo; acknowledged++) {
-            keptBytes -= unacknowledged.remove().length;
+            room.add(-unacknowledged.remove().length);
             ticksWithoutProgress = 0;
         }
         while (record.remaining() > 0) {
@@ -98,6 +103,7 @@ final class MessageStream {
     Collection<byte[]> end() {
         unacknowledged.addAll(unsent);
         unsent.clear();
+        room.set(0);
         return unacknowledged;
     }
 

@@ -318,7 +318,7 @@ public final class SiteMessenger implements Messenger {
                 return;
             }
             disconnect(mate);
-            mate.stream = new MessageStream(connection);
+            mate.stream = new MessageStream(connection, loop.heap());
             mate.openedNanos = loop.nanos();
         }
 

@@ -1,6 +1,7 @@
 package dev.braid.node.shell;
 
 import dev.braid.platform.Beat;
+import dev.braid.platform.Heap;
 import dev.braid.platform.Loop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
@@ -48,6 +49,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final Queue<Runnable> deferred = new ArrayDeque<>();
     private final Timers timers = new Timers();
     private final Scheduler scheduler;
+    private final Heap heap;
     private final LoadMeter loadMeter = new LoadMeter(Path.of("/"));
     private final RandomGenerator random = new BufferedRandom(new SecureRandom());
     private final PassPacer pacer = new PassPacer(System.nanoTime());
@@ -73,6 +75,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
         this.fatal = fatal;
         isNodesOwn = nodes == null;
         scheduler = nodes == null ? new Scheduler(cores()) : nodes.scheduler;
+        heap = nodes == null ? new Heap(Runtime.getRuntime().maxMemory()) : nodes.heap;
         thread = new FastThreadLocalThread(this::run, name);
         io = new ManualIoEventLoop(
                 thread, sockets == Sockets.EPOLL ? loop -> gate = new ClientGate(loop) : sockets.ioHandler());
@@ -208,6 +211,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
     @Override
     public RandomGenerator random() {
         return random;
+    }
+
+    @Override
+    public Heap heap() {
+        return heap;
     }
 
     @Override

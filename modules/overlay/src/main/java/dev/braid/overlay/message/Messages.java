@@ -9,6 +9,7 @@ import dev.braid.overlay.link.Links;
 import dev.braid.overlay.link.Peer;
 import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Nanos;
+import dev.braid.platform.Heap;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
@@ -31,8 +32,8 @@ public final class Messages implements Messenger {
         final Outgoing[] outgoing = new Outgoing[PRIORITIES.length];
         final Incoming[] incoming = new Incoming[PRIORITIES.length];
 
-        Correspondence() {
-            Arrays.setAll(outgoing, _ -> new Outgoing());
+        Correspondence(Heap heap) {
+            Arrays.setAll(outgoing, _ -> new Outgoing(heap));
             Arrays.setAll(incoming, _ -> new Incoming());
         }
     }
@@ -161,7 +162,7 @@ public final class Messages implements Messenger {
     private Correspondence with(NodeId id) {
         Correspondence correspondence = peers.get(id.code());
         if (correspondence == null) {
-            correspondence = new Correspondence();
+            correspondence = new Correspondence(loop.heap());
             peers.put(id.code(), correspondence);
         }
         return correspondence;

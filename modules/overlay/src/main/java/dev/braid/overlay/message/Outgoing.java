@@ -1,6 +1,8 @@
 package dev.braid.overlay.message;
 
 import dev.braid.overlay.Messenger;
+import dev.braid.platform.Heap;
+import dev.braid.platform.HeapUse;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Predicate;
@@ -8,23 +10,30 @@ import java.util.function.Predicate;
 /** The unacknowledged messages of one priority for one peer, oldest first. */
 final class Outgoing {
     static final int MAX_MESSAGES = 1 << 16;
-    private static final long MAX_BYTES = 48 << 20;
+
+    /** So that what waits for a paused peer leaves room for the others' small messages. */
+    private static final int ASSURED_BYTES = 1 << 20;
 
     /** A larger message counts as this much, or it would never get room, and then leave none for small ones. */
     private static final int MOST_COUNTED_BYTES = 32 << 20;
 
     private final ArrayDeque<OutgoingMessage> messages = new ArrayDeque<>();
     private long nextId;
-    private long bytes;
+    private final Heap.Room room;
+
+    Outgoing(Heap heap) {
+        room = heap.room(HeapUse.MESSAGES);
+    }
 
     boolean hasRoom(int length) {
-        return messages.size() < MAX_MESSAGES && bytes + counted(length) <= MAX_BYTES;
+        return messages.size() < MAX_MESSAGES
+                && (room.heldBytes() < ASSURED_BYTES || room.heldBytes() + counted(length) <= room.limitBytes());
     }
 
     OutgoingMessage add(Messenger.Channel channel, Messenger.Priority priority, byte[] message, long now) {
         var outgoing = new OutgoingMessage(this, nextId++, channel, priority, message, now);
         messages.add(outgoing);
-        bytes += counted(message.length);
+        room.add(counted(message.length));
         return outgoing;
     }
 
@@ -42,7 +51,7 @@ final class Outgoing {
     }
 
     void finished(OutgoingMessage outgoing) {
-        bytes -= counted(outgoing.length);
+        room.add(-counted(outgoing.length));
         while (!messages.isEmpty() && messages.element().finished()) messages.remove();
     }
 

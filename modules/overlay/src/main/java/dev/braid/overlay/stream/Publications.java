@@ -34,13 +34,14 @@ public final class Publications {
     /** By the subscriber's node code and racer number. */
     private final Map<Long, Subscriber> subscribers = new LinkedHashMap<>();
 
-    private final SendBudget budget = new SendBudget();
+    private final SendBudget budget;
     private final Alarm reopen;
 
     private Publisher publisher = (_, _) -> null;
 
     public Publications(Platform platform, Links links, Geography geography) {
         loop = platform.loop();
+        budget = new SendBudget(loop.heap());
         this.links = links;
         this.geography = geography;
         metrics = platform.metrics();

@@ -97,7 +97,7 @@ final class RacingSubscription implements FrameStreams.Subscription {
     @Override
     public void skipTo(long window) {
         if (window <= cursor) return;
-        for (Entry entry : entries.headMap(window).values()) entry.assembly = null;
+        for (Entry entry : entries.headMap(window).values()) dropAssembly(entry);
         for (Racer racer : senderSet.racers()) racer.skipped(window);
         advanceTo(window);
         settleSoon();
@@ -126,6 +126,7 @@ final class RacingSubscription implements FrameStreams.Subscription {
     public void close() {
         closed = true;
         senderSet.senders(List.of());
+        entries.values().forEach(this::dropAssembly);
         entries.clear();
         hedgeTimer.close();
         subscriptions.closed(this);
@@ -155,6 +156,7 @@ final class RacingSubscription implements FrameStreams.Subscription {
         if (entry.assembly == null) {
             entry.assembly = new Assembly(layout);
             entry.length = layout.frameBytes();
+            countAssembling(entry.length);
         }
         if (entry.length != layout.frameBytes()) throw new MalformedException("one digest came with two lengths");
         entry.assembly.add(block, index, buffer, offset);
@@ -247,12 +249,22 @@ final class RacingSubscription implements FrameStreams.Subscription {
                 return;
             }
             subscriptions.delivered(entry.assembly.repaired());
-            entry.assembly = null;
+            dropAssembly(entry);
             small = frame.length <= PacketChunk.SMALL_BYTES;
             heavy = frame.length >= HEAVY_BYTES;
             advanceTo(cursor + 1);
             sink.frame(cursor - 1, frame);
         }
+    }
+
+    private void dropAssembly(Entry entry) {
+        if (entry.assembly != null) countAssembling(-entry.length);
+        entry.assembly = null;
+    }
+
+    private void countAssembling(long bytes) {
+        subscriptions.assemblies.add(bytes);
+        sink.assembling(bytes);
     }
 
     private void advanceTo(long window) {

@@ -9,6 +9,8 @@ import dev.braid.overlay.link.Link;
 import dev.braid.overlay.link.Links;
 import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Nanos;
+import dev.braid.platform.Heap;
+import dev.braid.platform.HeapUse;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The receiving side of all streams. */
 public final class Subscriptions {
+    final Heap.Room assemblies;
     private final Loop loop;
     private final Links links;
     private final Set<RacingSubscription> races = new LinkedHashSet<>();
@@ -33,6 +36,7 @@ public final class Subscriptions {
 
     public Subscriptions(Platform platform, Links links) {
         loop = platform.loop();
+        assemblies = loop.heap().room(HeapUse.RECEIVED_FRAMES);
         this.links = links;
         wholeFrames = frames(platform.metrics(), "false");
         repairedFrames = frames(platform.metrics(), "true");

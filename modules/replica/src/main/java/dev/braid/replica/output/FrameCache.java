@@ -1,5 +1,11 @@
 package dev.braid.replica.output;
 
+import dev.braid.platform.Heap;
+import dev.braid.platform.HeapUse;
+import dev.braid.platform.Loop;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -13,23 +19,25 @@ public final class FrameCache {
 
     /** The room for retained frames on one node. Protected queries may take all of it, and the others half. */
     public static final class Budget {
-        private static final int HEAP_SHARE = 8;
+        private final Heap.Room room;
 
-        private final long limitBytes;
-        private long heldBytes;
+        /** Those with frames to spare. */
+        private final Set<FrameCache> retaining = new LinkedHashSet<>();
 
-        public Budget(long heapBytes) {
-            limitBytes = heapBytes / HEAP_SHARE;
+        public Budget(Loop loop) {
+            room = loop.heap().room(HeapUse.RETAINED_FRAMES);
+            loop.heap().whenShort(loop, () -> List.copyOf(retaining).forEach(FrameCache::trim));
         }
 
         public long heldBytes() {
-            return heldBytes;
+            return room.heldBytes();
         }
     }
 
     private final Budget budget;
     private final int mostFrames;
     private final TreeMap<Long, Frame> frames = new TreeMap<>();
+    private boolean isProtected;
 
     public FrameCache(Budget budget, int mostFrames) {
         this.budget = budget;
@@ -47,16 +55,24 @@ public final class FrameCache {
 
     void put(Frame frame, boolean isProtected) {
         Frame replaced = frames.put(frame.window(), frame);
-        budget.heldBytes += frame.bytes() - (replaced == null ? 0 : replaced.bytes());
-        long limit = isProtected ? budget.limitBytes : budget.limitBytes / 2;
-        while (frames.size() > (budget.heldBytes > limit ? NEWEST_FRAMES : mostFrames)) removeOldest();
+        budget.room.add(frame.bytes() - (replaced == null ? 0 : replaced.bytes()));
+        this.isProtected = isProtected;
+        trim();
+    }
+
+    private void trim() {
+        long limit = budget.room.limitBytes() / (isProtected ? 1 : 2);
+        while (frames.size() > (budget.heldBytes() > limit ? NEWEST_FRAMES : mostFrames)) removeOldest();
+        if (frames.size() > NEWEST_FRAMES) budget.retaining.add(this);
+        else budget.retaining.remove(this);
     }
 
     void clear() {
+        budget.retaining.remove(this);
         while (!frames.isEmpty()) removeOldest();
     }
 
     private void removeOldest() {
-        budget.heldBytes -= frames.pollFirstEntry().getValue().bytes();
+        budget.room.add(-frames.pollFirstEntry().getValue().bytes());
     }
 }

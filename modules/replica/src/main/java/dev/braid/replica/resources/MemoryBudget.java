@@ -2,6 +2,8 @@ package dev.braid.replica.resources;
 
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Priority;
+import dev.braid.platform.Heap;
+import dev.braid.platform.HeapUse;
 import dev.braid.platform.Loop;
 import dev.braid.replica.flow.QueryCode;
 import java.util.ArrayList;
@@ -18,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  * hold too much. Runners report from worker threads as they grow, so one window's work can't jump far past the limit.
  */
 public final class MemoryBudget {
-    /** The rest is for ingest, waiting input, snapshots, the collector, and the copies that a growing table needs. */
-    private static final int HEAP_SHARE = 2;
 
     /** Changes smaller than this are not worth the lock. */
     private static final long STEP_BYTES = 64 << 10;
@@ -40,21 +40,18 @@ public final class MemoryBudget {
     }
 
     private final Loop loop;
-    private final long limitBytes;
-    /** What runners and snapshots may hold together. */
-    private final long loanLimitBytes;
+    private final Heap.Room held;
+    private final Heap.Room lent;
 
     private final Evictor evictor;
     private final List<Account> accounts = new ArrayList<>();
     private final List<Runnable> dueEvictions = new ArrayList<>();
-    private long heldBytes;
-    private long lentBytes;
 
-    public MemoryBudget(Loop loop, long heapBytes, Evictor evictor) {
+    public MemoryBudget(Loop loop, Evictor evictor) {
         this.loop = loop;
         this.evictor = evictor;
-        limitBytes = heapBytes / HEAP_SHARE;
-        loanLimitBytes = heapBytes / 3 * 2;
+        held = loop.heap().room(HeapUse.QUERIES);
+        lent = loop.heap().room(HeapUse.SNAPSHOTS);
     }
 
     public synchronized Account open(Partition partition, QueryCode code) {
@@ -67,12 +64,17 @@ public final class MemoryBudget {
         return new Loan();
     }
 
-    public synchronized long heldBytes() {
-        return heldBytes;
+    public long heldBytes() {
+        return held.heldBytes();
     }
 
+    /** What runners may hold while the rest of the heap is not full. */
     public long limitBytes() {
-        return limitBytes;
+        return held.mostBytes();
+    }
+
+    public long freeBytes() {
+        return held.limitBytes() - held.heldBytes();
     }
 
     public synchronized long heldBy(Partition partition) {
@@ -89,7 +91,7 @@ public final class MemoryBudget {
         Map<QueryCode, Long> held = byQuery(unprotected);
         return unprotected.stream()
                 .map(account -> account.code)
-                .filter(code -> held.getOrDefault(code, 0L) > limitBytes / 4)
+                .filter(code -> held.getOrDefault(code, 0L) > limitBytes() / 4)
                 .max(Comparator.comparingLong(code -> held.getOrDefault(code, 0L)))
                 .orElse(null);
     }
@@ -103,13 +105,13 @@ public final class MemoryBudget {
 
     private synchronized void charge(Account account, long bytes) {
         if (account.ended) return;
-        heldBytes += bytes - account.bytes;
+        held.add(bytes - account.bytes);
         account.bytes = bytes;
-        while (heldBytes > limitBytes) evict(victim());
+        while (held.isOver()) evict(victim(), 0);
     }
 
     private synchronized void close(Account account) {
-        if (accounts.remove(account)) heldBytes -= account.bytes;
+        if (accounts.remove(account)) held.add(-account.bytes);
         account.ended = true;
     }
 
@@ -134,7 +136,7 @@ public final class MemoryBudget {
     private QueryCode culprit(List<Account> candidates) {
         Map<QueryCode, Long> held = byQuery(candidates);
         long most = Collections.max(held.values());
-        long least = most > limitBytes / 2 ? most : most / 4;
+        long least = most > limitBytes() / 2 ? most : most / 4;
         return Collections.min(
                 held.keySet().stream()
                         .filter(code -> held.getOrDefault(code, 0L) >= least)
@@ -159,15 +161,15 @@ public final class MemoryBudget {
         return held;
     }
 
-    private void evict(Account chosen) {
-        long bytes = heldBy(chosen.partition);
-        String reason = "one of its stages needs over " + (bytes >> 20) + " MiB, and the node has " + (limitBytes >> 20)
-                + " MiB for all its queries";
+    private void evict(Account chosen, long inputBytes) {
+        long bytes = heldBy(chosen.partition) + inputBytes;
+        String reason = "one of its stages needs over " + (bytes >> 20) + " MiB, and the node has "
+                + (held.limitBytes() >> 20) + " MiB for all its queries";
         for (Account account : List.copyOf(accounts)) if (account.partition.equals(chosen.partition)) close(account);
         dueEvictions.add(() -> evictor.evict(chosen.partition, bytes, reason));
     }
 
-    /** The room of a snapshot or a compaction. It pauses no partition, since the one can be done without and the other can wait. */
+    /** The room of a snapshot or a compaction. It takes only what is free, since the one can be done without and the other can wait. */
     public final class Loan {
         private long bytes;
         private boolean closed;
@@ -178,8 +180,8 @@ public final class MemoryBudget {
         public boolean grow(long more) {
             synchronized (MemoryBudget.this) {
                 bytes += more;
-                lentBytes += more;
-                return heldBytes + lentBytes <= loanLimitBytes;
+                lent.add(more);
+                return !lent.isOver() && held.heldBytes() + lent.heldBytes() <= lent.mostBytes();
             }
         }
 
@@ -195,7 +197,7 @@ public final class MemoryBudget {
         public void close() {
             synchronized (MemoryBudget.this) {
                 closed = true;
-                lentBytes -= bytes;
+                lent.add(-bytes);
                 bytes = 0;
             }
         }
@@ -224,6 +226,14 @@ public final class MemoryBudget {
             if (Math.abs(nowHeld - bytes) >= STEP_BYTES) charge(this, nowHeld);
             if (ended) throw new Abandoned();
             loop.yieldCpu();
+        }
+
+        /** Call on the loop, when the heap is full and the runner's input is still growing. */
+        public void pauseIfLarge(long inputBytes) {
+            synchronized (MemoryBudget.this) {
+                if (!ended && inputBytes > limitBytes() / 8) evict(this, inputBytes);
+                enforce();
+            }
         }
 
         public void close() {

@@ -163,7 +163,7 @@ public final class Assignment {
             Stage.Edge edge = edges.get(i);
             for (String zone : zonesFeeding(edge))
                 inputs.add(new ZoneInput(
-                        context.streams(),
+                        context,
                         partition,
                         () -> query.priority() == Priority.PROTECTED,
                         i,

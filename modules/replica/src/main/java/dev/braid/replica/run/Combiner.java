@@ -146,7 +146,7 @@ final class Combiner implements FrameStreams.Source, ZoneInput.Listener {
         next = wants.getFirst();
         var edge = new Stage.Edge(partition.stage(), false, true, 0);
         for (String trio : TrioGroup.named(partition.zone()).trios())
-            inputs.add(new ZoneInput(context.streams(), partition, code::isProtected, 0, edge, trio, next, next, this));
+            inputs.add(new ZoneInput(context, partition, code::isProtected, 0, edge, trio, next, next, this));
         follow(dataflow);
     }
 

@@ -1,5 +1,8 @@
 package dev.braid.replica.run;
 
+import dev.braid.platform.Heap;
+import dev.braid.platform.HeapUse;
+
 /** Shares a node's room for waiting input among the runs that are behind. */
 public final class InputBudget {
     static final int LIVE_WINDOWS = 5;
@@ -9,16 +12,20 @@ public final class InputBudget {
     /** What may pile up for as long as another input is missing, which can be hours. */
     private static final long STALLED_BYTES = 4 << 20;
 
-    /** What may be under way while runs are taking it in. */
-    private static final long FLOWING_BYTES = 48 << 20;
-
     /** What a run that nobody waits for may have under way. Its producers hold as much, until it has arrived. */
     private static final long BACKGROUND_BYTES = 4 << 20;
 
     /** Inputs that ran further ahead of each other would take turns at leaving a narrow link idle. */
     private static final long IN_STEP_BYTES = 64 << 10;
 
+    /** For what may be under way while runs are taking it in. */
+    final Heap.Room room;
+
     private int wideRuns;
+
+    public InputBudget(Heap heap) {
+        room = heap.room(HeapUse.RECEIVED_FRAMES);
+    }
 
     /** A run counts as steady before its first pace and after its last. */
     void paceChanged(Pace from, Pace to) {
@@ -27,7 +34,7 @@ public final class InputBudget {
 
     /** One run's part of what may be under way. */
     long flowingBytes() {
-        return FLOWING_BYTES / Math.max(2, wideRuns);
+        return room.limitBytes() / Math.max(2, wideRuns);
     }
 
     /** Whether a run holds so much that its frames must have outgrown what their windows were allowed by. */
@@ -38,7 +45,7 @@ public final class InputBudget {
     /** How many windows an input may be ahead of its run. No run gets over half, since others may yet fall behind. */
     int lookAhead(Pace pace, long bytesPerWindow, boolean pilingUp) {
         if (bytesPerWindow == 0) return LIVE_WINDOWS;
-        long bytes = (pace.wide() && pilingUp ? STALLED_BYTES : FLOWING_BYTES) / Math.max(2, wideRuns);
+        long bytes = (pace.wide() && pilingUp ? STALLED_BYTES : room.limitBytes()) / Math.max(2, wideRuns);
         if (pace.background())
             bytes = Math.min(bytes, Math.clamp(LIVE_WINDOWS * bytesPerWindow, IN_STEP_BYTES, BACKGROUND_BYTES));
         return Math.clamp(bytes / bytesPerWindow, LEAST_WINDOWS, pace.wide() ? MOST_WINDOWS : LIVE_WINDOWS);

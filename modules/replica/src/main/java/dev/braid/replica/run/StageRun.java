@@ -289,6 +289,14 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         pump();
     }
 
+    /** Every producer may send two windows, whatever their size, so only a pause bounds their sum. */
+    @Override
+    public void arriving() {
+        if (assignment.context.loop().heap().isFull())
+            memory.pauseIfLarge(
+                    inputs.stream().mapToLong(ZoneInput::heldOrArrivingBytes).sum());
+    }
+
     @Override
     public void partArrived() {
         pump();

@@ -5,6 +5,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.Stage;
 import dev.braid.overlay.FrameStreams;
+import dev.braid.platform.Heap;
 import dev.braid.replica.flow.Producer;
 import dev.braid.replica.flow.StreamName;
 import dev.braid.replica.protocol.StatusPoller;
@@ -28,6 +29,9 @@ final class ZoneInput {
         void gone(long window);
 
         void disputed(String reason);
+
+        /** A frame has begun to arrive. */
+        default void arriving() {}
     }
 
     final int edgeIndex;
@@ -38,6 +42,7 @@ final class ZoneInput {
     final long firstWindow;
 
     private final FrameStreams streams;
+    private final Heap.Room room;
     private final Partition consumer;
     private final BooleanSupplier isProtected;
     private final List<Slice> slices = new ArrayList<>();
@@ -47,11 +52,12 @@ final class ZoneInput {
     private long window;
     private long allowedBefore;
     private long heldBytes;
+    private long assemblingBytes;
     private Pace pace = Pace.LIVE;
     private boolean keptLive;
 
     ZoneInput(
-            FrameStreams streams,
+            StageContext context,
             Partition consumer,
             BooleanSupplier isProtected,
             int edgeIndex,
@@ -60,7 +66,8 @@ final class ZoneInput {
             long firstFrame,
             long from,
             Listener listener) {
-        this.streams = streams;
+        streams = context.streams();
+        room = context.budget().room;
         this.consumer = consumer;
         this.isProtected = isProtected;
         this.edgeIndex = edgeIndex;
@@ -102,6 +109,10 @@ final class ZoneInput {
 
     long heldBytes() {
         return heldBytes;
+    }
+
+    long heldOrArrivingBytes() {
+        return heldBytes + assemblingBytes;
     }
 
     /** The size of the newest frames that it holds. */
@@ -226,7 +237,12 @@ final class ZoneInput {
     void close() {
         for (Slice slice : slices) slice.subscription.close();
         slices.clear();
-        heldBytes = 0;
+        hold(-heldBytes);
+    }
+
+    private void hold(long bytes) {
+        heldBytes += bytes;
+        room.add(bytes);
     }
 
     private final class Slice implements FrameStreams.Sink {
@@ -242,7 +258,7 @@ final class ZoneInput {
 
         void add(byte[] frame) {
             frames.add(frame);
-            heldBytes += frame.length;
+            hold(frame.length);
             lastFrameBytes = frame.length;
         }
 
@@ -252,7 +268,7 @@ final class ZoneInput {
         }
 
         byte[] removeFirst() {
-            heldBytes -= frames.getFirst().length;
+            hold(-frames.getFirst().length);
             return frames.removeFirst();
         }
 
@@ -318,6 +334,12 @@ final class ZoneInput {
             add(frame);
             if (group != null) group.trioGave();
             announce();
+        }
+
+        @Override
+        public void assembling(long bytes) {
+            assemblingBytes += bytes;
+            if (bytes > 0) listener.arriving();
         }
 
         @Override

@@ -19,7 +19,6 @@ class MemoryBudgetTest {
     private final Map<Long, QueryCode> queries = new HashMap<>();
     private final MemoryBudget budget = new MemoryBudget(
             new TestLoop(),
-            200 * MIB,
             (partition, bytes, _) -> evicted.add(partition.query() + partition.zone() + " " + bytes / MIB));
 
     @Test
@@ -69,6 +68,19 @@ class MemoryBudgetTest {
         hold(2, Priority.NORMAL, "a", 80);
         assertEvicted();
         assertThat(budget.heldBytes()).isEqualTo(80 * MIB);
+    }
+
+    @Test
+    void queriesThatGrowAfterASnapshotHasBegunLeaveItItsRoom() {
+        MemoryBudget.Loan snapshot = budget.lend();
+        assertThat(snapshot.grow(80 * MIB)).isTrue();
+        hold(1, Priority.NORMAL, "a", 30);
+        hold(2, Priority.PROTECTED, "a", 45);
+        assertEvicted("1a 30");
+
+        snapshot.close();
+        hold(1, Priority.NORMAL, "a", 30);
+        assertEvicted("1a 30");
     }
 
     private MemoryBudget.Account hold(long query, Priority priority, String zone, long mebibytes) {

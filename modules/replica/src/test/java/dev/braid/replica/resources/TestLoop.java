@@ -3,6 +3,7 @@ package dev.braid.replica.resources;
 import dev.braid.catalog.Query;
 import dev.braid.frame.Schema;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.platform.Heap;
 import dev.braid.platform.Loop;
 import dev.braid.replica.flow.QueryCode;
 import java.util.ArrayList;
@@ -13,6 +14,8 @@ import java.util.random.RandomGenerator;
 
 /** Runs everything at once, at a time and a load that the test sets. */
 public final class TestLoop implements Loop {
+    private final Heap heap = new Heap(200 << 20);
+
     final List<Priority> priorities = new ArrayList<>();
     long nanos;
     double load;
@@ -53,6 +56,11 @@ public final class TestLoop implements Loop {
     @Override
     public RandomGenerator random() {
         throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Heap heap() {
+        return heap;
     }
 
     @Override

@@ -2,12 +2,13 @@ package dev.braid.replica.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.platform.Heap;
 import org.junit.jupiter.api.Test;
 
 class InputBudgetTest {
     private static final long WINDOW_BYTES = 100_000;
 
-    private final InputBudget budget = new InputBudget();
+    private final InputBudget budget = new InputBudget(new Heap(384 << 20));
 
     @Test
     void manyLateRunsShareWhatOneWouldNotFill() {

@@ -111,13 +111,13 @@ public final class SimulatedCluster {
 
     private Machine install(Node node, ClusterFile itsFile) {
         sitesByMachine.put(node.id().name(), itsFile.topology().site(node.site()));
-        return world.add(node.id().name(), node.peer(), bare -> {
+        Machine machine = world.add(node.id().name(), node.peer(), bare -> {
             // Members have different numbers of cores, and another after each restart.
             machine(node.id()).threads = 1 + Math.floorMod(node.id().code() + world.millis(), MOST_THREADS);
             machine(node.id()).hardware = new Hardware(bare.host().hardware().machine(), cores, cores);
             var metrics = new WatchedMetrics(census);
             var platform = new Platform(bare.loop(), bare.network(), bare.disk(), metrics, bare.host());
-            NodeCore member = NodeCore.start(platform, itsFile, node.id(), planner, cores * heapBytes);
+            NodeCore member = NodeCore.start(platform, itsFile, node.id(), planner);
             member.replicas().readHistoryFrom(histories.apply(node.id()));
             latest.put(
                     node.id(),
@@ -131,6 +131,8 @@ public final class SimulatedCluster {
                                     platform.loop(), member.ingest(), machine(node.id()).threads - 1)));
             member.control().watch(this::learn);
         });
+        machine.heapBytes = () -> cores * heapBytes;
+        return machine;
     }
 
     private void learn(Catalog catalog) {

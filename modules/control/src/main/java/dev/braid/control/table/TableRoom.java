@@ -1,0 +1,40 @@
+package dev.braid.control.table;
+
+import dev.braid.platform.Heap;
+import dev.braid.platform.HeapUse;
+import java.util.List;
+
+/** The heap that one reading of a table may take, for as long as it is open. */
+public final class TableRoom implements AutoCloseable {
+    /** Rows are copied on their way into a reply or a batch. */
+    private static final int COPIES = 3;
+
+    /** About how much larger rows are than their frames. */
+    private static final int UNPACKING = 8;
+
+    /** With less than this part of the most, a scan would take very many passes. Large readings take turns. */
+    private static final int LEAST_SHARE = 12;
+
+    private final Heap.Room room;
+    private final long bytes;
+
+    TableRoom(Heap heap, List<byte[]> frames) {
+        room = heap.room(HeapUse.TABLE_READS);
+        bytes = Math.max(room.limitBytes(), room.mostBytes() / LEAST_SHARE) / COPIES;
+        long frameBytes = frames.stream().mapToLong(frame -> frame.length).sum();
+        room.add(COPIES * Math.min(bytes, UNPACKING * frameBytes));
+    }
+
+    public static long mostBytes(Heap heap) {
+        return heap.mostBytes(HeapUse.TABLE_READS) / COPIES;
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    @Override
+    public void close() {
+        room.set(0);
+    }
+}
