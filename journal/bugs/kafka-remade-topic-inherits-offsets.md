@@ -9,3 +9,5 @@
 **Test.** `KafkaInputTest`, on a real broker.
 
 **Cost.** One round trip for each poll.
+
+**Later,** one run of the script still left the old topic's offsets on the new one, so the next start was refused. Each offset's metadata now has its topic's id, and those of another topic are ignored. `KafkaInputTest` commits such offsets.

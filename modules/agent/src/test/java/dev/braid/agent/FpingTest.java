@@ -135,6 +135,13 @@ class FpingTest {
     }
 
     @Test
+    @ExpectedToFail(because = "A dead host's ordinary reports have the same bytes", with = "miscounted")
+    void aCumulativeRunWhoseCommandIsHiddenCountsNoPingTwice() throws IOException {
+        read(eachSecond(12, _ -> lost(1)));
+        assertThat(rows).as("miscounted").hasSize(1);
+    }
+
+    @Test
     void cumulativeIntervalsWithPingsTwelveApartCountNoPingTwice() {
         commandSaysCumulative = true;
         assertThatThrownBy(() -> read(eachSecond(5 * 12, i -> lost(1 + i / 12))))

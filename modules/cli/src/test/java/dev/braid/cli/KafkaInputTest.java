@@ -108,8 +108,13 @@ class KafkaInputTest {
             awaitSaved(agent);
             assertThat(directory.resolve("there.log")).content().contains("expired unread");
 
+            var old = admin.listConsumerGroupOffsets("braid")
+                    .partitionsToOffsetAndMetadata()
+                    .get();
             remakeTopicWhilePaused(agent);
             assertThat(agent.waitFor()).isEqualTo(2);
+            // As from a commit that was on its way.
+            admin.alterConsumerGroupOffsets("braid", old).all().get();
             agent = agent("there");
             awaitSaved(agent);
             agent.destroy();

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -20,6 +21,9 @@ final class Delivery {
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(2);
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(5);
 
+    /** Half a minute. A restore fails if it meets windows that were delivered again, but they expire if none comes. */
+    private static final int LOOKS_FOR_A_RESTORE = 15;
+
     private final Nodes nodes;
     private final String query;
     private final Destination.Opener opener;
@@ -27,6 +31,11 @@ final class Delivery {
 
     /** Where to start while the destination has no window: fixed once read, so that a failed first write leaves no gap. */
     private long first;
+
+    private long newestDelivered = Long.MIN_VALUE;
+    private boolean hasGoneBack;
+    private int emptyLooks;
+    private boolean wasRefusedByNodes;
 
     /** No window before {@code from} is delivered. It may be {@link WindowReader#NEWEST}. */
     Delivery(Nodes nodes, String query, long from, Destination.Opener opener) {
@@ -36,30 +45,47 @@ final class Delivery {
         earliest = first = from;
     }
 
-    /** One query's end doesn't hold up the others, but is told again each minute. It throws when the last has ended. */
-    static void runAll(List<Delivery> deliveries) throws InterruptedException {
-        record End(String query, Throwable cause) {}
+    private record End(Delivery delivery, Throwable cause) {}
+
+    /**
+     * One query's end doesn't hold up the others, but is told again in each period. The nodes are then asked again, since a query
+     * may have been mended. It throws when the last has ended.
+     */
+    static void runAll(List<Delivery> deliveries, Duration period) throws InterruptedException {
         var ends = new LinkedBlockingQueue<End>();
-        for (Delivery each : deliveries)
-            Thread.startVirtualThread(() -> {
-                try {
-                    each.run();
-                } catch (InterruptedException | RuntimeException | Error e) {
-                    ends.add(new End(each.query, e));
-                }
-            });
+        for (Delivery each : deliveries) each.start(ends);
         var ended = new ArrayList<End>();
         while (true) {
-            if (ends.poll(1, TimeUnit.MINUTES) instanceof End end) {
+            if (ends.poll(period.toMillis(), TimeUnit.MILLISECONDS) instanceof End end) {
                 if (!(end.cause() instanceof MalformedException refusal))
-                    throw new IllegalStateException("delivering " + end.query() + " failed", end.cause());
+                    throw new IllegalStateException("delivering " + end.delivery().query + " failed", end.cause());
                 ended.add(end);
                 if (ended.size() == deliveries.size()) throw refusal;
+                tell(end);
+                continue;
             }
-            for (End end : ended)
-                LOG.error(
-                        "No longer delivering {}: {}", end.query(), end.cause().getMessage());
+            for (End end : List.copyOf(ended))
+                if (end.delivery().wasRefusedByNodes) {
+                    ended.remove(end);
+                    end.delivery().start(ends);
+                } else tell(end);
         }
+    }
+
+    private static void tell(End end) {
+        LOG.error(
+                "No longer delivering {}: {}", end.delivery().query, end.cause().getMessage());
+    }
+
+    private void start(Queue<End> ends) {
+        wasRefusedByNodes = false;
+        Thread.startVirtualThread(() -> {
+            try {
+                run();
+            } catch (InterruptedException | RuntimeException | Error e) {
+                ends.add(new End(this, e));
+            }
+        });
     }
 
     void run() throws InterruptedException {
@@ -67,8 +93,10 @@ final class Delivery {
             try (Destination destination = opener.open()) {
                 copyTo(destination);
             } catch (RefusedException e) {
-                throw new MalformedException(
-                        e.getMessage() + (e.status() == 410 ? ". To go on after a gap, give --from" : ""));
+                String cause = e.getMessage() + (e.status() == 410 ? ". To go on after a gap, give --from" : "");
+                wasRefusedByNodes = !(e.status() == 410 && hasGoneBack);
+                if (wasRefusedByNodes) throw new MalformedException(cause);
+                LOG.warn("Waiting for a restore of the windows of {} that the destination has lost: {}", query, cause);
             } catch (IOException e) {
                 LOG.warn("Can't deliver {}, and will try again: {}", query, e.getMessage());
             }
@@ -77,8 +105,12 @@ final class Delivery {
     }
 
     private void copyTo(Destination destination) throws IOException, InterruptedException {
+        if (earliest != WindowReader.NEWEST) destination.skipBefore(earliest);
         OptionalLong last = destination.resume();
+        if (destination.isEmptied() && ++emptyLooks <= LOOKS_FOR_A_RESTORE)
+            throw new IOException("the destination has been emptied, so a restore may be about to begin");
         long from = last.isPresent() ? Math.max(earliest, last.getAsLong() + 1) : first;
+        hasGoneBack = from != WindowReader.NEWEST && from <= newestDelivered;
         LOG.info("Delivering {} from {}", query, from == WindowReader.NEWEST ? "its newest window" : from);
         try (var reader = destination.needsColumns()
                 ? WindowReader.withColumns(nodes, query, from)
@@ -87,6 +119,9 @@ final class Delivery {
                 WindowReader.Window window = next(reader);
                 first = first == WindowReader.NEWEST ? window.window() : Math.min(first, window.window());
                 destination.write(window);
+                newestDelivered = window.window();
+                hasGoneBack = false;
+                emptyLooks = 0;
             }
         }
     }

@@ -14,7 +14,15 @@ interface Destination extends AutoCloseable {
         Destination open() throws IOException;
     }
 
-    /** Called first. Prepares the destination, and returns the query's last window there, if it has any. */
+    /** Comes before {@link #resume}, to say that no earlier window is wanted. */
+    default void skipBefore(long window) {}
+
+    /** Whether {@link #resume} has found everything gone that was delivered, as just before a restore of the data alone. */
+    default boolean isEmptied() {
+        return false;
+    }
+
+    /** Prepares the destination, and returns the query's last window there, if it has any. */
     OptionalLong resume() throws IOException;
 
     /** Whether windows must come with their {@link WindowReader.Window#columns}. */

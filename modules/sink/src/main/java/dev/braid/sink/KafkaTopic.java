@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -43,6 +44,7 @@ final class KafkaTopic implements Destination {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaTopic.class);
     private static final Duration READ_TIME = Duration.ofSeconds(60);
     private static final int FIRST_LOOK_BACK = 16;
+    private static final short COPIES = 3;
 
     private static final int QUIET_SECONDS = 5;
     private static final String NO_TRANSACTIONS = "The brokers don't start transactions. That takes as many of them as"
@@ -70,7 +72,11 @@ final class KafkaTopic implements Destination {
     private final String query;
     private final boolean mayHaveExpired;
     private final KafkaProducer<String, String> producer;
+    private final Duration transactionTimeout;
     private long leastOffset;
+
+    /** Past the marker of an abort, which may still be on its way. */
+    private long leastEnd;
 
     /** @param mayHaveExpired whether the user has said where to begin if the topic's records have all expired */
     KafkaTopic(Properties settings, String topic, String query, boolean mayHaveExpired, Tenure tenure)
@@ -89,6 +95,8 @@ final class KafkaTopic implements Destination {
         } catch (KafkaException e) {
             throw failure(e);
         }
+        transactionTimeout = Duration.ofMillis(Long.parseLong(
+                own.getProperty("transaction.timeout.ms", "60000").strip()));
     }
 
     @Override
@@ -102,6 +110,7 @@ final class KafkaTopic implements Destination {
             // The last owner's clock may be ahead of this one.
             if (!tenure.begun) tenure.startedMillis = Math.max(tenure.startedMillis, lastOwnersStart() + 1);
             tenure.begun = true;
+            abortAnyHangingTransaction();
             return lastWindow();
         } catch (KafkaException | ExecutionException e) {
             throw failure(e);
@@ -115,13 +124,9 @@ final class KafkaTopic implements Destination {
     public void write(WindowReader.Window window) throws IOException {
         // Lateness describes one delivery, and isn't a part of the result.
         String value = window.event().<ObjectNode>deepCopy().without("late").toString();
+        long beganNanos = System.nanoTime();
         try {
-            producer.beginTransaction();
-            var record = new ProducerRecord<>(
-                    partition.topic(), partition.partition(), query + "/" + window.window(), value);
-            record.headers()
-                    .add(OWNER_HEADER, Long.toString(tenure.startedMillis).getBytes(StandardCharsets.US_ASCII));
-            long offset = producer.send(record).get().offset();
+            long offset = sendInTransaction(query + "/" + window.window(), value);
             // The producer rides out a broker's restart by itself, even if that has lost records.
             if (offset < leastOffset) throw new IOException("Kafka: the topic has lost its newest records");
             // Kafka doesn't shut out a sink that has another transactional.id.
@@ -133,6 +138,9 @@ final class KafkaTopic implements Destination {
             // The commit's marker takes an offset too.
             leastOffset = offset + 2;
         } catch (KafkaException | ExecutionException e) {
+            // Before Kafka 4, a transaction that has timed out gets a rival's error. The next resume tells them apart.
+            if (Duration.ofNanos(System.nanoTime() - beganNanos).compareTo(transactionTimeout.dividedBy(2)) > 0)
+                throw new IOException("Kafka: " + e.getMessage(), e);
             throw failure(e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -143,6 +151,31 @@ final class KafkaTopic implements Destination {
     @Override
     public void close() {
         producer.close(Duration.ZERO);
+    }
+
+    private long sendInTransaction(String key, String value) throws ExecutionException, InterruptedException {
+        producer.beginTransaction();
+        var record = new ProducerRecord<>(partition.topic(), partition.partition(), key, value);
+        record.headers().add(OWNER_HEADER, Long.toString(tenure.startedMillis).getBytes(StandardCharsets.US_ASCII));
+        return producer.send(record).get().offset();
+    }
+
+    /** A partition that has lost a marker keeps that transaction open, unknown to the coordinator, until this producer's next one ends. */
+    private void abortAnyHangingTransaction() throws ExecutionException, InterruptedException {
+        List<TopicPartition> only = List.of(partition);
+        try (var committed = consumer("read_committed");
+                var all = consumer("read_uncommitted")) {
+            long end = all.endOffsets(only).getOrDefault(partition, 0L);
+            for (int waited = 0; waited < QUIET_SECONDS; waited++) {
+                if (committed.endOffsets(only).getOrDefault(partition, 0L) >= end) return;
+                Thread.sleep(Duration.ofSeconds(1));
+            }
+        }
+        ConsumerRecord<String, String> open = lastRecord("read_uncommitted").orElse(null);
+        if (open == null || open.headers().lastHeader(OWNER_HEADER) == null) return;
+        long offset = sendInTransaction(open.key(), open.value());
+        producer.abortTransaction();
+        leastEnd = offset + 2;
     }
 
     /** The producer waits for a minute without a word, and a broker doesn't tell it why. */
@@ -162,10 +195,20 @@ final class KafkaTopic implements Destination {
 
     private void createTopicIfAbsent() throws ExecutionException, InterruptedException {
         try (Admin admin = Admin.create(settings)) {
-            if (!admin.listTopics().names().get().contains(partition.topic()))
-                admin.createTopics(List.of(new NewTopic(partition.topic(), Optional.of(1), Optional.empty())))
-                        .all()
-                        .get();
+            if (admin.listTopics().names().get().contains(partition.topic())) return;
+            var usual = new NewTopic(partition.topic(), Optional.of(1), Optional.empty());
+            int byDefault = admin.createTopics(List.of(usual), new CreateTopicsOptions().validateOnly(true))
+                    .replicationFactor(partition.topic())
+                    .toCompletionStage()
+                    .exceptionally(_ -> 0)
+                    .toCompletableFuture()
+                    .get();
+            // Kafka's own default is one copy, however many brokers there are.
+            boolean needsCopies =
+                    byDefault == 1 && admin.describeCluster().nodes().get().size() >= COPIES;
+            admin.createTopics(List.of(needsCopies ? new NewTopic(partition.topic(), 1, COPIES) : usual))
+                    .all()
+                    .get();
         }
     }
 
@@ -198,7 +241,7 @@ final class KafkaTopic implements Destination {
             List<TopicPartition> only = List.of(partition);
             long start = all.beginningOffsets(only).getOrDefault(partition, 0L);
             // The committed end may still lie before the earlier sink's last transaction, whose marker is on its way.
-            long end = all.endOffsets(only).getOrDefault(partition, 0L);
+            long end = Math.max(leastEnd, all.endOffsets(only).getOrDefault(partition, 0L));
             leastOffset = end;
             reader.assign(only);
             for (long back = FIRST_LOOK_BACK; ; back *= 4) {
@@ -231,7 +274,7 @@ final class KafkaTopic implements Destination {
     /** The settings may name the group of the topic's own consumers, whose offsets must stay. */
     private KafkaConsumer<String, String> consumer(String isolation) {
         return new KafkaConsumer<>(
-                with(Map.of("isolation.level", isolation, "enable.auto.commit", "false")),
+                with(Map.of("isolation.level", isolation, "enable.auto.commit", "false", "auto.offset.reset", "none")),
                 new StringDeserializer(),
                 new StringDeserializer());
     }

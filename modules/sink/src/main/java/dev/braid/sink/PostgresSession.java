@@ -10,6 +10,9 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -17,7 +20,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.Driver;
+import org.postgresql.jdbcurlresolver.PgPassParser;
 import org.slf4j.LoggerFactory;
 
 /** A connection on which each statement is a transaction, ends in time, and leaves nothing behind at the server or a pooler. */
@@ -40,11 +46,31 @@ final class PostgresSession implements AutoCloseable {
         // Behind a pooler, each statement may get another session, so none may keep a named statement.
         properties.setProperty("prepareThreshold", "0");
         if (password != null) properties.setProperty("password", password);
+        else passwordOnFile(url).ifPresent(found -> properties.setProperty("password", found));
         connection = DriverManager.getConnection(url, properties);
+    }
+
+    /** The driver looks a list of hosts up as one name. */
+    static Optional<String> passwordOnFile(String url) {
+        Properties parts = Driver.parseURL(url, null);
+        if (parts == null) return Optional.empty();
+        String[] hosts = parts.getProperty("PGHOST").split(",", -1);
+        String[] ports = parts.getProperty("PGPORT").split(",", -1);
+        return IntStream.range(0, Math.min(hosts.length, ports.length))
+                .mapToObj(i -> PgPassParser.getPassword(
+                        hosts[i], ports[i], parts.getProperty("PGDBNAME"), parts.getProperty("user")))
+                .filter(Objects::nonNull)
+                .findFirst();
     }
 
     boolean holds(String condition, String... parameters) throws SQLException, IOException {
         return !run("SELECT WHERE " + condition, List.of(parameters)).isEmpty();
+    }
+
+    OptionalLong number(String sql, List<?> parameters) throws SQLException, IOException {
+        return run(sql, parameters).stream()
+                .mapToLong(row -> Long.parseLong(row.getFirst()))
+                .findFirst();
     }
 
     /** Returns the rows, as text. */

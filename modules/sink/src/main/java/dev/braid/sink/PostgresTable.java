@@ -37,6 +37,14 @@ final class PostgresTable implements Destination {
     private static final String HAS_KEY =
             "EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass(?) AND indisunique AND indisvalid)";
 
+    private static final String HAS_TYPED_ROWS = "json_typeof(rows) = 'null'";
+
+    /** A query may have had no rows for years, whose windows would take too long to search. */
+    private static final long SEARCHED_WINDOWS = 86_400;
+
+    /** A query's table that is empty may just have had its old rows deleted, unless it has had some within these. */
+    private static final long RECENT_WINDOWS = 3600;
+
     private static final String KEY_TAKEN = "23505";
     private static final String NOT_IN_ENCODING = "22P05";
     private static final ObjectWriter ASCII = new ObjectMapper().writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
@@ -46,7 +54,10 @@ final class PostgresTable implements Destination {
     private final String table;
     private final String query;
     private final @Nullable TypedRows typed;
+    private long earliest = Long.MIN_VALUE;
     private OptionalLong last = OptionalLong.empty();
+    private OptionalLong lastTyped = OptionalLong.empty();
+    private OptionalLong firstBare = OptionalLong.empty();
 
     PostgresTable(String url, @Nullable String password, String table, String query) throws IOException {
         this(url, password, table, query, false, new PostgresFailures());
@@ -81,28 +92,50 @@ final class PostgresTable implements Destination {
     @Override
     public OptionalLong resume() throws IOException {
         try {
-            // A restore fails on a table that has been made and filled meanwhile.
-            if (!failures.hasDelivered()) createIfAbsent(table, COLUMNS);
-            else if (!exists(table))
-                throw new IOException(
-                        "PostgreSQL: " + table + " is gone; restore it, or restart the sink to begin a new one");
+            prepare(table, COLUMNS);
             demandKey(table);
-            if (typed != null) {
-                createIfAbsent(typed.table, TypedRows.OWN_COLUMNS);
-                typed.resume();
-                demandKey(typed.table);
-            }
-            last = session
-                    .run(
-                            "SELECT window_number FROM " + table + " WHERE query = ? ORDER BY 1 DESC LIMIT 1",
-                            List.of(query))
-                    .stream()
-                    .mapToLong(row -> Long.parseLong(row.getFirst()))
-                    .findFirst();
-            return last;
+            last = session.number(
+                    "SELECT window_number FROM " + table + " WHERE query = ? ORDER BY 1 DESC LIMIT 1", List.of(query));
+            firstBare = OptionalLong.empty();
+            if (typed == null) return last;
+            prepare(typed.table, TypedRows.OWN_COLUMNS);
+            typed.resume();
+            demandKey(typed.table);
+            lastTyped = typed.newestWindow();
+            if (last.isPresent()) firstBare = findFirstBare(last.getAsLong());
+            return firstBare.isPresent() ? OptionalLong.of(firstBare.getAsLong() - 1) : last;
         } catch (SQLException e) {
             throw failures.of(e);
         }
+    }
+
+    /** The first window whose rows the query's table has lost. */
+    private OptionalLong findFirstBare(long newest) throws SQLException, IOException {
+        String search = "SELECT window_number FROM " + table + " WHERE query = ? AND window_number BETWEEN ? AND ? AND "
+                + HAS_TYPED_ROWS + " ORDER BY 1 LIMIT 1";
+        long from = Math.max(earliest, lastTyped.orElse(Long.MIN_VALUE) + 1);
+        long recent = newest - (lastTyped.isPresent() ? SEARCHED_WINDOWS : RECENT_WINDOWS);
+        if (session.number(search, List.of(query, Math.max(from, recent), newest))
+                .isEmpty()) return OptionalLong.empty();
+        return session.number(search, List.of(query, from, newest));
+    }
+
+    @Override
+    public void skipBefore(long window) {
+        earliest = window;
+    }
+
+    @Override
+    public boolean isEmptied() {
+        return failures.hasDelivered() && (last.isEmpty() || (firstBare.isPresent() && lastTyped.isEmpty()));
+    }
+
+    /** A restore fails on a table that has been made and filled meanwhile. */
+    private void prepare(String name, String columns) throws SQLException, IOException {
+        if (!failures.hasDelivered()) createIfAbsent(name, columns);
+        else if (!exists(name))
+            throw new IOException(
+                    "PostgreSQL: " + name + " is gone; restore it, or restart the sink to begin a new one");
     }
 
     private void demandKey(String name) throws SQLException, IOException {
@@ -132,9 +165,12 @@ final class PostgresTable implements Destination {
                 if (!session.columnsOf(table).containsKey(column.name()))
                     session.addColumn(table, column.name(), column.type() + column.constraint());
             if (typed != null) typed.fit(window);
-            boolean written =
-                    (typed == null || window.rows().isEmpty()) ? insertAsJson(window) : insertTyped(window, typed);
-            if (written) last = OptionalLong.of(window.window());
+            boolean hasTypedRows = typed != null && !window.rows().isEmpty();
+            if (isRecorded(window) && !hasTypedRows) return;
+            if ((typed != null && hasTypedRows) ? insertTyped(window, typed) : insertAsJson(window)) {
+                if (!isRecorded(window)) last = OptionalLong.of(window.window());
+                if (hasTypedRows) lastTyped = OptionalLong.of(window.window());
+            }
             // Otherwise another sink may have been first.
             else if (resume().orElse(Long.MIN_VALUE) < window.window())
                 throw new IOException("PostgreSQL: the table has lost its newest windows");
@@ -142,6 +178,11 @@ final class PostgresTable implements Destination {
         } catch (SQLException e) {
             throw failures.of(e);
         }
+    }
+
+    /** If so, only its typed rows are missing. */
+    private boolean isRecorded(WindowReader.Window window) {
+        return window.window() >= firstBare.orElse(Long.MAX_VALUE) && window.window() <= last.orElse(Long.MIN_VALUE);
     }
 
     private boolean insertAsJson(WindowReader.Window window) throws SQLException, IOException {
@@ -158,7 +199,7 @@ final class PostgresTable implements Destination {
         String rows = TypedRows.values(window).toString();
         for (String statement : List.of(apart.insert(window, "written"), apart.insertMissing(window, "written")))
             try {
-                return insert(window, rows, statement);
+                return isRecorded(window) ? refill(window, rows, statement) : insert(window, rows, statement);
             } catch (SQLException e) {
                 if (!KEY_TAKEN.equals(e.getSQLState())) throw e;
             }
@@ -166,31 +207,45 @@ final class PostgresTable implements Destination {
                 + ", as from another sink; give each sink a --table in a schema of its own");
     }
 
-    /**
-     * Only while the table is as it was last seen, since a restore may change it and leave the connection open.
-     *
-     * @param apart a statement that takes the rows in this table's place
-     */
+    /** The condition of each write, since a restore may change the tables and leave the connection open. It adds its parameters. */
+    private String asLastSeen(List<@Nullable Object> values) {
+        values.addAll(List.of(table, query, last.orElse(Long.MIN_VALUE), last.orElse(Long.MAX_VALUE)));
+        String windows = HAS_KEY + " AND " + (last.isEmpty() ? "NOT " : "") + "EXISTS (SELECT FROM " + table
+                + " WHERE query = ? AND window_number BETWEEN ? AND ?)";
+        if (typed == null) return windows;
+        values.add(typed.table);
+        return windows + " AND " + HAS_KEY
+                + (lastTyped.isPresent() ? " AND " + typed.reaches(lastTyped.getAsLong()) : "");
+    }
+
+    private boolean refill(WindowReader.Window window, String rows, String apart) throws SQLException, IOException {
+        var values = new ArrayList<@Nullable Object>(List.of(query, window.window()));
+        String sql = "WITH written AS (SELECT window_start FROM " + table
+                + " WHERE query = ? AND window_number = ? AND " + HAS_TYPED_ROWS + " AND " + asLastSeen(values)
+                + "), typed AS (" + apart + ") SELECT FROM written";
+        values.add(rows);
+        return !session.run(sql, values).isEmpty();
+    }
+
+    /** @param apart a statement that takes the rows in this table's place */
     private boolean insert(WindowReader.Window window, String rows, @Nullable String apart)
             throws SQLException, IOException {
         JsonNode event = window.event();
         List<Rare> rare = rareColumnsOf(window);
-        String sql = "WITH written AS (INSERT INTO " + table
-                + " (query, window_number, window_start, missing_sources, more_rows, left_out_sites, rows"
-                + rare.stream().map(column -> ", " + column.name()).collect(Collectors.joining()) + ")"
-                + " SELECT ?, ?, to_timestamp(?), ?, ?, ?::json, ?::json"
-                + rare.stream().map(column -> ", ?::" + column.type()).collect(Collectors.joining())
-                + " WHERE " + HAS_KEY + " AND " + (last.isEmpty() ? "NOT " : "") + "EXISTS (SELECT FROM " + table
-                + " WHERE query = ? AND window_number BETWEEN ? AND ?) ON CONFLICT DO NOTHING RETURNING window_start)"
-                + (apart == null ? "" : ", typed AS (" + apart + ")")
-                + " SELECT FROM written";
         var values = new ArrayList<@Nullable Object>(List.of(query, window.window(), window.window()));
         values.add(event.path("missing_sources").asInt());
         values.add(event.path("more_rows").asLong());
         values.add(Objects.toString(event.get("left_out_sites"), null));
         values.add(apart == null ? rows : "null");
         for (Rare column : rare) values.add(event.path(column.name()).toString());
-        values.addAll(List.of(table, query, last.orElse(Long.MIN_VALUE), last.orElse(Long.MAX_VALUE)));
+        String sql = "WITH written AS (INSERT INTO " + table
+                + " (query, window_number, window_start, missing_sources, more_rows, left_out_sites, rows"
+                + rare.stream().map(column -> ", " + column.name()).collect(Collectors.joining()) + ")"
+                + " SELECT ?, ?, to_timestamp(?), ?, ?, ?::json, ?::json"
+                + rare.stream().map(column -> ", ?::" + column.type()).collect(Collectors.joining())
+                + " WHERE " + asLastSeen(values) + " ON CONFLICT DO NOTHING RETURNING window_start)"
+                + (apart == null ? "" : ", typed AS (" + apart + ")")
+                + " SELECT FROM written";
         if (apart != null) values.add(rows);
         return !session.run(sql, values).isEmpty();
     }

@@ -8,6 +8,7 @@ import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -103,7 +104,7 @@ public final class SinkCommand implements Tool {
         for (String query : queries)
             deliveries.add(
                     new Delivery(cluster, query, Objects.requireNonNullElse(from, WindowReader.NEWEST), opener(query)));
-        Delivery.runAll(deliveries);
+        Delivery.runAll(deliveries, Duration.ofMinutes(1));
         return 0;
     }
 
@@ -116,6 +117,9 @@ public final class SinkCommand implements Tool {
         }
         Kafka kafka = Objects.requireNonNull(target.kafka);
         Properties settings = PropertiesFile.read(kafka.settings);
+        if (queries.size() > 1 && settings.containsKey("transactional.id"))
+            throw new MalformedException(
+                    "topics can't share a transactional.id; leave it out, or run a sink for each query");
         settings.setProperty("bootstrap.servers", kafka.brokers);
         var tenure = new KafkaTopic.Tenure();
         return () -> new KafkaTopic(settings, kafka.topic.replace(QUERY_NAME, query), query, from != null, tenure);

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -25,10 +26,11 @@ final class TypedRows {
     private static final Set<String> NUMBERS = Set.of("bigint", "numeric", "double precision");
     private static final String TIME = "timestamp with time zone";
 
-    /** Exact to the millisecond. Beyond PostgreSQL's years it is infinite, so that no row stops the sink. */
+    /** Exact, and infinite beyond PostgreSQL's years. It counts from 2000, since no interval reaches the last ones from 1970. */
     private static final String FROM_MILLIS = "CASE WHEN %s < -210866803200000 THEN '-infinity'"
             + " WHEN %<s >= 9224318016000000 THEN 'infinity'"
-            + " ELSE timestamptz 'epoch' + (%<s / 3600000 || ' h')::interval + %<s %% 3600000 * interval '1 ms' END";
+            + " ELSE timestamptz '2000-01-01 00:00+00' + (%<s / 3600000 - 262968 || ' h')::interval"
+            + " + %<s %% 3600000 * interval '1 ms' END";
 
     private static final int MOST_NAME_BYTES = 63;
 
@@ -51,6 +53,17 @@ final class TypedRows {
         if (!types.keySet().containsAll(OWN_NAMES))
             throw new MalformedException(
                     table + " is not a table of the sink's; rename it, or put --table in another schema");
+    }
+
+    OptionalLong newestWindow() throws SQLException, IOException {
+        return session.number(
+                "SELECT extract(epoch FROM window_time)::bigint FROM " + table + " ORDER BY window_time DESC LIMIT 1",
+                List.of());
+    }
+
+    /** The condition that the table has rows of this window or a later one. */
+    String reaches(long window) {
+        return "(SELECT max(window_time) FROM " + table + ") >= to_timestamp(" + window + ")";
     }
 
     /** Gives the table a window's columns, even if that is empty, and refuses one whose values it would change. */

@@ -9,15 +9,21 @@ import dev.braid.client.WindowReader;
 import dev.braid.platform.FreePorts;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class DeliveryTest {
+    private static final long EMPTIED = 0;
+
     @Test
     void aDestinationThatComesBackWithLessGetsTheRestAgain() throws Exception {
         assertThat(firstWrites(OptionalLong.of(1010), OptionalLong.of(1003))).containsExactly(1011L, 1004L);
@@ -26,6 +32,81 @@ class DeliveryTest {
     @Test
     void theFirstWindowIsNotSkippedIfItsWriteFails() throws Exception {
         assertThat(firstWrites(OptionalLong.empty(), OptionalLong.empty())).containsExactly(1019L, 1019L);
+    }
+
+    @Test
+    void anEmptiedDestinationIsLeftToItsRestore() throws Exception {
+        assertThat(firstWrites(OptionalLong.of(1010), OptionalLong.of(EMPTIED), OptionalLong.of(1003)))
+                .containsExactly(1011L, 1004L);
+    }
+
+    @Test
+    void deliveredWindowsThatAreGoneFromBothSidesAreAwaited() throws Exception {
+        try (var node = new ScriptedNode()) {
+            node.end = 1020;
+            var lasts = new ArrayDeque<>(List.of(1010L, 5L, 1011L));
+            Destination destination = destination(
+                    () -> {
+                        node.dropped = lasts.element() < ScriptedNode.FIRST;
+                        return lasts.remove();
+                    },
+                    window -> {
+                        if (lasts.isEmpty()) throw new MalformedException("went on at " + window);
+                        if (window > 1011) throw new IOException("being restored");
+                    });
+            assertThatThrownBy(delivery(node, destination)::run).hasMessage("went on at 1012");
+        }
+    }
+
+    @Test
+    void aMendedQueryIsTakenUpAgainWhileOthersRun() throws Exception {
+        try (var stopped = new ScriptedNode();
+                var running = new ScriptedNode()) {
+            stopped.end = running.end = 1020;
+            var wentOn = new CompletableFuture<Boolean>();
+            var tries = new AtomicInteger();
+            Destination mended = destination(
+                    () -> {
+                        stopped.dropped = tries.incrementAndGet() == 1;
+                        return 1010;
+                    },
+                    _ -> {
+                        wentOn.complete(true);
+                        throw new MalformedException("enough");
+                    });
+            Destination other = destination(() -> 1010, _ -> {
+                wentOn.join();
+                throw new MalformedException("enough");
+            });
+            assertThatThrownBy(() -> Delivery.runAll(
+                            List.of(delivery(stopped, mended), delivery(running, other)), Duration.ofMillis(100)))
+                    .hasMessage("enough");
+        }
+    }
+
+    private interface Writer {
+        void write(long window) throws IOException;
+    }
+
+    private static Delivery delivery(ScriptedNode node, Destination destination) {
+        return new Delivery(Nodes.of("t", node.url()), "q", WindowReader.NEWEST, () -> destination);
+    }
+
+    private static Destination destination(LongSupplier last, Writer writer) {
+        return new Destination() {
+            @Override
+            public OptionalLong resume() {
+                return OptionalLong.of(last.getAsLong());
+            }
+
+            @Override
+            public void write(WindowReader.Window window) throws IOException {
+                writer.write(window.window());
+            }
+
+            @Override
+            public void close() {}
+        };
     }
 
     @Test
@@ -64,9 +145,17 @@ class DeliveryTest {
         try (var node = new ScriptedNode()) {
             node.end = 1020;
             var destination = new Destination() {
+                private OptionalLong last;
+
                 @Override
                 public OptionalLong resume() {
-                    return toCome.remove();
+                    last = toCome.remove();
+                    return last;
+                }
+
+                @Override
+                public boolean isEmptied() {
+                    return last.equals(OptionalLong.of(EMPTIED));
                 }
 
                 @Override
@@ -80,8 +169,7 @@ class DeliveryTest {
                 @Override
                 public void close() {}
             };
-            var delivery = new Delivery(Nodes.of("t", node.url()), "q", WindowReader.NEWEST, () -> destination);
-            assertThatThrownBy(delivery::run).hasMessage("enough");
+            assertThatThrownBy(delivery(node, destination)::run).hasMessage("enough");
         }
         return written;
     }

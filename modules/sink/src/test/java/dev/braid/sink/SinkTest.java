@@ -2,6 +2,7 @@ package dev.braid.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -17,8 +18,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -30,12 +33,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.FeatureUpdate;
+import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.ProducerInterceptor;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -137,6 +146,7 @@ class SinkTest {
                 assertARestoreInSeveralStepsIsAwaited(url, statement);
                 assertWhatARestoreTakesAwayIsAwaited(url, statement);
                 assertAWindowIsNeverRecordedWithoutItsTypedRows(url, statement);
+                assertRowsThatOnlyTheTypedTableLostComeAgain(url, statement);
                 assertTheManualsViewReadsAnyText(url, statement);
                 assertTypedColumnsKeepEveryValueAndFollowTheQuery(url, statement);
                 assertNoStatementIsLeftInAPoolersSession(url, statement);
@@ -189,7 +199,7 @@ class SinkTest {
             table.write(withRows(2, columns, """
                     [{"BIGINT": 9007199254740993, "DECIMAL": 0.10, "DOUBLE": 4.9E-324, "BOOLEAN": true, "VARCHAR": "it's \\u0000",
                       "TIMESTAMP": 253402300799999, "INET": "2001:db8::1", "CIDR": "192.0.2.0/24"},
-                     {"TIMESTAMP": -1}, {"TIMESTAMP": 9223372036854775807}, {"TIMESTAMP": 9000000000000001}]"""));
+                     {"TIMESTAMP": -1}, {"TIMESTAMP": 9223372036854775807}, {"TIMESTAMP": 9000000000000001}, {"TIMESTAMP": 9224318015999999}]"""));
             table.write(withRows(3, columns, "[]"));
             columns.put("window_start", Type.Kind.VARCHAR);
             table.write(withRows(4, columns, "[{\"window_start\": \"new\"}]"));
@@ -215,6 +225,7 @@ class SinkTest {
                         "2|2|1969-12-31 23:59:59.999+00",
                         "2|3|infinity",
                         "2|4|287168-08-24 16:00:00.001+00",
+                        "2|5|294276-12-31 23:59:59.999+00",
                         "4|1|new");
         try (var table = typed(url, "braid_windows", "anomalies")) {
             assertThatThrownBy(table::resume).as("the manual's view").hasMessageContaining("rename it");
@@ -258,6 +269,45 @@ class SinkTest {
             assertThat(found.next() ? found.getString(1) : "")
                     .as("after a restore from before the column")
                     .isEqualTo("2 9");
+        }
+    }
+
+    private static void assertRowsThatOnlyTheTypedTableLostComeAgain(String url, Statement admin) throws Exception {
+        try (var table = typed(url, "braid_windows", "apart")) {
+            table.resume();
+            List<WindowReader.Window> windows =
+                    List.of(withCount(1, 1), window(2), withCount(3, 3), window(4), withCount(5, 5));
+            for (WindowReader.Window window : windows) table.write(window);
+            admin.execute("DELETE FROM apart WHERE n > 1");
+            assertThatThrownBy(() -> table.write(window(6))).isInstanceOf(IOException.class);
+            assertThat(table.resume()).hasValue(2);
+            table.write(windows.get(2));
+            assertThat(table.resume()).hasValue(4);
+            table.write(windows.get(4));
+            table.write(withCount(6, 6));
+            var found = admin.executeQuery("SELECT string_agg(n::text, ' ' ORDER BY n) FROM apart");
+            assertThat(found.next() ? found.getString(1) : "").isEqualTo("1 3 5 6");
+
+            table.write(window(5000));
+            admin.execute("TRUNCATE apart");
+            assertThat(table.resume())
+                    .as("all its rows were old, and may be deleted")
+                    .hasValue(5000);
+            table.write(withCount(5001, 7));
+            admin.execute("DROP TABLE apart");
+            assertThatThrownBy(table::resume).hasMessageContaining("restore it");
+        }
+    }
+
+    @Test
+    void thePasswordFileIsSearchedForEachHost() throws IOException {
+        Path file = Files.writeString(directory.resolve("pgpass"), "second:5433:db:sink:secret\n");
+        System.setProperty("org.postgresql.pgpassfile", file.toString());
+        try {
+            assertThat(PostgresSession.passwordOnFile("jdbc:postgresql://first,second:5433/db?user=sink"))
+                    .hasValue("secret");
+        } finally {
+            System.clearProperty("org.postgresql.pgpassfile");
         }
     }
 
@@ -429,6 +479,7 @@ class SinkTest {
                 transaction.state.log.num.partitions=1
                 transaction.state.log.replication.factor=1
                 transaction.state.log.min.isr=1
+                transaction.abort.timed.out.transaction.cleanup.interval.ms=500
                 """.formatted(broker, FreePorts.one()));
         assertThat(java(
                                 "kafka.tools.StorageTool",
@@ -467,12 +518,56 @@ class SinkTest {
             assertAGroupInTheSettingsKeepsItsOffsets(broker);
             assertTheLaterSinkWinsWhateverItsClock(broker);
             assertALostTailLeavesNoGap(broker);
+            assertATimeoutIsNoRivalUnderKafka3sProtocol(broker);
         }
         assertThat(values)
                 .isEqualTo(windows()
                         .mapToObj(window -> "{\"query\":\"q\",\"window\":%d,\"missing_sources\":0,\"rows\":%s}"
                                 .formatted(window, ScriptedNode.rows(window)))
                         .toList());
+    }
+
+    /** Holds a record's commit back. */
+    public static final class Stall implements ProducerInterceptor<String, String> {
+        @Override
+        public ProducerRecord<String, String> onSend(ProducerRecord<String, String> record) {
+            return record;
+        }
+
+        @Override
+        public void onAcknowledgement(RecordMetadata metadata, Exception failure) {
+            new CompletableFuture<Boolean>()
+                    .completeOnTimeout(true, 4, TimeUnit.SECONDS)
+                    .join();
+        }
+
+        @Override
+        public void configure(Map<String, ?> settings) {}
+
+        @Override
+        public void close() {}
+    }
+
+    private static void assertATimeoutIsNoRivalUnderKafka3sProtocol(String broker) throws Exception {
+        var settings = new Properties();
+        settings.setProperty("bootstrap.servers", broker);
+        try (var admin = Admin.create(settings)) {
+            var older = new FeatureUpdate((short) 0, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE);
+            admin.updateFeatures(Map.of("transaction.version", older), new UpdateFeaturesOptions())
+                    .all()
+                    .get();
+        }
+        settings.setProperty("transaction.timeout.ms", "1000");
+        settings.setProperty("interceptor.classes", Stall.class.getName());
+        try (var topic = new KafkaTopic(settings, "stalled", "q", false, new KafkaTopic.Tenure())) {
+            settings.remove("interceptor.classes");
+            topic.resume();
+            // A busy broker may notice the timeout only after the commit.
+            assertThat(catchThrowable(() -> topic.write(window(1))))
+                    .satisfiesAnyOf(
+                            thrown -> assertThat(thrown).isNull(),
+                            thrown -> assertThat(thrown).isInstanceOf(IOException.class));
+        }
     }
 
     private static void assertTheUsersTransactionalIdIsKeptAndRepeatsNoWindow(String broker) throws Exception {
@@ -511,6 +606,20 @@ class SinkTest {
         }
         try (var topic = new KafkaTopic(settings, "rolled-back", "q", false, tenure)) {
             assertThat(topic.resume()).hasValue(1);
+            topic.write(window(2));
+        }
+        try (var topic = new KafkaTopic(settings, "rolled-back", "q", false, tenure)) {
+            assertThat(topic.resume()).hasValue(2);
+        }
+        stopAll();
+        try (var log = FileChannel.open(
+                directory.resolve("data/rolled-back-0/" + "0".repeat(20) + ".log"), StandardOpenOption.WRITE)) {
+            log.truncate(log.size() - 1);
+        }
+        java("kafka.Kafka", "broker.properties");
+        try (var topic = new KafkaTopic(settings, "rolled-back", "q", false, tenure)) {
+            assertThat(topic.resume()).as("without the last commit's marker").hasValue(1);
+            topic.write(window(2));
         }
     }
 

@@ -15,7 +15,7 @@ import org.apache.kafka.common.TopicPartition;
  * metadata says whether they are exact, so that an agent on another machine knows whether it can go on from them.
  */
 record ConsumerGroup(Admin admin, String name, String topic) {
-    private static final Pattern METADATA = Pattern.compile("braid (READING|STOPPED) (\\S+) (\\d{1,9})");
+    private static final Pattern METADATA = Pattern.compile("braid (READING|STOPPED) (\\S+) (\\d{1,9})(?: (\\S+))?");
 
     enum State {
         /** Its reader may have sent later records. */
@@ -27,13 +27,14 @@ record ConsumerGroup(Admin admin, String name, String topic) {
 
     record Committed(Place place, State state, String reader) {}
 
-    Map<Integer, Committed> read() throws ExecutionException, InterruptedException {
+    /** Kafka takes offsets by a topic's name, so those of a deleted topic can land on a new one. They are left out. */
+    Map<Integer, Committed> read(String topicId) throws ExecutionException, InterruptedException {
         var found = new HashMap<Integer, Committed>();
         admin.listConsumerGroupOffsets(name)
                 .partitionsToOffsetAndMetadata()
                 .get()
                 .forEach((partition, offset) -> {
-                    if (partition.topic().equals(topic) && offset != null)
+                    if (partition.topic().equals(topic) && offset != null && !isOfAnotherTopic(offset, topicId))
                         found.put(partition.partition(), parse(offset));
                 });
         return found;
@@ -44,8 +45,14 @@ record ConsumerGroup(Admin admin, String name, String topic) {
         position.partitions()
                 .forEach((partition, place) -> offsets.put(
                         new TopicPartition(topic, partition),
-                        place.with("braid " + state + " " + position.reader() + " " + place.rows())));
+                        place.with("braid " + state + " " + position.reader() + " " + place.rows() + " "
+                                + position.topicId())));
         admin.alterConsumerGroupOffsets(name, offsets).all().get();
+    }
+
+    private static boolean isOfAnotherTopic(OffsetAndMetadata offset, String topicId) {
+        Matcher parts = METADATA.matcher(offset.metadata());
+        return parts.matches() && parts.group(4) instanceof String id && !id.equals(topicId);
     }
 
     private static Committed parse(OffsetAndMetadata offset) {

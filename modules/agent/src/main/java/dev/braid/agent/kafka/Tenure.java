@@ -53,7 +53,7 @@ final class Tenure {
                 .map(kept -> new TopicPosition(options.topic, id, kept.group(), kept.reader(), kept.partitions()))
                 .orElse(new TopicPosition(
                         options.topic, id, options.group, UUID.randomUUID().toString(), new TreeMap<>()));
-        Map<Integer, Committed> offsets = group.read();
+        Map<Integer, Committed> offsets = group.read(id);
         for (Map.Entry<Integer, Committed> entry : offsets.entrySet()) {
             Committed committed = entry.getValue();
             Place own = position.partitions().get(entry.getKey());
@@ -106,7 +106,7 @@ final class Tenure {
 
     private void commitSaved(TopicPosition position, State state)
             throws IOException, ExecutionException, InterruptedException {
-        if (group.read().values().stream()
+        if (group.read(position.topicId()).values().stream()
                 .anyMatch(committed -> !committed.reader().equals(position.reader())))
             throw new MalformedException("another agent or program has moved the offsets of " + options.group);
         TopicPosition saved = TopicPosition.parse(writer.savedPosition()).orElse(null);
