@@ -11,4 +11,4 @@ a query with no retention of its own began wherever consoles could read from, so
 
 **Test.** `CoverageTest.aLogThatWasLostIsAGapButOneThatExpiredIsNot` and `soAreResults`; `OperationsTest.queriesLetGoOfInputThatALogHasNoRoomFor` and `aLongerRetentionOwesOnlyWhatTheShorterOneKept` in `control`.
 
-**Cost.** Where the size limit cuts, questions need a bound on `ts`. The catalog has a new section; an earlier one reads its old mark in that place.
+**Cost.** Where the size limit cuts, questions need a bound on `ts`. The catalog has a new section. An earlier one lacks it, so a retention that 0.5 has just lengthened shows as a gap until that expires.

@@ -82,7 +82,7 @@ final class FormerCatalog {
                 in -> new Streams(
                         Fields.readList(in, FormerQueries::readStream),
                         Fields.readList(in, _ -> new Definitions.Definition(in.text(), in.text()))));
-        long expiredBefore = sections.readOr("expired", WireReader::varint, 0L);
+        
         var catalog = new Catalog(
                 version,
                 sections.read("sites", FormerCatalog::readTopology),
@@ -96,8 +96,7 @@ final class FormerCatalog {
                 sections.read("revoked", in -> TokenNames.idsAndNames(Fields.readTexts(in))),
                 List.copyOf(jobs),
                 List.of(),
-                false,
-                expiredBefore);
+                false, 0);
         FormerQueries.Handovers handovers = sections.read("handovers", FormerQueries::readHandovers);
         return new ClusterState(
                 catalog,
@@ -111,7 +110,7 @@ final class FormerCatalog {
                 head.moves(),
                 handovers.all(),
                 head.failureScores(),
-                expiredBefore,
+                sections.readOr("expired", WireReader::varint, 0L),
                 sections.readOr("slice-orders", in -> Fields.readList(in, FormerCatalog::readSliceOrder), List.of()),
                 sections.readOr(
                         "requests",

@@ -149,7 +149,7 @@ final class StateSections {
                 jobs,
                 list("tables", KeyedTable.class),
                 sections.has("spans-machines") && one("spans-machines", Boolean.class),
-                one(sections.has("kept-from") ? "kept-from" : "expired", Long.class));
+                sections.has("kept-from") ? one("kept-from", Long.class) : 0);
     }
 
     /** Also notes its replicas. */
