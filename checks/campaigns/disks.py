@@ -24,8 +24,8 @@ def write(count):
     values = list(range(len(rows["ams"]), len(rows["ams"]) + count))
     for site in rows:
         batch = {"source": f"once-{values[0]}", "site": site, "rows": [{"v": v, "pad": noise(4000) if site == "ams" else None} for v in values]}
-        status = 421
-        while status == 421:  # A seat has just moved.
+        status, end = 421, time.time() + 10
+        while status == 421 and time.time() < end:  # A seat has just moved.
             status, reply = c.send(operator.trios(site)[0], batch, 120, headers={"Idempotency-Key": str(values[0])})
         if status != 200:
             bug(f"{site} answers a batch with {status} {reply}; {c.problems(operator.running())}")

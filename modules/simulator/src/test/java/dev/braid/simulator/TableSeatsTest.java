@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.table.TableSeats;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.Collections;
@@ -42,6 +44,19 @@ class TableSeatsTest extends TrioScenario {
         for (NodeId node : going)
             assertThat(send("POST nodes/" + node + "/drain", "")).isEqualTo(200);
         await(() -> Collections.disjoint(seats(), going));
+    }
+
+    @Test
+    void inATrialTheyLeaveADrainedNodeThatThePlacerHasNeverHeard() {
+        startWith(1);
+        fillTable();
+        NodeId dead = seats().getFirst();
+        Draft draft = Draft.first(cluster.topology, List.of(), seats().getLast(), 0);
+        draft.draining.add(dead);
+
+        assertThat(new TableSeats(draft, node -> node.equals(dead) ? 2 : 1).improvements(seats(), _ -> true))
+                .extracting(TableSeats.Change::leaver)
+                .contains(dead);
     }
 
     private void fillTable() {

@@ -93,7 +93,7 @@ final class NodeChanges {
                                                                     .siteOf(node)
                                                                     .name())
                                             ? "; if its site is retired, force this, and that site's batches may be lost"
-                                            : ""));
+                                            : "; start it, on an empty disk if its own is gone"));
                 if (node.equals(heir) && state.triosOf(old).stream().anyMatch(trio -> report.holdsASeatIn(trio.name())))
                     throw new Refusal(409, heir + " is still giving up its earlier seat in that trio; try again");
             }

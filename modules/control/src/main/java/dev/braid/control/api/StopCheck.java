@@ -9,6 +9,7 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Refusal;
+import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.health.NodeReport;
 import dev.braid.replica.Replicas;
 import java.util.LinkedHashSet;
@@ -20,6 +21,9 @@ import java.util.stream.Stream;
 /** Says whether some nodes can stop together with no window late or out of reach and no batch refused, going by fresh reports. */
 final class StopCheck {
     private static final int MOST_NODES = 50;
+
+    /** From here on, a replica may take itself for overdue while it keeps up. */
+    private static final long FAST_CLOCK_MILLIS = 500;
 
     private final ApiContext context;
 
@@ -139,7 +143,14 @@ final class StopCheck {
         private boolean goesOn(Replica replica) {
             NodeReport node = inventory.staying(replica.node());
             Replicas.Report report = node == null ? null : node.replica(replica.partition());
-            return replica.serving() && report != null && report.caughtUp();
+            return replica.serving() && report != null && (report.caughtUp() || isLateOnlyByItsClock(replica, report));
+        }
+
+        private boolean isLateOnlyByItsClock(Replica replica, Replicas.Report report) {
+            return context.view().clockErrorMillis(replica.node()) > FAST_CLOCK_MILLIS
+                    && report.failure() == null
+                    && report.outputBytesPerWindow() > 0
+                    && context.view().windowsBehind(ReplicaId.of(replica), report.nextWindow()) <= 1;
         }
 
         /** A member that comes back needs to hear from more than half of the others. */

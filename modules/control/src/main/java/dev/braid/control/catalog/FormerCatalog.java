@@ -82,7 +82,7 @@ final class FormerCatalog {
                 in -> new Streams(
                         Fields.readList(in, FormerQueries::readStream),
                         Fields.readList(in, _ -> new Definitions.Definition(in.text(), in.text()))));
-        
+
         var catalog = new Catalog(
                 version,
                 sections.read("sites", FormerCatalog::readTopology),
@@ -96,7 +96,8 @@ final class FormerCatalog {
                 sections.read("revoked", in -> TokenNames.idsAndNames(Fields.readTexts(in))),
                 List.copyOf(jobs),
                 List.of(),
-                false, 0);
+                false,
+                0);
         FormerQueries.Handovers handovers = sections.read("handovers", FormerQueries::readHandovers);
         return new ClusterState(
                 catalog,

@@ -27,7 +27,8 @@ public final class TableSeats {
     private final Set<NodeId> listed;
 
     public TableSeats(Draft draft, ToLongFunction<NodeId> machines) {
-        this.machines = machines;
+        // In a trial, a node that has not reported would pass for a second machine.
+        this.machines = draft.spansMachines ? machines : _ -> 0;
         this.draft = draft;
         topology = draft.topology;
         listed = topology.sites().stream()
