@@ -111,10 +111,12 @@ public final class AgentCommand implements Tool {
     private final SendProgress progress = new SendProgress(this::log);
     private final boolean isStandardInputAFile = Files.isRegularFile(Path.of("/dev/stdin"));
     private final CountDownLatch signal = new CountDownLatch(1);
+    private volatile @Nullable StreamWriter sending;
     private volatile @Nullable RouteLog routes;
     private volatile @Nullable VouchedInput followedFeed;
     private volatile @Nullable TopicReader topic;
     private volatile boolean hasSummedUp;
+    private boolean isFinished;
 
     /** Exits with 1 if some rows were skipped, rejected or late, and so count in no result. */
     @Override
@@ -189,11 +191,12 @@ public final class AgentCommand implements Tool {
     /** @param formats gets each input's reader, for {@code check} to look at */
     private void sendAll(StreamWriter writer, Path directory, RowLayout layout, List<Format> formats, Runnable check)
             throws IOException, InterruptedException {
+        sending = writer;
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> closeOnSignal(writer)));
         // Opened only now, when the writer has locked the directory.
         try (var opened = input.isRouting() ? new RouteLog(directory.resolve("routes"), System::nanoTime) : null) {
             routes = opened;
             if (opened != null) writer.flushBeforeEachBatch(opened::syncRoutes);
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> closeOnSignal(writer)));
             var changes = new RouteChanges(
                     opened != null ? opened : new RouteTable(), layout.schema().equals(RouteChanges.SCHEMA));
             try {
@@ -329,13 +332,16 @@ public final class AgentCommand implements Tool {
 
     private void flushRoutes() {
         try {
-            if (routes instanceof RouteLog open) open.flush();
+            if (routes instanceof RouteLog open && sending instanceof StreamWriter writer)
+                open.flush(Duration.ofMillis(Math.max(0, System.currentTimeMillis() - writer.savedUntil())));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
     private synchronized void finish(StreamWriter writer) throws IOException {
+        if (isFinished) return;
+        isFinished = true;
         writer.close();
         if (routes instanceof RouteLog open) open.flushAll();
     }

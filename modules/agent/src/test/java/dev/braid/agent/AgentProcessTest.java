@@ -51,6 +51,7 @@ class AgentProcessTest {
     private volatile boolean tellsColumns = true;
     private volatile boolean isRevoked;
     private volatile boolean holdsLast;
+    private volatile int statusOfWithdrawals = 200;
     private final CountDownLatch lastIsHeld = new CountDownLatch(1);
     private Redirect input = Redirect.PIPE;
     private HttpServer node;
@@ -153,6 +154,23 @@ class AgentProcessTest {
     }
 
     @Test
+    void aWithdrawalWhoseBatchIsRefusedIsSentAgainByTheNextRun() throws Exception {
+        statusOfWithdrawals = 503;
+        Process first = agent(ANNOUNCEMENT, "--format=ris-live");
+        awaitSaved("announce");
+        first.outputWriter()
+                .append(ANNOUNCEMENT.replaceFirst("\"announcements.*", "\"withdrawals\":[\"10.0.0.0/8\"]}}\n"))
+                .flush();
+        // Meanwhile, later batches get their receipts.
+        Thread.sleep(4000);
+        statusOfWithdrawals = 400;
+        assertThat(first.waitFor()).isEqualTo(2);
+        statusOfWithdrawals = 200;
+        assertThat(endInput(agent("", "--format=ris-live"))).isZero();
+        assertThat(saved).anyMatch(row -> row.contains("withdraw"));
+    }
+
+    @Test
     void anAgentWithAQuietInputExitsOnceItsTokenIsRefused() throws Exception {
         Process agent = agent(ANNOUNCEMENT, "--format=ris-live");
         awaitSaved("announce");
@@ -213,9 +231,12 @@ class AgentProcessTest {
         } else if (schema.encodesLike(declared)) {
             var rows = new Rows(Schema.parse(declared));
             Batch.decode(body).appendTo(rows);
+            var texts = new ArrayList<String>();
             for (int row = 0; row < rows.size(); row++)
-                saved.add(new String(JsonRows.object(rows, row), StandardCharsets.UTF_8));
-            reply(exchange, 200, "{\"saved\": " + rows.size() + ", \"open_from\": 0}");
+                texts.add(new String(JsonRows.object(rows, row), StandardCharsets.UTF_8));
+            int status = texts.toString().contains("withdraw") ? statusOfWithdrawals : 200;
+            if (status == 200) saved.addAll(texts);
+            reply(exchange, status, "{\"saved\": " + rows.size() + ", \"open_from\": 0}");
         } else if (tellsColumns)
             reply(
                     exchange,

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,11 +47,26 @@ class RouteLogTest {
             log.add("b", FIRST);
             nanos += Duration.ofMinutes(1).toNanos();
             log.remove("a", SECOND);
-            log.flush();
+            log.flush(Duration.ZERO);
             assertThat(log.of("a")).isEmpty();
         }
         assertThat(afterRestart("a")).containsExactly(SECOND);
         assertThat(afterRestart("b")).containsExactly(FIRST);
+    }
+
+    /** Otherwise a power loss could bring the old file back, without the routes that were added since. */
+    @Test
+    void aRewriteSyncsTheDirectory() throws IOException {
+        try (var recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            open().close();
+            recording.dump(directory.resolve("syncs"));
+        }
+        assertThat(RecordingFile.readAllEvents(directory.resolve("syncs")))
+                .anyMatch(sync -> Path.of(String.valueOf(sync.getString("path")))
+                        .normalize()
+                        .equals(directory));
     }
 
     @Test

@@ -34,13 +34,15 @@ final class Backlog {
     /** One file's place in the order. */
     static final class Cut {
         final Path file;
+        private final long after;
         private final long until;
         private @Nullable Cut next;
         private Lane lane = Lane.LIVE;
         private State state = State.WAITING;
         private boolean last;
 
-        private Cut(Path file, long until) {
+        private Cut(Path file, long after, long until) {
+            this.after = after;
             this.file = file;
             this.until = until;
         }
@@ -56,7 +58,7 @@ final class Backlog {
     private int liveSinceLate;
 
     synchronized void add(Path file, long until) {
-        var cut = new Cut(file, until);
+        var cut = new Cut(file, newest == null ? 0 : newest.until, until);
         if (newest != null) newest.next = cut;
         newest = cut;
         live.add(cut);
@@ -65,6 +67,12 @@ final class Backlog {
 
     synchronized boolean isEmpty() {
         return live.isEmpty() && late.isEmpty();
+    }
+
+    /** The time before which every file is settled. */
+    synchronized long settledUntil() {
+        SequencedSet<Cut> oldest = late.isEmpty() ? live : late;
+        return !oldest.isEmpty() ? oldest.getFirst().after : newest == null ? 0 : newest.until;
     }
 
     /** The site has closed its windows up to this time. */

@@ -45,7 +45,7 @@ final class FailoverTime {
     void saved(long order, int declaredMillis, long tookMillis) {
         if (tookMillis >= hedgeWithin(usualMillis)) siteIsBusy();
         else if (isSiteBusy() && tookMillis < hedgeWithin(usualMillis) / 2) quickReceiptsOwed--;
-        heard = isSiteBusy() && (heard || (declaredMillis == busyMillis && order > newestUsualOrder));
+        heard = isSiteBusy() && (heard || (declaredMillis >= busyMillis && order > newestUsualOrder));
     }
 
     void siteIsBusy() {

@@ -15,14 +15,18 @@ public final class RefusedException extends IOException {
     private final String reason;
     private final boolean blamesContent;
 
-    RefusedException(int status, String reason) {
-        this(status, reason, status == 400 || status == 409 || status == 413 || status == 422);
+    /** With a 409, the end of the source's newest saved batch, or zero. */
+    final long coveredUntil;
+
+    RefusedException(int status, String reason, long coveredUntil) {
+        this(status, reason, coveredUntil, status == 400 || status == 409 || status == 413 || status == 422);
     }
 
-    private RefusedException(int status, String reason, boolean blamesContent) {
+    private RefusedException(int status, String reason, long coveredUntil, boolean blamesContent) {
         super("refused with " + status + ": " + reason);
         this.status = status;
         this.reason = reason;
+        this.coveredUntil = coveredUntil;
         this.blamesContent = blamesContent;
     }
 
@@ -41,7 +45,7 @@ public final class RefusedException extends IOException {
     RefusedException givenColumns(String declared) {
         String known = knownColumns().replace(" NOT NULL", "");
         boolean behind = !known.isEmpty() && declared.replace(" NOT NULL", "").startsWith(known + ", ");
-        return behind ? new RefusedException(status, reason, false) : this;
+        return behind ? new RefusedException(status, reason, coveredUntil, false) : this;
     }
 
     public int status() {

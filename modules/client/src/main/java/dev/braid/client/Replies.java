@@ -1,6 +1,7 @@
 package dev.braid.client;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,8 +17,11 @@ final class Replies {
     static InputStream bodyOf(HttpURLConnection connection) throws IOException {
         int status = connection.getResponseCode();
         if (status == HttpURLConnection.HTTP_OK) return connection.getInputStream();
-        String reason = reason(connection);
-        if (isFinal(status)) throw new RefusedException(status, reason);
+        JsonNode error = error(connection);
+        String reason = error.path("error").asText("no reason given");
+        if (isFinal(status))
+            throw new RefusedException(
+                    status, reason, error.path("covered_until").asLong());
         throw new IOException(connection.getURL().getAuthority() + " answered " + status + ": " + reason);
     }
 
@@ -25,11 +29,9 @@ final class Replies {
         return status >= 400 && status < 500 && status != 408 && status != 429;
     }
 
-    private static String reason(HttpURLConnection connection) throws IOException {
+    private static JsonNode error(HttpURLConnection connection) throws IOException {
         try (InputStream body = connection.getErrorStream()) {
-            return body == null
-                    ? "no reason given"
-                    : JSON.readTree(body).path("error").asText();
+            return body == null ? JSON.missingNode() : JSON.readTree(body);
         } catch (JsonProcessingException _) {
             throw new IOException(connection.getURL().getAuthority() + " answered " + connection.getResponseCode()
                     + ", but not as a Braid node does; look at the proxy in between");

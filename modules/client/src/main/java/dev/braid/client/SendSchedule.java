@@ -173,7 +173,10 @@ public final class SendSchedule<N, B> {
                     asked.node,
                     batch.batch,
                     nowMillis,
-                    failover.declare(batch.order),
+                    // With no room for a hedge, another node gets it only after its timeout.
+                    uplink.hasRoomFor(bytesInFlight + 2L * batch.bytes)
+                            ? failover.declare(batch.order)
+                            : MOST_FAILOVER_MILLIS,
                     uplink.patienceMillis(batch.bytes),
                     bytesInFlight + batch.bytes));
             return batch.open.getLast();

@@ -10,6 +10,7 @@ import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +30,10 @@ final class SiteName {
     private final Nodes nodes;
     private final Map<URI, String> spellings = new ConcurrentHashMap<>();
     private volatile @Nullable String name;
-    private volatile @Nullable Path file;
+    private boolean wasLearnt;
+
+    /** Those of the writers that have begun before the site is known. */
+    private final List<Path> files = new ArrayList<>();
 
     SiteName(Nodes nodes, @Nullable String name) {
         this.nodes = nodes;
@@ -57,8 +61,13 @@ final class SiteName {
 
     synchronized void learnFrom(HttpURLConnection saved) throws IOException {
         if (name != null || !(saved.getHeaderField("Braid-Site") instanceof String named)) return;
+        learn(named);
+    }
+
+    private void learn(String named) throws IOException {
         name = named;
-        if (file instanceof Path kept) Files.writeString(kept, record(named));
+        wasLearnt = true;
+        while (!files.isEmpty()) Files.writeString(files.removeLast(), record(named));
     }
 
     /** A node that can't tell the site lists the addresses that it knows, among which ours may be under other names. */
@@ -85,11 +94,13 @@ final class SiteName {
     }
 
     /** Remembers the site for later runs with the same addresses, which may not show it while a node is down or replaced. */
-    void keepIn(Path kept) throws IOException {
-        file = kept;
+    synchronized void keepIn(Path kept) throws IOException {
         String text = keptIn(kept);
         String first = text.lines().findFirst().orElse("");
-        if (name == null && text.equals(record(first))) name = first;
+        if (name instanceof String known) {
+            if (wasLearnt && !text.equals(record(known))) Files.writeString(kept, record(known));
+        } else if (text.equals(record(first))) learn(first);
+        else files.add(kept);
     }
 
     static String keptIn(Path file) throws IOException {

@@ -53,6 +53,9 @@ class Spool implements AutoCloseable {
     private final Set<Path> unsynced = ConcurrentHashMap.newKeySet();
     private final AtomicLong bytes = new AtomicLong();
 
+    /** Once is enough for the next run to know that this one began. */
+    private volatile boolean isRunSynced;
+
     Spool(Path directory, Schema schema) throws IOException {
         this.directory = Files.createDirectories(directory).toRealPath();
         if (!IN_USE.add(this.directory)) throw inUse();
@@ -89,7 +92,7 @@ class Spool implements AutoCloseable {
                 Matcher span = SPAN.matcher(file.getFileName().toString());
                 long until = span.lookingAt() ? Long.parseLong(span.group(1)) : 0;
                 enqueue(file, until);
-                // The lock is never synced, so after a power loss it may be older than the files.
+                // The lock is seldom synced, so after a power loss it may be older than the files.
                 if (until > coveredUntil()) noteCovered(until, false);
             }
         }
@@ -205,6 +208,11 @@ class Spool implements AutoCloseable {
 
     /** Syncs what is still waiting. Batches that are saved at once never pay for it. */
     void sync() throws IOException {
+        if (!isRunSynced) {
+            isRunSynced = true;
+            lock.getFD().sync();
+            Directories.syncNames(directory);
+        }
         List<Path> files = List.copyOf(unsynced);
         if (files.isEmpty()) return;
         for (Path file : files) {

@@ -22,6 +22,8 @@ final class SpoolSender implements AutoCloseable {
     private boolean started;
     private volatile boolean stopped;
     private volatile long awaitedUntil = Long.MIN_VALUE;
+    private volatile long questionUntil = Long.MIN_VALUE;
+    private volatile long coveredAtSite;
     private volatile @Nullable IOException failure;
 
     /** @param onChange runs whenever a file is settled or sending stops */
@@ -38,6 +40,16 @@ final class SpoolSender implements AutoCloseable {
         started = true;
         for (int i = 0; i < SendSchedule.MOST_IN_FLIGHT_ON_A_LONG_PATH + Backlog.MOST_LATE_IN_FLIGHT; i++)
             threads.execute(this::deliverAll);
+    }
+
+    /** An empty batch that ends here asks how far the site has the last run's, so a 409 is its answer. Leftovers may have asked too. */
+    void askWith(long until) {
+        questionUntil = until;
+    }
+
+    /** That answer, or zero. */
+    long coveredAtSite() {
+        return coveredAtSite;
     }
 
     /** Why a batch was set aside, the listener failed, or sending has stopped. */
@@ -125,10 +137,13 @@ final class SpoolSender implements AutoCloseable {
             Iterator<Receipt> receipts = answer.receiptsOf(parts).iterator();
             for (Batch part : parts) tell(() -> listener.saved(part, receipts.next()));
         } catch (RefusedException refusal) {
-            // An empty batch only ends a wait, and there is none if its time has expired, or a last one's is already
+            // An empty batch only ends a wait, and there is none if its time has expired, or a run's end is already
             // covered.
+            if (batch.until() == questionUntil) coveredAtSite = refusal.coveredUntil;
             boolean needless = batch.rowCount() == 0
-                    && (batch.last() ? refusal.status() == 409 || refusal.status() == 422 : refusal.saysExpired());
+                    && (batch.last()
+                            ? refusal.status() == 409 || refusal.status() == 422
+                            : refusal.saysExpired() || (refusal.status() == 409 && batch.until() <= questionUntil));
             if (!needless) throw refusal;
         }
         return true;

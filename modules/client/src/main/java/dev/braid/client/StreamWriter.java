@@ -40,6 +40,7 @@ public final class StreamWriter implements AutoCloseable {
 
     private static final String SITE_FILE = "site";
 
+    private static final Duration ASKING_PATIENCE = Duration.ofSeconds(2);
     private static final Duration JOINING_PATIENCE = Duration.ofSeconds(5);
     private static final Duration CLOSING_PATIENCE = Duration.ofSeconds(30);
 
@@ -82,13 +83,22 @@ public final class StreamWriter implements AutoCloseable {
         spoolSender = new SpoolSender(spool, sender, listener, this::wake);
         try {
             sender.siteName.keepIn(spool.directory.resolve(SITE_FILE));
+            spoolSender.askWith(spool.coveredUntil() + 1);
             if (spool.bytes() > 0 && !spool.hasRoom()) makeRoom();
             long covered = spool.coveredUntil();
             if (covered - clock.millis() <= MOST_AHEAD_MILLIS) open.startAt(covered);
-            // Ending the run that was killed frees the windows since, without claiming that they had no rows.
-            if (open.from() > 0 && spool.wasInterrupted()) cut(covered + 1, true);
-            // Before anything is sent, or the end of the last run could tell the site not to wait for this one.
-            long start = beginRun();
+            boolean wasKilled = open.from() > 0 && spool.wasInterrupted();
+            // A backlog must not leave before the new run has begun, and shows about where the last one ended.
+            if (wasKilled && spool.bytes() == 0) findEndOfLastRun();
+            long start;
+            // The end of the last run must not leave alone, or the site would not wait for this one.
+            synchronized (this) {
+                synchronized (spool.backlog) {
+                    // That frees the windows since, without claiming that they had no rows.
+                    if (wasKilled) cut(open.from() + 1, true);
+                    start = beginRun();
+                }
+            }
             spoolSender.start();
             cutter.execute(() -> repeat(this::cutWhenDue));
             cutter.execute(() -> repeat(this::syncWhenDue));
@@ -99,6 +109,16 @@ public final class StreamWriter implements AutoCloseable {
             spool.close();
             throw e;
         }
+    }
+
+    /** After a power loss, the site may have later batches than the spool remembers. */
+    private void findEndOfLastRun() throws IOException {
+        long until = open.from() + 1;
+        cut(until, false);
+        spoolSender.start();
+        await(() -> spool.backlog.settledUntil() >= until || failure() != null, ASKING_PATIENCE);
+        long covered = spoolSender.coveredAtSite();
+        if (covered > until && covered <= clock.millis()) open.startAt(covered);
     }
 
     /** A backlog that has filled the disk must leave before a new run can begin. */
@@ -188,6 +208,12 @@ public final class StreamWriter implements AutoCloseable {
     /** The position before which every batch is saved, or an empty text. */
     public String savedPosition() {
         return spool.bookmark.saved();
+    }
+
+    /** Every row that was stamped before this time has a receipt. It is zero once a batch was refused or lost. */
+    public long savedUntil() {
+        long settled = spool.backlog.settledUntil();
+        return failure() == null ? settled : 0;
     }
 
     /** The size of the batches that have no receipt yet. Like {@link #add}, it throws once a batch was refused. */

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -175,6 +176,23 @@ class ClientTest {
         assertThat(saved.subMap(killedAt, killedAt + 59_000).values())
                 .singleElement()
                 .matches(batch -> batch.last() && batch.from() == killedAt && batch.until() == killedAt + 1);
+    }
+
+    @Test
+    void afterAPowerLossItEndsThatRunWhereTheSiteSays() throws Exception {
+        try (var site = new MockSite()) {
+            long lostAt = site.coveredUntil = System.currentTimeMillis() - 60_000;
+            site.saves = batch -> batch.from() >= lostAt;
+            site.refusalStatus = 409;
+            // On a busy machine, the answer may come too late.
+            for (int run = 0; site.saved.stream().noneMatch(batch -> batch.last() && batch.from() == lostAt); run++) {
+                assertThat(run).isLessThan(30);
+                Files.write(
+                        spool.resolve("lock"),
+                        ByteBuffer.allocate(9).putLong(lostAt - 5000).array());
+                site.writer(spool).close();
+            }
+        }
     }
 
     @Test

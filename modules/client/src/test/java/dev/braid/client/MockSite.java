@@ -29,6 +29,7 @@ final class MockSite implements AutoCloseable {
     final List<String> requests = new CopyOnWriteArrayList<>();
     volatile Predicate<Batch> saves = _ -> true;
     volatile long openFrom;
+    volatile long coveredUntil;
     volatile int refusalStatus = 503;
 
     private final HttpServer server;
@@ -91,7 +92,8 @@ final class MockSite implements AutoCloseable {
         exchange.getResponseHeaders().add("Braid-Batch-Format", "3");
         exchange.sendResponseHeaders(saving ? 200 : refusalStatus, 0);
         exchange.getResponseBody()
-                .write(("{\"saved\": " + batch.rowCount() + ", \"open_from\": " + openFrom + "}")
+                .write(("{\"saved\": " + batch.rowCount() + ", \"open_from\": " + openFrom + ", \"covered_until\": "
+                                + coveredUntil + "}")
                         .getBytes(StandardCharsets.UTF_8));
         exchange.close();
     }

@@ -264,6 +264,18 @@ class SendScheduleTest {
     }
 
     @Test
+    void aBatchWithNoRoomForAHedgeDeclaresAFailoverTimeBeyondItsTimeout() {
+        schedule.add(0, 0, 10_000);
+        timeOut(due().getFirst());
+        schedule.saved(due().getFirst(), now += 1400);
+        schedule.add(1, 1, 10_000);
+        Offer<String, Integer> alone = due().getFirst();
+        now += alone.patienceMillis() - 1;
+        assertThat(due()).isEmpty();
+        assertThat(alone.failoverMillis()).isGreaterThan(alone.patienceMillis());
+    }
+
+    @Test
     void nothingPassesALargeBatchThatTimedOutAndACaughtUpSourceHedgesAgain() {
         schedule.add(0, 0, 6_000_000);
         Offer<String, Integer> stuck = due().getFirst();

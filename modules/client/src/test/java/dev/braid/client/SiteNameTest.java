@@ -26,6 +26,20 @@ class SiteNameTest {
     }
 
     @Test
+    void everyWriterOfOneSenderKeepsTheSite(@TempDir Path spools) throws Exception {
+        try (var site = new MockSite()) {
+            String node = "http://" + site.address();
+            var sender = new BatchSender(Nodes.of("t", node + "/a", node + "/b"), null, "m", SCHEMA);
+            sender.siteName.keepIn(spools.resolve("first"));
+            sender.siteName.keepIn(spools.resolve("second"));
+            sender.send(Batch.of("probe", 0, 1, false, new Rows(SCHEMA)), _ -> {});
+            sender.siteName.keepIn(spools.resolve("later"));
+            for (String writer : List.of("first", "second", "later"))
+                assertThat(spools.resolve(writer)).content().startsWith("rtm");
+        }
+    }
+
+    @Test
     void aLaterRunWithTheSameAddressesKnowsItsSite(@TempDir Path spool) throws IOException {
         Nodes given = Nodes.of("t", "http://127.0.0.1:1", "http://127.0.0.1:2");
         var first = new SiteName(given, null);

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,11 +25,11 @@ import java.util.zip.CRC32C;
 
 /**
  * A {@link RouteTable} that outlives its process. A route withdrawn twice does a table no harm, and one never withdrawn
- * stays in it for good. So an announcement is logged before its row is sent, and a withdrawal only once its row is spooled.
+ * stays in it for good. So an announcement is logged before its row is sent, and a withdrawal only once its row is saved.
  */
 public final class RouteLog implements SessionRoutes, AutoCloseable {
-    /** Many times as long as a row takes to reach the spool and be synced there. */
-    static final long SPOOLING_NANOS = 2_000_000_000L;
+    /** Far more than a row's stamp is ahead of the clock. */
+    private static final long STAMPING_NANOS = 2_000_000_000L;
 
     /** The file is rewritten when it has doubled, and grown by at least this. */
     static final long SLACK_BYTES = 1 << 20;
@@ -128,12 +129,12 @@ public final class RouteLog implements SessionRoutes, AutoCloseable {
         Directories.syncNames(file.resolveSibling("."));
     }
 
-    /** Logs the withdrawals that are spooled by now, and syncs. Call it while the spool is known to work. */
-    public synchronized void flush() throws IOException {
-        flushOlderThan(SPOOLING_NANOS);
+    /** Logs the withdrawals whose rows are saved, given how far the receipts lag behind the present, and syncs. */
+    public synchronized void flush(Duration lag) throws IOException {
+        flushOlderThan(lag.toNanos() + STAMPING_NANOS);
     }
 
-    /** For when every row is saved or spooled. */
+    /** For when every row is saved. */
     public synchronized void flushAll() throws IOException {
         flushOlderThan(0);
     }
