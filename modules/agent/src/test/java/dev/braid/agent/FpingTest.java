@@ -438,9 +438,33 @@ class FpingTest {
         assertThat(rows).hasSize(2);
         read(reply(0, "1.0", "1.0", 0) + reply(0, "3.0", "3.0", 0) + later);
         assertThat(rows).hasSize(2 + 4);
-        read(reply(0, "1.0", "1.0", 0).repeat(2) + later);
+        read(stamped(".91194", 0, "1.00", "1.00") + stamped(".91200", 0, "1.00", "1.00") + later);
         assertThat(rows).hasSize(2 + 4 + 2);
         assertThat(complaints).isEmpty();
+    }
+
+    private static String stamped(String fraction, int number, String time, String mean) {
+        return reply(number, time, mean, 0).replace(".5]", fraction + "]");
+    }
+
+    @Test
+    void aSecondMentionThatLooksLikeADuplicateLosesNoReply() throws IOException {
+        String first = stamped(".10001", 0, "30.2", "30.2");
+        assertThat(pingsOf(first + stamped(".10190", 0, "30.9", "30.9"))).hasSize(2);
+        String faster = stamped(".1", 1, "30.4", "30.3") + stamped(".2", 1, "30.2", "30.2");
+        assertThat(pingsOf(first + first + faster))
+                .as("read late, and so together")
+                .hasSize(4);
+        assertThat(pingsOf(first + stamped(".1", 1, "30.2", "30.2").repeat(2)
+                        + "::2 : [0], timed out (30.2 avg, 50% loss)\n"))
+                .as("with a long timeout")
+                .hasSize(4);
+    }
+
+    @Test
+    void anEarlyPingThatTimesOutAfterTheLastReportIsALoss() throws IOException {
+        read(header(0) + STEADY + "::2 : - 151 152\n");
+        assertThat(roundTrips()).containsExactly(151_000L, null, 152_000L);
     }
 
     @Test

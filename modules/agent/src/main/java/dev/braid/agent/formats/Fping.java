@@ -5,6 +5,7 @@ import dev.braid.frame.NetText;
 import dev.braid.wire.MalformedException;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -24,6 +25,7 @@ public final class Fping implements Format {
                     + "(?:, min/avg/max = (-?#)/(-?#)/(-?#))?".replace("#", TIME));
     private static final Pattern EVERY_TIME = Pattern.compile("(?:#|-)(?: ++(?:#|-))*+".replace("#", TIME));
     private static final Pattern HEADER = Pattern.compile("\\[(\\d\\d):(\\d\\d):(\\d\\d)]");
+    private static final Pattern FRACTIONAL = Pattern.compile("\\d{10}\\.\\d{1,9}");
     private static final Pattern CTIME = Pattern.compile("\\w{3} (\\w{3}) +(\\d+) ([\\d:]+) (\\d{4})");
 
     /** Names the address that replied, if it isn't the target. It goes to standard error, and so lands anywhere. */
@@ -139,7 +141,7 @@ public final class Fping implements Format {
                     tells ? soFar.group(1) : null,
                     tells ? number(soFar, 2) : -1,
                     stamp != null && millis != null ? millis : System.currentTimeMillis(),
-                    stamp != null && stamp.contains("."));
+                    stamp != null && FRACTIONAL.matcher(stamp).matches() ? new BigDecimal(stamp) : null);
         }
 
         /** Also notes the line's time. A link-local address comes with its interface. */

@@ -161,9 +161,7 @@ final class FpingLedger {
                 ? settle(account, line)
                 : line;
         if (everyTime.isEmpty()) rows(fresh);
-        else
-            for (String time : everyTime.subList(line.sent() - fresh.sent(), line.sent()))
-                rows(FpingSummary.ofEach(line.target(), List.of(time)));
+        else for (String time : fresh.newestOf(everyTime)) rows(FpingSummary.ofEach(line.target(), List.of(time)));
     }
 
     /** No totals will come, unless they have. */

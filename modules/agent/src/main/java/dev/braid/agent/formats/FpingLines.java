@@ -56,7 +56,7 @@ final class FpingLines {
         FpingSummary one = FpingSummary.ofEach(target, List.of(time == null ? FpingSummary.LOST : time));
         switch (sequence.take(ping)) {
             case NEW -> {
-                sink.row(Measurements.row(millis.get(), target, time == null ? null : TextValues.plainNumber(time)));
+                row(target, time);
                 tally.add(one);
             }
             // The totals count it too.
@@ -66,9 +66,14 @@ final class FpingLines {
                     sink.bad(new MalformedException("a reply came so late that its ping has counted as lost"));
             }
         }
+        for (FpingSequence.Ping mistaken : sequence.takeMistaken()) row(target, mistaken.time());
         int unsent = sequence.giveUp(ping.millis());
         Measurements.fromSummary(millis.get(), target, unsent, 0, List.of(), sink);
         tally.losses += unsent;
+    }
+
+    private void row(Net target, @Nullable String time) throws IOException {
+        sink.row(Measurements.row(millis.get(), target, time == null ? null : TextValues.plainNumber(time)));
     }
 
     void unreadableLine() {

@@ -1,5 +1,8 @@
 package dev.braid.agent.formats;
 
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
@@ -20,6 +23,9 @@ final class FpingSequence {
     /** With a longer timeout, the newest of those that were given up may still get a line. */
     private static final int MOST_LATE = 500;
 
+    /** A second mention is the faster one long before it has had so many replies. */
+    private static final int MOST_DOUBTED = 100;
+
     /**
      * A ping's own line.
      *
@@ -27,7 +33,7 @@ final class FpingSequence {
      * @param mean of the run's replies so far
      * @param lossPercent of the run so far, or -1 if the line has none
      * @param millis its stamp, or else when it was read
-     * @param isStamped to the millisecond
+     * @param stamp in seconds, if it has a fraction
      */
     record Ping(
             long number,
@@ -35,7 +41,7 @@ final class FpingSequence {
             @Nullable String mean,
             int lossPercent,
             long millis,
-            boolean isStamped) {}
+            @Nullable BigDecimal stamp) {}
 
     enum Verdict {
         NEW,
@@ -47,6 +53,8 @@ final class FpingSequence {
     private final NavigableMap<Long, Long> skipped = new TreeMap<>();
 
     private final NavigableSet<Long> givenUp = new TreeSet<>();
+    private final List<Ping> duplicates = new ArrayList<>();
+    private boolean wereMentions;
     private @Nullable Ping last;
     private long next;
     private int linesOfLast;
@@ -58,7 +66,17 @@ final class FpingSequence {
 
     Verdict take(Ping ping) {
         long number = ping.number();
-        if (last != null && last.number() == number && repeats(last, ping)) return Verdict.DUPLICATE;
+        if (last != null && last.number() == number) {
+            if (!couldRepeat(last, ping)) {
+                mentions = Math.max(mentions, number == 0 ? 0 : linesOfLast + 1);
+                wereMentions = true;
+            } else if (number == 0 ? isNoFirstReply(last, ping) : (mentions > 0 && linesOfLast >= mentions)) {
+                if (duplicates.size() == MOST_DOUBTED) duplicates.removeFirst();
+                duplicates.add(ping);
+                return Verdict.DUPLICATE;
+            }
+        }
+        wereMentions |= number == 0 && ping.time() == null && ping.lossPercent() < 100;
         if (last != null && last.number() == 0 && number == 1 && next > 2) restart();
         if (number == 0) mentions++;
         if (number > next && couldHaveLost(ping))
@@ -87,16 +105,32 @@ final class FpingSequence {
         skipped.clear();
     }
 
-    /** Each mention's first line has its own time as the mean, and its ping was sent some milliseconds after the last. */
-    private boolean repeats(Ping earlier, Ping ping) {
-        if (earlier.time() == null || ping.time() == null) return false;
-        if (ping.number() > 0) return mentions > 0 && linesOfLast >= mentions;
-        if (ping.mean() == null) return false;
-        double slowerMillis = TextValues.plainNumber(ping.time())
-                .subtract(TextValues.plainNumber(earlier.time()))
-                .doubleValue();
-        boolean sentTogether = ping.isStamped() && Math.abs(ping.millis() - earlier.millis() - slowerMillis) < 0.9;
-        return sentTogether || !ping.mean().equals(ping.time());
+    /** Returns the supposed duplicates that have turned out to be a second mention's replies. */
+    List<Ping> takeMistaken() {
+        List<Ping> mistaken = wereMentions ? List.copyOf(duplicates) : List.of();
+        if (wereMentions) duplicates.clear();
+        wereMentions = false;
+        return mistaken;
+    }
+
+    /** A duplicate is never faster. */
+    private static boolean couldRepeat(Ping earlier, Ping ping) {
+        return earlier.time() != null
+                && ping.time() != null
+                && TextValues.plainNumber(ping.time()).compareTo(TextValues.plainNumber(earlier.time())) >= 0;
+    }
+
+    /** Each mention's first reply has its own time as the mean, and its ping was sent at least a millisecond after the last. */
+    private static boolean isNoFirstReply(Ping earlier, Ping ping) {
+        if (ping.mean() == null || ping.time() == null || earlier.time() == null) return false;
+        if (!ping.mean().equals(ping.time())) return true;
+        if (ping.stamp() == null || earlier.stamp() == null) return false;
+        BigDecimal time = TextValues.plainNumber(ping.time());
+        BigDecimal sentApartMillis = ping.stamp()
+                .subtract(earlier.stamp())
+                .movePointRight(3)
+                .subtract(time.subtract(TextValues.plainNumber(earlier.time())));
+        return sentApartMillis.abs().add(time.ulp()).doubleValue() < 0.5;
     }
 
     /** Otherwise it is lines that are missing, as before the input began. */

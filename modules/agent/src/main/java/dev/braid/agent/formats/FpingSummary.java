@@ -3,6 +3,7 @@ package dev.braid.agent.formats;
 import dev.braid.frame.Net;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -62,6 +63,15 @@ record FpingSummary(Net target, int sent, int received, List<String> times) {
                 .max(least())
                 .min(greatest());
         return new FpingSummary(target, sent - earlier.sent, replies, Collections.nCopies(3, mean.toPlainString()));
+    }
+
+    /** As many of the last replies and of the last losses as this has. A ping is reported when it ends, so those needn't adjoin. */
+    List<String> newestOf(List<String> everyTime) {
+        var newest = new ArrayList<String>();
+        int replies = received;
+        int losses = lost();
+        for (String time : everyTime.reversed()) if (time.equals(LOST) ? losses-- > 0 : replies-- > 0) newest.add(time);
+        return newest.reversed();
     }
 
     BigDecimal least() {
