@@ -33,7 +33,7 @@ That reports the loss, and the window may still change (`LastResortsTest`). Neve
 
 ## A source that is missed twice
 
-A source whose first batch is from before a move, and comes after it, is promised the windows from the move on. Its next batch may reach across the move and so belong to the old trio, and the later ones to the new. So both must await it, and both name it if it dies.
+A source whose first batch is from before a move, and comes after it, is promised the windows from the move on. Its next batch may reach across the move and so belong to the old trio, and the later ones to the new. So both must await it, and both name it if it dies. [Within one trio it counts once](bugs/missed-at-two-shards.md).
 
 | Cure, on paper | Why not |
 | --- | --- |

@@ -36,6 +36,11 @@ public record Absences(List<Stretch> gaps, List<Stretch> filled) {
         }
     }
 
+    /** Those that have left gaps. */
+    List<String> sources() {
+        return gaps.stream().map(Stretch::source).distinct().toList();
+    }
+
     public Absences and(Absences other) {
         return new Absences(
                 Stream.concat(gaps.stream(), other.gaps.stream()).toList(),

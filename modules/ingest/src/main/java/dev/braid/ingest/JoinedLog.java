@@ -4,6 +4,7 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.LateRows;
 import dev.braid.ingest.serve.SealedWindows;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -129,11 +130,14 @@ final class JoinedLog {
         private SealedLog.SealedWindow joined() {
             var batches = new ArrayList<Batch>();
             var arrivals = new ArrayList<LateRows>();
+            var absent = new HashSet<String>();
             int missing = 0;
             for (SealedLog.SealedWindow part : read) {
                 batches.addAll(part.batches());
                 arrivals.addAll(part.arrivals());
                 missing += part.missingSources();
+                // Around a move, two shards may await one source.
+                for (String source : part.absences().sources()) if (!absent.add(source)) missing--;
             }
             return new SealedLog.SealedWindow(
                     read.getFirst().window(),

@@ -138,7 +138,7 @@ final class Promises {
             windows.headMap(last)
                     .forEach((window, seal) -> assertThat((long) seal.missing())
                             .as("sources missing in " + window)
-                            .isLessThanOrEqualTo(atFault + (site.markedAsLost.contains(window) ? site.shards : 0)));
+                            .isLessThanOrEqualTo(atFault + (site.markedAsLost.contains(window) ? 1 : 0)));
     }
 
     private static void checkExport(TestSite site, int node, long last) {

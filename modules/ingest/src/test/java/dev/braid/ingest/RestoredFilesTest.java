@@ -37,8 +37,8 @@ class RestoredFilesTest {
         site.delayed.get(TestSite.SITE).clear();
         site.goOnFromOneDisk(0);
         assertAllIsWell();
-        assertThat(site.windows().get(window).missing()).isEqualTo(site.shards);
-        assertThat(site.delayed.get(TestSite.SITE).get(window).missing()).isEqualTo(site.shards);
+        assertThat(site.windows().get(window).missing()).isOne();
+        assertThat(site.delayed.get(TestSite.SITE).get(window).missing()).isOne();
         assertThat(site.windows().lastEntry().getValue().missing()).isZero();
     }
 

@@ -308,4 +308,16 @@ class ShardsTest {
         site.probes.addAll(added);
         return added;
     }
+
+    @Test
+    void aSourceThatJoinsAcrossAMoveAndDiesIsMissedOnce() {
+        var mover = new Mover(site.unsharded(), 2);
+        site.start().run(3000);
+        long at = mover.planAll(FIRST);
+        site.publish();
+        site.run(at + 300 - site.world.millis()).save(0, TestSite.batch("a", at - 1000, at - 250, false, 0));
+        site.run(7000).release(0);
+        assertThat(site.run(2000).windows().get(Windows.of(at)).missing()).isOne();
+        assertThat(site.delayed.get(FIRST).get(Windows.of(at)).missing()).isOne();
+    }
 }

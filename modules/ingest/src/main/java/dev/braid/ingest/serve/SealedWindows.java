@@ -182,7 +182,7 @@ public final class SealedWindows {
     }
 
     private static Absences absences(Read read, Seal seal, List<Entry> entries, List<LateRows> arrived) {
-        if (read.wanted != Wanted.BOTH || (seal.missing().isEmpty() && arrived.isEmpty())) return Absences.NONE;
+        if (read.wanted == Wanted.ARRIVALS || (seal.missing().isEmpty() && arrived.isEmpty())) return Absences.NONE;
         var covered = new TreeMap<SourceId, List<Absences.Stretch>>();
         for (SourceId source : seal.missing()) if (source.countsIn(read.stream)) covered.put(source, new ArrayList<>());
         for (Entry entry : entries) {
