@@ -23,6 +23,8 @@ That reports the loss, and the window may still change (`LastResortsTest`). Neve
 **Overlaps after two restarts.** Two members each claim another batch, and the third is dead. Either batch may have had three claims, if the other member's disk is an old one. We let two members decide that for the lower key, and `OverlapModel` found that a batch which counts had lost.
 [A fence that noted its time](lent-seats.md#the-waits-that-remain) would settle most such cases, and is not built.
 
+**A death during another member's merge.** The restarted member may be on an old disk, and then only the dead one has what the two saved alone. The survivors see the same if the disk is current, so they must refuse exports in both runs.
+
 ## Late rows
 
 | Case | The other run | Test |

@@ -147,4 +147,21 @@ class CoincidingFaultsTest {
         site.run(2500).send(1, TestSite.STREAM, TestSite.batch("a", end - 500, end - 250, false, 1), 2500, _ -> {});
         return Windows.of(end - 1);
     }
+
+    @Test
+    @ExpectedToFail(
+            because = "Its disk may be an old one, and the dead member may have the only copy of what it lacks",
+            with = "the export")
+    void aMemberThatDiesWhileARestartedOneMergesItsHistoryStopsNoExport() {
+        site.follows = false;
+        site.addProbes(6, false);
+        long window = site.run(10_000).window();
+        site.run(90_000).machine(0).kill();
+        site.machine(0).start();
+        site.world.runUntil(() -> site.ingest(0).ready(), Duration.ofSeconds(5));
+        site.machine(1).kill();
+        assertThat(site.run(20_000).tryExport(2, window, window))
+                .as("the export")
+                .hasValue(24);
+    }
 }
