@@ -68,15 +68,19 @@ final class Retention {
         budget.forget(store.shard());
     }
 
-    /** Call it once a second. It goes by the site's clock rather than by the seals, which a full disk holds up. */
-    void apply(Catalog catalog, long siteMillis) {
+    /**
+     * Call it once a second. It goes by the site's clock rather than by the seals, which a full disk holds up.
+     *
+     * @param expiredAtAPeerBefore no later window goes for its age. The trio drops what any member has, and one alone may have missed a longer retention.
+     */
+    void apply(Catalog catalog, long siteMillis, long expiredAtAPeerBefore) {
         long present = Windows.of(siteMillis);
         keepWindows = catalog.keepWindows();
         long needed = Math.min(
                 catalog.safeBeforeWindow(List.of(trio)), ledger.progress().settledBefore() - 1);
         budget.note(store.shard(), new LogBudget.Use(store.freedBefore(), store.bytes(), ownBytesPerWindow()));
         fitsFromWindow = fitsFrom((long) (NOTICE_SHARE * limitBytes), present);
-        long wanted = Math.max(present - keepWindows, fitsFrom(limitBytes, present));
+        long wanted = Math.max(Math.min(present - keepWindows, expiredAtAPeerBefore), fitsFrom(limitBytes, present));
         ledger.keepFrom(Math.min(firstShardKeepsFrom, sealed.neededFrom(Math.min(wanted, needed))));
         isHeldBack = wanted - Math.max(ledger.oldestKept(), ledger.firstWindow()) > LEAST_RATE_WINDOWS;
         store.note(ledger.progress());

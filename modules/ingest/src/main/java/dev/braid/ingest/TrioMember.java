@@ -532,6 +532,7 @@ final class TrioMember implements TrioPeer.Handler {
                 ledger.syncedSealsBefore(),
                 ledger.settledBefore(),
                 ledger.oldestKept(),
+                catalog.keepWindows(),
                 peers.knowsSiteClock() ? peers.siteMillis() : 0,
                 moves.buckets().newestPlan(),
                 catalogFence.mark(),
@@ -697,7 +698,7 @@ final class TrioMember implements TrioPeer.Handler {
         announcer.tidy();
         loads.tick();
         long keptFrom = ledger.oldestKept();
-        if (peers.knowsSiteClock()) retention.apply(catalog, peers.siteMillis());
+        if (peers.knowsSiteClock()) retention.apply(catalog, peers.siteMillis(), peers.expiredBefore());
         // The peers refuse no old batch for good until they know.
         if (ledger.oldestKept() > keptFrom + Page.WINDOWS) for (TrioPeer peer : peers) peer.send(Item.STATUS);
         admission.measureRoom(retention.otherShardsBytes());

@@ -368,6 +368,19 @@ class FallingBehindTest {
         assertThat(site.worstDelayMillis(Windows.of(end - 1))).isBetween(500L, 800L);
     }
 
+    /** One member may give up a moment before the others, which still need its evidence. */
+    @Test
+    void soDoesItWhenTheMembersGiveUpOneAfterAnother() {
+        for (long seed = 0; seed < 20; seed++) {
+            TestSite site = steady(seed);
+            site.wires.delayNanos = 100_000 + seed * 500_000;
+            long end = sendUntilTheLastQuarter(site);
+            for (long until = end + 250; until <= end + 3000; until += 250)
+                site.run(until - site.world.millis()).save(0, quarter(until));
+            assertThat(site.worstDelayMillis(Windows.of(end - 1))).isBetween(500L, 1000L);
+        }
+    }
+
     /** Returns the end of the window whose last batch has not been sent. */
     private static long sendUntilTheLastQuarter(TestSite site) {
         long start = site.runToPhase(0).world.millis();

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.testing.ExpectedToFail;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** While the gateways refuse requests, a source that keeps trying is waited for, and a dead one is not. */
 class RefusalsTest {
@@ -36,8 +38,10 @@ class RefusalsTest {
         Promises.check(site.run(10_000));
     }
 
-    @Test
-    void aProbeThatIsRefusedAtAnotherMemberEveryFiveSecondsIsNeverLate() {
+    /** A request may take a moment longer on its way than the last. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 100})
+    void aProbeThatIsRefusedAtAnotherMemberEveryFiveSecondsIsNeverLate(long jitterMillis) {
         Probe refused = probes.getFirst();
         refuse(3000, "greedy");
         refused.fallSilent(45_000);
@@ -45,6 +49,7 @@ class RefusalsTest {
             int node = turn % 2;
             site.machine(node).run(() -> site.ingest(node).turnedAway(TestSite.STREAM, refused.name));
             refuse(5000, "greedy");
+            site.run(jitterMillis);
         }
         assertThat(site.run(5000).probes.getFirst().lateWindows()).isEmpty();
     }

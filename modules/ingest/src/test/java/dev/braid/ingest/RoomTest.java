@@ -250,4 +250,24 @@ class RoomTest {
         assertThat(site.save(0, batch)).isInstanceOf(SaveOutcome.Saved.class);
         return batch.bytes().length;
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cut off", "paused", "uninformed"})
+    void aMemberThatMissesALongerRetentionMakesNobodyDropBatches(String fault) {
+        site.keepWindows = 60;
+        site.start().addProbes(3, false);
+        site.run(80_000);
+        if (fault.equals("cut off")) site.isolate(2);
+        if (fault.equals("paused")) site.machine(2).pause();
+        long oldest = site.run(1000).window() - 60;
+        site.keepWindows = 86_400;
+        site.version++;
+        for (int node : new int[] {0, 1}) site.machine(node).run(() -> site.tell(node));
+        site.run(30_000).heal();
+        site.machine(2).resume();
+        site.run(3000).publish();
+        site.run(3000);
+        for (int node = 0; node < 3; node++)
+            assertThat(site.tryExport(node, oldest, oldest)).hasValue(12);
+    }
 }

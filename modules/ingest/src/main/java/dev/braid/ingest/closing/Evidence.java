@@ -36,6 +36,16 @@ record Evidence(Standing standing, long waitedMillis, long idleMillis, long sile
                 .varint(absentMillis);
     }
 
+    /** The most that either says against the source. */
+    Evidence max(Evidence other) {
+        return new Evidence(
+                standing.compareTo(other.standing) < 0 ? standing : other.standing,
+                Math.max(waitedMillis, other.waitedMillis),
+                Math.max(idleMillis, other.idleMillis),
+                Math.max(silentMillis, other.silentMillis),
+                Math.max(absentMillis, other.absentMillis));
+    }
+
     /** How much of its grace the source has used. */
     long usedMillis() {
         return Math.min(waitedMillis, idleMillis);

@@ -145,6 +145,7 @@ public final class GracePeriod {
                     example,
                     nowMillis - Windows.endMillis(window),
                     verdict.rule().allowance());
+            for (Source source : pending) witness.givesUp(source, window);
             return ids(uncovered);
         }
         rule = verdict.rule();

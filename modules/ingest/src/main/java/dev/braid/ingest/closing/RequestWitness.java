@@ -75,7 +75,11 @@ public final class RequestWitness {
         Source source = roster.find(id);
         boolean mayBeLive = source == null || source.awaited;
         if (mayBeLive) availability.refused();
-        if (source != null) refused(source);
+        if (source != null) {
+            refused(source);
+            // It has been told to wait until then.
+            source.idle.restart(source.heardAt);
+        }
         return mayBeLive;
     }
 
@@ -148,9 +152,21 @@ public final class RequestWitness {
         return Owed.by(source, window, roster.at(0, peers.siteMillis()), availability.nowAt());
     }
 
+    /** Keeps the evidence on which this member gives up on a source. */
+    void givesUp(Source source, long window) {
+        source.givenUpOn = evidence(source, owed(source, window));
+        source.givenUpInWindow = window;
+    }
+
     /** The source is null if this member has never heard of it. */
     Evidence evidence(@Nullable Source source, long window) {
-        if (source != null) return evidence(source, owed(source, window));
+        if (source != null) {
+            Evidence present = evidence(source, owed(source, window));
+            // Giving up has started its counts again, but the peers have yet to give up too.
+            return source.givenUpInWindow == window && source.givenUpOn instanceof Evidence then
+                    ? then.max(present)
+                    : present;
+        }
         long endedAt = roster.at(Windows.endMillis(window), peers.siteMillis());
         long throughAt = availability.throughAt();
         long waited = Math.max(0, throughAt - Math.max(endedAt, availability.doubtedAt()));

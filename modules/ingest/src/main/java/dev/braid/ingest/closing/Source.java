@@ -4,6 +4,7 @@ import dev.braid.frame.StreamDefinition;
 import dev.braid.ingest.store.Marks;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.wire.Windows;
+import org.jspecify.annotations.Nullable;
 
 /** What a member knows about a source. Times named {@code At} are this node's, and the others the site's. */
 final class Source {
@@ -60,6 +61,12 @@ final class Source {
     long since;
 
     long lapsedInWindow = Marks.NEVER;
+
+    /** The last window in which its wait ran out here, and this member's evidence at that moment. */
+    long givenUpInWindow = Marks.NEVER;
+
+    @Nullable
+    Evidence givenUpOn;
 
     /** An operator has said not to wait for it up to this window. */
     long releasedThroughWindow = Marks.NEVER;

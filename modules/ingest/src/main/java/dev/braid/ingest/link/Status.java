@@ -10,6 +10,7 @@ import dev.braid.wire.WireWriter;
  * @param ready it has merged with its peers since it started
  * @param storing it is ready and has room for batches
  * @param syncedSealsBefore the end of the seals that are on its disk, apart from settled ones that it skipped
+ * @param keepWindows the retention in its catalog
  * @param siteMillis the site's clock, or 0 if it is unsure of that
  * @param newestPlan the last move of buckets that it has heard of
  * @param catalogMark a member with an older catalog may have missed the end of a query
@@ -21,16 +22,18 @@ public record Status(
         long syncedSealsBefore,
         long settledBefore,
         long oldestKept,
+        long keepWindows,
         long siteMillis,
         long newestPlan,
         CatalogMark catalogMark,
         long machine) {
-    static final Status UNKNOWN = new Status(false, false, 0, 0, 0, 0, 0, CatalogMark.NONE, 0);
+    static final Status UNKNOWN = new Status(false, false, 0, 0, 0, 0, 0, 0, CatalogMark.NONE, 0);
 
     static Status read(WireReader in) {
         return new Status(
                 in.bool(),
                 in.bool(),
+                in.varint(),
                 in.varint(),
                 in.varint(),
                 in.varint(),
@@ -45,6 +48,7 @@ public record Status(
         out.varint(syncedSealsBefore)
                 .varint(settledBefore)
                 .varint(oldestKept)
+                .varint(keepWindows)
                 .varint(siteMillis)
                 .varint(newestPlan);
         catalogMark.write(out);

@@ -80,6 +80,16 @@ public final class TrioPeers implements Iterable<TrioPeer> {
         return false;
     }
 
+    /** Some peer has taken the windows before this one for past their time. */
+    public long expiredBefore() {
+        long window = 0;
+        for (TrioPeer peer : both)
+            window = Math.max(
+                    window,
+                    Windows.of(peer.status().siteMillis()) - peer.status().keepWindows());
+        return window;
+    }
+
     public boolean bothStoring() {
         return get(0).isStoring() && get(1).isStoring();
     }
