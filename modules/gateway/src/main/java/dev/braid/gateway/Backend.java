@@ -8,6 +8,7 @@ import dev.braid.platform.Loop;
 import dev.braid.platform.Warning;
 import dev.braid.results.Results;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -36,6 +37,12 @@ public record Backend(
     @Override
     public boolean isCurrent() {
         return control.isCurrent();
+    }
+
+    @Override
+    public void confirmCatalog(Consumer<Optional<Catalog>> reply) {
+        control.confirmCatalog(
+                confirmed -> reply.accept(Optional.ofNullable(control.catalog()).filter(_ -> confirmed)));
     }
 
     @Override

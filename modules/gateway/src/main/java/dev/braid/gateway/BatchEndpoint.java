@@ -2,18 +2,22 @@ package dev.braid.gateway;
 
 import dev.braid.gateway.access.Right;
 import dev.braid.gateway.http.Exchange;
+import dev.braid.gateway.http.HttpError;
 import dev.braid.gateway.http.Request;
 import dev.braid.gateway.inlet.Inlet;
 import dev.braid.platform.Metrics;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.function.BiConsumer;
 
 /** Lets in the batches that one loop reads. */
 final class BatchEndpoint {
     private final Doorkeeper doorkeeper;
     private final BatchIntake intake;
+    private final BiConsumer<Exchange, HttpError> unknownStreams;
 
     BatchEndpoint(NodeView node, Inlet inlet, LargeParses largeParses, Doorkeeper doorkeeper, Metrics metrics) {
         this.doorkeeper = doorkeeper;
+        unknownStreams = new UnknownStreams(node)::refuse;
         intake = new BatchIntake(node, inlet, largeParses, metrics);
     }
 
@@ -24,7 +28,12 @@ final class BatchEndpoint {
         Doorkeeper.Pass pass = doorkeeper.admit(exchange, Right.SEND_BATCHES).requireStream(streamOf(request));
         BatchHeaders headers = BatchHeaders.of(request, streamOf(request));
         if (request.header(HttpHeaderNames.ORIGIN) == null)
-            request.routeRepeatsTo(repeat -> intake.serve(repeat, doorkeeper.admitAgain(repeat, pass), headers));
+            request.routeRepeatsTo(repeat -> serve(repeat, doorkeeper.admitAgain(repeat, pass), headers));
+        serve(exchange, pass, headers);
+    }
+
+    private void serve(Exchange exchange, Doorkeeper.Pass pass, BatchHeaders headers) {
+        exchange.onNotFound(unknownStreams);
         intake.serve(exchange, pass, headers);
     }
 

@@ -10,6 +10,7 @@ import dev.braid.platform.Metrics;
 import dev.braid.platform.Warning;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,10 @@ public final class ClientGateway implements HttpServer.Handler, NodeView {
     final MailedInlet inlet;
     private final Loop loop;
     private final NodeId self;
+
+    /** Only for the node's own loop. */
+    private final NodeView node;
+
     private final Supplier<Snapshot> published;
     private final List<Consumer<Catalog>> listeners = new ArrayList<>();
     private final Doorkeeper doorkeeper;
@@ -41,13 +46,14 @@ public final class ClientGateway implements HttpServer.Handler, NodeView {
 
     ClientGateway(
             Loop loop,
-            NodeId self,
+            NodeView node,
             MailedInlet inlet,
             LargeParses largeParses,
             Supplier<Snapshot> published,
             Metrics metrics) {
         this.loop = loop;
-        this.self = self;
+        this.node = node;
+        self = node.self();
         this.inlet = inlet;
         this.published = published;
         snapshot = published.get();
@@ -100,6 +106,11 @@ public final class ClientGateway implements HttpServer.Handler, NodeView {
     @Override
     public boolean isCurrent() {
         return snapshot.isCurrent;
+    }
+
+    @Override
+    public void confirmCatalog(Consumer<Optional<Catalog>> reply) {
+        inlet.ask((_, answer) -> node.confirmCatalog(answer), reply);
     }
 
     @Override

@@ -35,7 +35,7 @@ public final class ClientGateways {
         publish();
         return new ClientGateway(
                 clientLoop,
-                node.self(),
+                node,
                 inlets.open(clientLoop),
                 largeParses,
                 () -> Objects.requireNonNull(published),

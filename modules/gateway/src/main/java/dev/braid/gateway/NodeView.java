@@ -8,6 +8,7 @@ import dev.braid.gateway.http.HttpError;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Warning;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ interface NodeView {
 
     /** Whether other nodes have shown that the catalog here is not an old one. */
     boolean isCurrent();
+
+    /** Gives a catalog with every change so far, or nothing if most of its members don't answer within seconds. */
+    void confirmCatalog(Consumer<Optional<Catalog>> reply);
 
     boolean isReady();
 

@@ -157,6 +157,14 @@ class BatchesTest {
     }
 
     @Test
+    void aNodeThatIsCutOffDoesNotDenyThatAStreamOrSiteExists() throws IOException {
+        node.member.reachesMembers = false;
+        for (String path : List.of("/v1/streams/new/batches", BATCHES + "?site=moon"))
+            assertThat(node.call("POST", path, INGEST, batch(1)).status()).isEqualTo(503);
+        assertThat(post(batch(1)).status()).isEqualTo(200);
+    }
+
+    @Test
     void aStartingNodeDoesNotDenyThatAStreamExists() throws IOException {
         assertThat(node.call("POST", "/v1/streams/new/batches", INGEST, batch(1))
                         .status())

@@ -63,6 +63,7 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultSeries, C
     volatile Readers readers;
     volatile boolean ready = true;
     volatile boolean current = true;
+    volatile boolean reachesMembers = true;
     volatile boolean turnedAway;
     final List<String> refusedSources = new CopyOnWriteArrayList<>();
     final List<String> brokenOffSources = new CopyOnWriteArrayList<>();
@@ -241,6 +242,11 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultSeries, C
     @Override
     public void watch(Runnable listener) {
         feedListeners.add(listener);
+    }
+
+    @Override
+    public void confirmCatalog(Consumer<Boolean> reply) {
+        reply.accept(reachesMembers);
     }
 
     @Override

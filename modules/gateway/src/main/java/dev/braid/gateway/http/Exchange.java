@@ -3,6 +3,7 @@ package dev.braid.gateway.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ public final class Exchange {
     private @Nullable Body body;
     private Consumer<Body> bodyReader = _ -> {};
     private @Nullable IntConsumer dropped;
+    private @Nullable BiConsumer<Exchange, HttpError> notFound;
     private @Nullable ReplyStream stream;
     private @Nullable Reply unwritten;
     private @Nullable Excerpt skipped;
@@ -160,8 +162,16 @@ public final class Exchange {
         connection.server.countReply(101);
     }
 
+    /** The listener gets the first 404 in place of the client, and owes the answer. */
+    public void onNotFound(BiConsumer<Exchange, HttpError> listener) {
+        notFound = listener;
+    }
+
     public void refuse(HttpError refusal) {
-        reply(refusal.status(), Json.CONTENT_TYPE, refusal.json());
+        BiConsumer<Exchange, HttpError> listener = notFound;
+        notFound = null;
+        if (listener != null && refusal.status() == 404) listener.accept(this, refusal);
+        else reply(refusal.status(), Json.CONTENT_TYPE, refusal.json());
     }
 
     /** Prepares a 200 of unknown length. Until its first flush, {@link #refuse} may still take its place. */
