@@ -240,6 +240,8 @@ paths:
     get:
       summary: Gives a table's rows
       x-role: read
+      parameters:
+        - {name: page, in: query, description: "`first`, and then each answer's `next_page`", schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Error"}

@@ -25,6 +25,7 @@ LONGEST_BATCH_MS = 120_000  # a site refuses one of over 5 minutes
 LONGEST_COVERED_GAP_MS = 3_600_000
 FAILOVER_MS = 500
 MOST_IN_FLIGHT = 4
+HEDGES_PER_RECEIPT = 0.1  # more would keep a busy site from catching up
 MOST_WAITING = 14_400  # an hour of batches
 TRIO_CHECK_SECONDS = 60
 COMPLAINT_SECONDS = 5
@@ -101,7 +102,7 @@ class Probe:
             # Some may be at a neighbouring site, and would otherwise take the rows for their own site's.
             self.headers["Braid-Nodes"] = ",".join(node.url.netloc for node in self.given)
         self.trio_check_at = self.complain_at = self.saved_asked_at = 0.0
-        self.receipt_seconds = FAILOVER_MS / 1000
+        self.receipt_seconds, self.hedge_budget = FAILOVER_MS / 1000, MOST_IN_FLIGHT
         self.failures = self.refusals_in_a_row = 0
         self.lock, self.joined, self.stopping = threading.Lock(), threading.Event(), threading.Event()
         self.slow_upload = threading.Lock()
@@ -170,9 +171,10 @@ class Probe:
     def deliver(self, body, patience):
         """Asks one node, a second if that is slower than usual or fails, and never more than two at once.
 
+        Early hedges have a budget. The one that keeps the declared failover time needs none.
         Returns None if the body may need more patience.
         """
-        replies, asked, failing, hedge_at = queue.SimpleQueue(), {}, set(), 0.0
+        replies, asked, failing = queue.SimpleQueue(), {}, set()
         tried, refusing, blaming, verdict = set(), set(), set(), None
         began, retries = time.monotonic(), 0
         while True:
@@ -180,9 +182,9 @@ class Probe:
             free = [node for node in self.nodes if node not in asked and node.not_before <= now]
             # A second copy to the same address would only jam a narrow link, unless a later request has passed this one.
             free = [node for node in free if all(node.url != other.url or at < self.saved_asked_at for other, at in asked.items())]
-            if free and (not asked or (len(asked) == 1 and now >= hedge_at)):
+            if free and len(asked) < 2 and all(now - at >= self.hedge_seconds() for at in asked.values()):
+                self.hedge_budget = max(0, self.hedge_budget - len(asked))
                 asked[free[0]] = now
-                hedge_at = now + min(max(0.05, 3 * self.receipt_seconds), 0.8 * FAILOVER_MS / 1000)
                 threading.Thread(target=self.ask, args=(free[0], body, patience, replies), daemon=True).start()
             try:
                 node, status, reply = replies.get(timeout=0.02)
@@ -193,6 +195,7 @@ class Probe:
             if status == 200:
                 self.refusals_in_a_row, self.saved_asked_at = 0, max(self.saved_asked_at, time.monotonic() - took)
                 self.receipt_seconds += (took - self.receipt_seconds) / 4
+                self.hedge_budget = min(MOST_IN_FLIGHT, self.hedge_budget + HEDGES_PER_RECEIPT)
                 self.nodes = sorted(self.nodes, key=lambda other: other is not node)
                 self.site = self.site or headers.get("Braid-Site")
                 if reply.get("ingest") and now >= self.trio_check_at:
@@ -225,6 +228,10 @@ class Probe:
             if status == 408 and patience < len(body) / SLOWEST_BYTES_PER_SECOND:
                 self.nodes = sorted(self.nodes, key=lambda other: other is node)
                 return None
+
+    def hedge_seconds(self):
+        latest = 0.8 * FAILOVER_MS / 1000
+        return min(max(0.05, 3 * self.receipt_seconds), latest) if self.hedge_budget >= 1 else latest
 
     def respell(self, known):
         """A node that can't tell the site lists the addresses that it knows, among which ours may be under other names."""

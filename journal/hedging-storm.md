@@ -185,3 +185,10 @@ With the same seed, that probe's unexcused late windows went from 60 to none.
 
 **Why the last windows don't come after a collapse.** We traced one, in which a starved site was two minutes behind. Its probes stop for good when the run's time is up, with batches unsent and no `last`. All are then silent, which is an outage, and the site waits 5 minutes for them, as it must.
 `pause-at-peak.yaml` likewise ended with 8,804 batches that had no receipt. We did not trace the ramps themselves.
+
+## The reference probe
+
+`examples/probe.py` now has the Java client's budget: an early hedge for every ten receipts, and otherwise only the one that keeps its failover time. `PythonProbeTest.earlyHedgesHaveABudget` fails without it.
+So a second node that dies within about ten receipts of the budget's end costs a probe 400 ms, where it cost 50.
+
+In one run of `checks/campaigns/overloaded-probes.py`, a trio on one core fell 21 s behind 30 such probes, said `stale`, and was on time 43 s after the load fell. No window was wrong, and no row late. We did not run that without the budget.

@@ -18,10 +18,7 @@ record Backups(Connection cluster) {
         while (true) {
             for (JsonNode table : tables)
                 if (!read.containsKey(table))
-                    read.put(
-                            table,
-                            cluster.get("tables/"
-                                    + Connection.escape(table.path("table").asText()) + "/rows"));
+                    read.put(table, cluster.table(table.path("table").asText()));
             var backup = (ObjectNode) cluster.catalog();
             JsonNode after = listTables();
             if (after.equals(tables)) {

@@ -77,6 +77,18 @@ final class Connection {
         return send("GET", path, "");
     }
 
+    /** A table with all its rows, however many pages they take. */
+    JsonNode table(String name) throws IOException {
+        String path = "tables/" + escape(name) + "/rows?page=";
+        var whole = (ObjectNode) get(path + "first");
+        for (JsonNode next = whole.remove("next_page"); next != null; ) {
+            JsonNode page = get(path + escape(next.asText()));
+            page.path("rows").forEach(whole.withArray("rows")::add);
+            next = page.get("next_page");
+        }
+        return whole;
+    }
+
     /** Without the tables' rows, so it needs no other node. */
     JsonNode catalog() throws IOException {
         return get("catalog?rows=false");

@@ -95,8 +95,7 @@ public final class TableCommand extends CommandGroup {
 
     @Command(description = "Prints a table's rows, as a line of JSON each.")
     int rows(@Mixin Connection cluster, @Parameters(paramLabel = "TABLE") String name) throws IOException {
-        for (JsonNode row :
-                cluster.get("tables/" + Connection.escape(name) + "/rows").path("rows"))
+        for (JsonNode row : cluster.table(name).path("rows"))
             System.out.writeBytes((row + "\n").getBytes(StandardCharsets.UTF_8));
         System.out.flush();
         return 0;

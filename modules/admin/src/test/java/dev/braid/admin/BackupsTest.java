@@ -70,7 +70,21 @@ class BackupsTest {
         JsonNode backup = backups.take();
         assertThat(backup.get("version").asInt()).isEqualTo(2);
         assertThat(backup.findValuesAsText("table")).containsExactly("a", "b");
-        assertThat(requests).containsOnlyOnce("/v1/tables/a/rows", "/v1/tables/b/rows");
+        assertThat(requests).containsOnlyOnce("/v1/tables/a/rows?page=first", "/v1/tables/b/rows?page=first");
+    }
+
+    @Test
+    void aLargeTablesPagesAreJoined() throws IOException {
+        String list = "{'tables': [{'table': 'a'}]}";
+        answers.addAll(List.of(
+                list,
+                "{'rows': [], 'next_page': 'x'}",
+                "{'rows': [1], 'next_page': 'y'}",
+                "{'rows': [2]}",
+                "{}",
+                list));
+        assertThat(backups.take().path("tables")).hasToString("[{\"rows\":[1,2]}]");
+        assertThat(requests).containsSequence("/v1/tables/a/rows?page=x", "/v1/tables/a/rows?page=y");
     }
 
     @ParameterizedTest

@@ -210,6 +210,27 @@ class PythonProbeTest {
         assertThat(spans.keySet()).containsAll(spans.headMap(spans.lastKey()).values());
     }
 
+    @Test
+    void earlyHedgesHaveABudget() throws Exception {
+        String script = """
+                import probe, time
+                asked = []
+                def request(node, method, path, body, *rest):
+                    asked.append(body)
+                    time.sleep(0.1)
+                    return 200, {"open_from": 0, "headers": {}}
+                probe.Node.request, probe.FAILOVER_MS, probe.BATCH_MS = request, 10**9, 10**12
+                sender = probe.Probe("p", "s", ["http://a", "http://b"], "t")
+                for _ in range(20):
+                    sender.receipt_seconds = 0
+                    sender.deliver(b"slow", 3)
+                print(asked.count(b"slow"))""";
+        probe = new ProcessBuilder("python3", "-B", "-c", script)
+                .directory(Installation.ROOT.resolve("examples").toFile())
+                .start();
+        assertThat(Integer.parseInt(probe.inputReader().readLine())).isBetween(20, 26);
+    }
+
     private void start(String... nodes) throws IOException {
         var command = new ArrayList<>(List.of(
                 "python3", Installation.ROOT.resolve("examples/probe.py").toString(), "p", "s"));

@@ -319,6 +319,12 @@ class TenantsTest {
                         .path("oldest_window")
                         .asLong())
                 .isEqualTo(opened);
+        expect(200, admin, "POST sql", text.replace("%s", "WITH (tenant_column = 'name')"));
+        HttpResponse<InputStream> replay = http.send(
+                request(c7, "GET queries/opened/windows?from=" + opened, ""),
+                HttpResponse.BodyHandlers.ofInputStream());
+        replay.body().close();
+        assertThat(replay.statusCode()).as("by the former column").isEqualTo(410);
 
         try (Stream<String> events = http.send(
                         request(c7, "GET queries/opened/windows", ""), HttpResponse.BodyHandlers.ofLines())
@@ -356,7 +362,7 @@ class TenantsTest {
     }
 
     @Test
-    void aTokenForOneStreamSendsToNoOther() throws Exception {
+    void aTokenForOneStreamReachesNoOther() throws Exception {
         String probe = cluster.outputOf("token", "--role", "ingest", "--stream", "measurements")
                 .strip();
         expect(
@@ -364,6 +370,11 @@ class TenantsTest {
                 probe,
                 "POST streams/measurements/batches",
                 "{\"source\":\"p\",\"rows\":[{\"target\":\"192.0.2.7\"}]}");
+        expect(200, probe, "GET streams/measurements", "");
+        expect(403, probe, "GET streams/route_changes", "");
+        assertThat(expect(200, probe, "GET streams", "").toString())
+                .contains("measurements")
+                .doesNotContain("route_changes");
         expect(403, probe, "POST streams/route_changes/batches", "{\"source\":\"p\",\"rows\":[]}");
     }
 

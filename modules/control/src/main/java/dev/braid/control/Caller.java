@@ -2,6 +2,7 @@ package dev.braid.control;
 
 import dev.braid.platform.Loop;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +13,13 @@ import org.jspecify.annotations.Nullable;
  * @param tenant null unless it may reach only one tenant's rows
  */
 public record Caller(
-        String label, boolean isAdmin, @Nullable Tenant tenant) {
+        String label, boolean isAdmin, @Nullable Tenant tenant, Predicate<String> knowsStream) {
     /** A node needs no token. */
     public static final Caller NODE = new Caller("a node", true, null);
+
+    public Caller(String label, boolean isAdmin, @Nullable Tenant tenant) {
+        this(label, isAdmin, tenant, _ -> true);
+    }
 
     /**
      * One customer.

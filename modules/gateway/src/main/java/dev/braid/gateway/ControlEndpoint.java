@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Hands the calls of the control API to this node's control, saying who makes them. */
 record ControlEndpoint(Backend backend, Doorkeeper doorkeeper, Quotas quotas) {
+    private static final Control.Response REVOKED = refusal(401, "the token is no longer good");
+
     void serve(Exchange exchange, List<String> path) {
         String method = exchange.request().method();
         Doorkeeper.Pass pass = doorkeeper.admit(exchange, Right.toCall(method, path));
@@ -26,14 +28,16 @@ record ControlEndpoint(Backend backend, Doorkeeper doorkeeper, Quotas quotas) {
             var turn = new Control.Turn(exchange.connectionId(), exchange.waitedNanos());
             Control.Request request =
                     request(pass, method, List.copyOf(path), parameters, body, turn, exchange::abandoned);
-            Consumer<Control.Response> reply = response -> {
+            Consumer<Control.Response> reply = made -> {
                 place.release();
+                boolean isWithheld = method.equals("GET") && !request.allowed().getAsBoolean();
+                Control.Response response = isWithheld ? REVOKED : made;
                 exchange.reply(response.status(), Json.CONTENT_TYPE, response.json());
             };
             backend.loop().defer(() -> {
                 // After a pause this may be a change that its caller has since reversed.
                 if (exchange.abandoned()) reply.accept(refusal(503, "the client left before its request was served"));
-                else if (!request.allowed().getAsBoolean()) reply.accept(refusal(401, "the token is no longer good"));
+                else if (!request.allowed().getAsBoolean()) reply.accept(REVOKED);
                 else backend.control().handle(request, reply);
             });
         });

@@ -30,6 +30,8 @@ record SelectEndpoint(Questions questions, Doorkeeper doorkeeper, Quotas quotas,
     /** Every row repeats the columns' names. */
     private static final long MOST_NAME_BYTES = 2L * Answer.MOST_BYTES;
 
+    private static final long TOKEN_CHECK_NANOS = 400_000_000;
+
     /** The request's place is released once the question has ended. */
     Question ask(Token token, Quotas.Hold place, String sql, Questions.Wanted wanted) {
         Question question = questions.ask(sql, wanted, new Asker(token.tenant()), quotas.longestQuestion(token));
@@ -54,6 +56,7 @@ record SelectEndpoint(Questions questions, Doorkeeper doorkeeper, Quotas quotas,
                 Boolean.parseBoolean(exchange.request().parameters("progress").get("progress"));
         quotas.readBody(exchange, pass.token(), Questions.MOST_SQL_BYTES, (body, place) -> {
             Question question = ask(pass.token(), place, textOf(body), Questions.Wanted.ROWS);
+            cancelWithToken(question, pass);
             if (withProgress) {
                 var events = new ProgressEvents(timers, exchange, question);
                 replyTo(question, pass, events::answer, events::refuse);
@@ -62,6 +65,12 @@ record SelectEndpoint(Questions questions, Doorkeeper doorkeeper, Quotas quotas,
                 replyTo(question, pass, json -> exchange.reply(200, Json.CONTENT_TYPE, json), exchange::refuse);
             }
         });
+    }
+
+    private void cancelWithToken(Question question, Doorkeeper.Pass pass) {
+        if (question.answer.isDone()) return;
+        if (doorkeeper.stillAdmits(pass)) timers.schedule(TOKEN_CHECK_NANOS, () -> cancelWithToken(question, pass));
+        else question.cancel();
     }
 
     private void replyTo(Question question, Doorkeeper.Pass pass, Consumer<byte[]> answer, Consumer<HttpError> refuse) {

@@ -11,13 +11,16 @@ final class TenantSeries {
 
     private TenantSeries() {}
 
-    /** The window since which every version of a query has had a tenant column. Empty if its newest has none. */
+    /** The window since which every version of a query has had the same tenant column. Empty if its newest has none. */
     static OptionalLong openFrom(Catalog catalog, String name) {
         OptionalLong from = OptionalLong.empty();
+        String column = null;
         for (Query version : catalog.queries()) {
             if (!version.name().equals(name)) continue;
             if (version.tenantColumn() == null) from = OptionalLong.empty();
-            else from = OptionalLong.of(Math.min(from.orElse(Long.MAX_VALUE), version.firstWindow()));
+            else if (!version.tenantColumn().equals(column)) from = OptionalLong.of(version.firstWindow());
+            else from = OptionalLong.of(Math.min(from.orElseThrow(), version.firstWindow()));
+            column = version.tenantColumn();
         }
         return from;
     }

@@ -97,6 +97,11 @@ public interface Loop {
     /** How much of the CPU that this node may use was in use lately, by anyone, from 0 to 1. */
     double load();
 
+    /** The CPU time that the node's own process used in about the last second. */
+    default long ownCpuNanos() {
+        return 0;
+    }
+
     /** The same for all of a node's loops. */
     Heap heap();
 

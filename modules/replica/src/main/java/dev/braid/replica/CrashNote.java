@@ -4,6 +4,7 @@ import dev.braid.catalog.Query;
 import dev.braid.cluster.NodeId;
 import dev.braid.platform.Disk;
 import dev.braid.platform.DiskFile;
+import dev.braid.platform.Heap;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.replica.flow.QueryCode;
@@ -33,10 +34,11 @@ public record CrashNote(String version, String reason, int stage, long causeWind
 
     /**
      * What a query holds between its tasks is within the budget, so only one at work can have outgrown that. But a function
-     * may have filled the heap in an earlier call, so one that isn't running is a suspect too.
+     * may have filled the heap in an earlier call, so one that isn't running is a suspect too. Nobody is, if what the node counted fills most of the heap by itself.
      */
     static @Nullable CrashNote ofFullHeap(
-            Collection<QueryCode> underWay, @Nullable QueryCode largest, List<QueryCode> running) {
+            Heap heap, Collection<QueryCode> underWay, @Nullable QueryCode largest, List<QueryCode> running) {
+        if (heap.countedBytes() > heap.bytes() / 3 * 2) return null;
         QueryCode suspect = leastImportantCaller(underWay);
         if (suspect == null && largest != null && underWay.contains(largest)) suspect = largest;
         if (suspect == null) suspect = leastImportantCaller(running);

@@ -252,7 +252,11 @@ public final class ReplicaHost implements Replicas {
 
     @Override
     public @Nullable CrashNote blameForFullHeap() {
-        return CrashNote.ofFullHeap(context.meter().underWay(), context.memory().largestUnprotected(), runningCode);
+        return CrashNote.ofFullHeap(
+                platform.loop().heap(),
+                context.meter().underWay(),
+                context.memory().largestUnprotected(),
+                runningCode);
     }
 
     @Override

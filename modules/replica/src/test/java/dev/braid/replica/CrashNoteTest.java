@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Priority;
+import dev.braid.platform.HeapUse;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.resources.MemoryBudget;
 import dev.braid.replica.resources.TestLoop;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class CrashNoteTest {
     private final QueryCode query = TestLoop.code(1, Priority.NORMAL);
+    private long bufferedBytes;
 
     @Test
     void aFullHeapIsBlamedOnlyOnAQueryThatIsBothLargeAndAtWork() {
@@ -21,9 +23,17 @@ class CrashNoteTest {
         assertThat(blame(40, List.of())).isNull();
     }
 
+    @Test
+    void andNotOnThatIfBuffersFillMostOfIt() {
+        bufferedBytes = 104 << 20;
+        assertThat(blame(30, List.of(query))).isNull();
+    }
+
     private @Nullable CrashNote blame(long mebibytes, List<QueryCode> underWay) {
-        var budget = new MemoryBudget(new TestLoop(), (_, _, _) -> {});
+        var loop = new TestLoop();
+        loop.heap().room(HeapUse.INGEST_INDEX).set(bufferedBytes);
+        var budget = new MemoryBudget(loop, (_, _, _) -> {});
         budget.open(new Partition(1, 0, "trio", 0, 1), query).accept(mebibytes << 20);
-        return CrashNote.ofFullHeap(underWay, budget.largestUnprotected(), List.of(query));
+        return CrashNote.ofFullHeap(loop.heap(), underWay, budget.largestUnprotected(), List.of(query));
     }
 }

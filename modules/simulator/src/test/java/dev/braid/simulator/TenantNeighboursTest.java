@@ -2,6 +2,7 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.Caller;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -27,6 +29,7 @@ class TenantNeighboursTest extends TableScenario {
 
     private int quota = 2000;
     private int names;
+    private boolean isTokenGood = true;
 
     @Test
     void aLargePartCrossesANarrowLinkOnceAndComesFromAnyMember() {
@@ -109,6 +112,69 @@ class TenantNeighboursTest extends TableScenario {
         assertThat(ask("busy", insert("busy", 1))).isEqualTo(200);
     }
 
+    @Test
+    void aChangeThatWaitsWhileItsTokenIsRevokedIsRefused() {
+        startScript(RULES, PLANNER, DrawnGeography.draw(4, world.forkRandom()));
+        List<NodeId> members = cluster.catalog().topology().tableTrio().members();
+        operatorsNode = cluster.topology.nodes().stream()
+                .map(Node::id)
+                .filter(node -> !members.contains(node))
+                .findFirst()
+                .orElseThrow();
+        members.forEach(member -> cluster.machine(member).pause());
+        world.after(Duration.ofSeconds(3), () -> {
+            isTokenGood = false;
+            members.forEach(member -> cluster.machine(member).resume());
+        });
+        assertThat(ask("c7", insert("c7", 1))).isEqualTo(401);
+        assertThat(Requests.ok(cluster, operatorsNode, "GET tables/rules/rows", "")
+                        .path("rows"))
+                .isEmpty();
+    }
+
+    @Test
+    void aTableOfOverAnEighthOfTheHeapServesEveryTenantAndIsBackedUpAsOfOneMoment() {
+        startWithSmallHeaps();
+        for (int tenant = 0; tenant < 26; tenant++)
+            assertThat(send("POST sql", insert("t" + tenant, 1999))).isEqualTo(200);
+        world.runFor(Duration.ofSeconds(15));
+        for (int tenant = 0; tenant < 26; tenant++) {
+            assertThat(ask("t" + tenant, insert("t" + tenant, 2)))
+                    .as("its quota")
+                    .isEqualTo(422);
+            assertThat(ask("t" + tenant, insert("t" + tenant, 1))).isEqualTo(200);
+        }
+
+        var pages = new ArrayList<JsonNode>();
+        for (String next = "first";
+                next != null;
+                next = pages.getLast().path("next_page").textValue()) {
+            pages.add(Requests.ok(cluster, operatorsNode, "GET tables/rules/rows?page=" + next, ""));
+            if (pages.size() == 2)
+                assertThat(send("POST sql", insert("later", 100))).isEqualTo(200);
+            world.runFor(Duration.ofSeconds(pages.size() == 2 ? 12 : 0));
+        }
+        List<String> rows = pages.stream()
+                .flatMap(page -> page.path("rows").valueStream())
+                .map(JsonNode::toString)
+                .toList();
+        assertThat(List.of(rows.size(), Set.copyOf(rows).size())).containsOnly(26 * 2000);
+
+        String restore = "POST catalog/restore/" + cluster.catalog().findTable("rules").stream() + "?continues=true";
+        assertThat(Requests.ok(
+                                cluster,
+                                operatorsNode,
+                                restore,
+                                rows.subList(0, 100).toString())
+                        .path("left_out")
+                        .asInt())
+                .isZero();
+        assertThat(Requests.ok(cluster, operatorsNode, restore, "[{\"c\": \"new\", \"name\": \"a\"}]")
+                        .path("inserted")
+                        .asInt())
+                .isOne();
+    }
+
     private void startWithSmallHeaps() {
         startScript(RULES.replace("FROM rules", "FROM measurements"), PLANNER);
         cluster.heapBytes = 64 << 20;
@@ -126,7 +192,7 @@ class TenantNeighboursTest extends TableScenario {
     private int ask(String tenant, String sql) {
         var caller = new Caller(tenant, false, new Caller.Tenant(tenant, quota, _ -> {}));
         var request = new Control.Request(
-                "POST", List.of("sql"), Map.of(), sql.getBytes(StandardCharsets.UTF_8), caller, () -> true);
+                "POST", List.of("sql"), Map.of(), sql.getBytes(StandardCharsets.UTF_8), caller, () -> isTokenGood);
         var statuses = new ArrayList<Integer>();
         SimulatedCluster.Running node = cluster.running(operatorsNode);
         node.loop()

@@ -17,11 +17,11 @@ import dev.braid.sql.algebra.Lists;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -121,14 +121,11 @@ public final class TableEdit implements TableView {
         switch (change) {
             case TableChange.Insert(Rows rows) -> insert(rows);
             case TableChange.Fill(Rows rows, boolean continues) -> {
-                Rows own = rows();
-                if (continues ? countLacking(own, rows, table.key()) == rows.size() : own.size() == 0) insert(rows);
+                if (continues ? countLacking(rows, table.key()) == rows.size() : isEmpty()) insert(rows);
             }
             case TableChange.Compare(Rows rows) -> {
                 return countLacking(
-                        rows(),
-                        rows,
-                        IntStream.range(0, table.columns().size()).boxed().toList());
+                        rows, IntStream.range(0, table.columns().size()).boxed().toList());
             }
             case TableChange.Delete(QueryPlan selection) -> {
                 return delete(select(selection), null);
@@ -325,12 +322,20 @@ public final class TableEdit implements TableView {
         for (int column = 0; column < head.length; column++) into.longs(column).add(head[column]);
     }
 
-    private static int countLacking(Rows own, Rows sought, List<Integer> columns) {
-        Set<Digest> there = IntStream.range(0, own.size())
-                .mapToObj(row -> SameRows.digestOf(own, row, columns))
-                .collect(Collectors.toSet());
-        return (int) IntStream.range(0, sought.size())
-                .filter(row -> !there.contains(SameRows.digestOf(sought, row, columns)))
-                .count();
+    private boolean isEmpty() {
+        var sizes = new IntSummaryStatistics();
+        reader.forEachRange(frames(), own -> sizes.accept(own.size()));
+        return sizes.getSum() == 0;
+    }
+
+    private int countLacking(Rows sought, List<Integer> columns) {
+        var lacking = new HashMap<Digest, Integer>();
+        for (int row = 0; row < sought.size(); row++)
+            lacking.merge(SameRows.digestOf(sought, row, columns), 1, Integer::sum);
+        reader.forEachRange(frames(), range -> {
+            Rows own = withoutOrder(range);
+            for (int row = 0; row < own.size(); row++) lacking.remove(SameRows.digestOf(own, row, columns));
+        });
+        return lacking.values().stream().mapToInt(Integer::intValue).sum();
     }
 }

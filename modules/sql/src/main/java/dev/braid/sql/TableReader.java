@@ -1,6 +1,7 @@
 package dev.braid.sql;
 
 import dev.braid.frame.Rows;
+import dev.braid.operators.Compactor;
 import dev.braid.operators.Engine;
 import dev.braid.operators.QueryLimitException;
 import dev.braid.operators.plan.Operator;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** Reads the frames of a table with a primary key within some room. Deleted keys take none of it, and nor do the rows that a plain condition rejects. */
 final class TableReader {
@@ -53,11 +55,19 @@ final class TableReader {
     Map<String, Amount> scan(List<byte[]> frames, Consumer<byte[]> live) {
         var deleted = new HashMap<String, Amount>();
         return Limits.lifted(() -> {
-            Engine.compileUnreplicated(table.plan())
-                    .compactor(TableBranch.of(table.plan()).getFirst())
-                    .scan(frames, window, roomBytes, live, keys -> count(keys, deleted));
+            compactorOf(table).scan(frames, window, roomBytes, live, keys -> count(keys, deleted));
             return deleted;
         });
+    }
+
+    /** Passes on the rows of each range of keys, as the table's plan gives them. Otherwise as {@link #scan}. */
+    Map<String, Amount> forEachRange(List<byte[]> frames, Consumer<Rows> each) {
+        return scan(frames, range -> each.accept(runOnRange(table.plan(), range)));
+    }
+
+    static Compactor compactorOf(TableDefinition table) {
+        return Engine.compileUnreplicated(table.plan())
+                .compactor(TableBranch.of(table.plan()).getFirst());
     }
 
     void checkRoom(long bytes) {
@@ -67,10 +77,10 @@ final class TableReader {
                 + " MiB, which is all that this node's heap can spare; ask a node with a larger one");
     }
 
-    private Rows filterByRange(QueryPlan selection, List<byte[]> frames) {
+    Rows filterByRange(QueryPlan selection, List<byte[]> frames) {
         var selected = new Rows(selection.output());
         scan(frames, range -> {
-            Rows some = run(selection, List.of(range));
+            Rows some = runOnRange(selection, range);
             for (int row = 0; row < some.size(); row++) selected.addFrom(some, row);
             checkRoom(2 * Amount.of(selected).characters()
                     + (long) BYTES_PER_VALUE
@@ -80,9 +90,18 @@ final class TableReader {
         return selected;
     }
 
+    /** A scan has sized the range for the room. The meter's estimate is another, and may be a little higher. */
+    private Rows runOnRange(QueryPlan selection, byte[] range) {
+        return run(selection, List.of(range), _ -> {});
+    }
+
     private Rows run(QueryPlan selection, List<byte[]> frames) {
+        return run(selection, frames, this::checkRoom);
+    }
+
+    private Rows run(QueryPlan selection, List<byte[]> frames, LongConsumer meter) {
         var run = new ReferenceRun(selection, List.of(), window);
-        run.meter(this::checkRoom);
+        run.meter(meter);
         // Only the room bounds it, or a table that has outgrown its queries' limits could never shrink.
         return Limits.lifted(() -> {
             run.fillTable(table.name(), frames);

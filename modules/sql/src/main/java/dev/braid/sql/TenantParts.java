@@ -3,11 +3,12 @@ package dev.braid.sql;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.frame.TextColumn;
-import dev.braid.operators.QueryLimitException;
 import dev.braid.operators.plan.TableDefinition;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,27 +25,43 @@ public final class TenantParts {
         public static final Part EMPTY = new Part(List.of(), Amount.NONE);
     }
 
-    /** From the parts of the table as it was at a window. Throws {@link QueryLimitException} if the result takes over {@code roomBytes}. */
-    public static Map<String, Part> ofRows(TableDefinition table, long window, List<byte[]> parts, long roomBytes) {
+    /** @param omitted the tenants whose parts found no room */
+    public record Parts(Map<String, Part> byTenant, Set<String> omitted) {
+        public static final Parts NONE = new Parts(Map.of(), Set.of());
+    }
+
+    /** From the parts of the table as it was at a window. Past {@code roomBytes} it omits tenants, and the wanted ones last. The first of those is never omitted. */
+    public static Parts ofRows(
+            TableDefinition table, long window, List<byte[]> parts, List<String> wanted, long roomBytes) {
         var encoder = new TableEdit(table, window, Windows.startMillis(window), 0, roomBytes);
         var reader = new TableReader(table, window, roomBytes);
         var frames = new HashMap<String, List<byte[]>>();
-        Map<String, Amount> deleted = reader.scan(parts, range -> {
-            byTenant(
-                            reader.select(table.plan(), List.of(range)),
-                            table.plan().tenantIndex().orElseThrow(),
-                            _ -> true)
+        var omitted = new HashSet<String>();
+        Map<String, Amount> deleted = reader.forEachRange(parts, range -> {
+            byTenant(range, table.plan().tenantIndex().orElseThrow(), tenant -> !omitted.contains(tenant))
                     .forEach((tenant, rows) -> frames.computeIfAbsent(tenant, _ -> new ArrayList<>())
                             .add(encoder.frameOf(rows)));
-            reader.checkRoom(frames.values().stream()
-                    .flatMap(List::stream)
-                    .mapToLong(frame -> frame.length)
-                    .sum());
+            long bytes =
+                    frames.values().stream().mapToLong(TenantParts::bytesOf).sum();
+            if (bytes <= roomBytes) return;
+            var byNeed = new LinkedHashSet<>(wanted);
+            byNeed.addAll(frames.keySet());
+            while (bytes > roomBytes && byNeed.size() > 1) {
+                String tenant = byNeed.removeLast();
+                if (!(frames.remove(tenant) instanceof List<byte[]> own)) continue;
+                omitted.add(tenant);
+                bytes -= bytesOf(own);
+            }
+            reader.checkRoom(bytes);
         });
         var byTenant = new HashMap<String, Part>();
         deleted.forEach((tenant, keys) -> byTenant.put(tenant, new Part(List.of(), keys)));
         frames.forEach((tenant, own) -> byTenant.put(tenant, new Part(own, deleted.getOrDefault(tenant, Amount.NONE))));
-        return byTenant;
+        return new Parts(byTenant, omitted);
+    }
+
+    private static long bytesOf(List<byte[]> frames) {
+        return frames.stream().mapToLong(frame -> frame.length).sum();
     }
 
     /** Some tenants' shares of saved batches. */

@@ -198,7 +198,7 @@ public final class Api {
         });
         add("GET tables", Where.HERE, tables::list);
         add("GET tables/*", Where.HERE, tables::show);
-        add("GET tables/*/rows", Where.HERE, tables::rows);
+        add("GET tables/*/rows?page", Where.HERE, tables::rows);
         add("POST tables/*/rows?dry_run", Where.HERE, tables::load);
         add("PUT tables/*/rows?dry_run", Where.HERE, tables::load);
 

@@ -38,11 +38,14 @@ final class CatalogPages {
     void streams(Call call) {
         ObjectNode page = ApiJson.object();
         ArrayNode streams = page.putArray("streams");
-        for (StreamDefinition stream : context.state().catalog().streams()) streams.add(describe(stream));
+        for (StreamDefinition stream : context.state().catalog().streams())
+            if (call.caller().knowsStream().test(stream.name())) streams.add(describe(stream));
         call.answer(page);
     }
 
     void stream(Call call) {
+        if (!call.caller().knowsStream().test(call.name()))
+            throw new Refusal(403, "the token is not for the stream " + call.name());
         StreamDefinition stream = context.state().catalog().findStream(call.name());
         if (stream == null) throw new Refusal(404, "no stream is named " + call.name());
         ObjectNode page = describe(stream);

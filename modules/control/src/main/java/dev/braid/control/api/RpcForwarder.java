@@ -28,7 +28,9 @@ final class RpcForwarder {
     /** The change is made either way, so a node that has just been cut off or removed says so after 5 s. */
     private static final int MOST_LOOKS = 500;
 
-    private static final int MOST_OPEN = 64;
+    /** Changes may have as many again, and an admin as many more, so that no token shuts out one with more rights. */
+    private static final int MOST_OPEN_FOR_READS = 64;
+
     private static final int MOST_ANSWER_BYTES = 24 << 20;
     private static final int REMEMBERED = 256;
 
@@ -79,7 +81,8 @@ final class RpcForwarder {
             Consumer<Control.Response> reply,
             Runnable unanswered) {
         if (request.caller().tenant() != null) throw new Refusal(403, "a tenant's request is never passed on");
-        if (open.size() >= MOST_OPEN)
+        int shares = request.caller().isAdmin() ? 3 : request.method().equals("GET") ? 1 : 2;
+        if (open.size() >= shares * MOST_OPEN_FOR_READS)
             throw new Refusal(429, "too many requests are waiting at this node; try again shortly");
         // Tries are counted, and a node that stood still has some left long after its caller has gone.
         long deadlineNanos = loop.nanos() + Seconds.nanos(seconds);

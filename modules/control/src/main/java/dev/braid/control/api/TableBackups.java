@@ -118,6 +118,7 @@ record TableBackups(ApiContext context, TableRequests.ToPlacer placer, PlanningQ
                 table,
                 changes,
                 call.caller(),
+                call.request().allowed(),
                 call.request().body().length,
                 Arrival.at(now),
                 now + TABLE_NANOS,

@@ -11,6 +11,7 @@ import dev.braid.control.catalog.Definitions;
 import dev.braid.control.catalog.Outliner;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.table.TableAccess;
+import dev.braid.control.table.TablePages;
 import dev.braid.frame.JsonRows;
 import dev.braid.frame.Rows;
 import dev.braid.operators.plan.Outline;
@@ -170,7 +171,33 @@ final class TableRequests {
     }
 
     void rows(Call call) {
-        withTable(call, table -> read(call, table, describe(table), call::answer));
+        String page = call.parameter("page");
+        boolean isFirst = "first".equals(page), isTenants = call.caller().tenant() != null;
+        if (page != null && !isFirst && isTenants) throw new Refusal(403, "a tenant's rows come in one page");
+        withTable(call, table -> {
+            BiConsumer<byte[], TablePages.@Nullable Cursor> answer = (rows, next) -> {
+                ObjectNode json =
+                        describe(table).putRawValue("rows", new RawValue(new String(rows, StandardCharsets.UTF_8)));
+                call.answer(next == null ? json : json.put("next_page", next.toString()));
+            };
+            if (page != null && !isFirst)
+                access.pages.read(table, TablePages.Cursor.parse(page, table), answer, call::refuse);
+            else
+                access.read(
+                        table,
+                        call.caller(),
+                        call.deadlineNanos(),
+                        outcome -> call.attempt(() -> {
+                            switch (outcome) {
+                                case TableAccess.Done done -> answer.accept(Objects.requireNonNull(done.rows()), null);
+                                case TableAccess.Refused(Refusal refusal)
+                                when isFirst && !isTenants && refusal.status() == 422 ->
+                                    access.pages.begin(
+                                            table, first -> answer.accept(new byte[] {'[', ']'}, first), call::refuse);
+                                case TableAccess.Refused(Refusal refusal) -> throw refusal;
+                            }
+                        }));
+        });
     }
 
     /** A PUT replaces all the rows. */
@@ -278,6 +305,7 @@ final class TableRequests {
                 edit.table(),
                 edit.changes(),
                 call.caller(),
+                call.request().allowed(),
                 call.request().body().length,
                 call.arrival(),
                 call.deadlineNanos(),
@@ -321,23 +349,6 @@ final class TableRequests {
                 .put("deleted", deletions.stream().mapToInt(count -> count).sum())
                 .put("from_window", done.fromWindow());
         if (deletions.size() > 1) deletions.forEach(change.putArray("deleted_by_each")::add);
-    }
-
-    private void read(Call call, KeyedTable table, ObjectNode page, Consumer<ObjectNode> then) {
-        access.read(
-                table,
-                call.caller(),
-                call.deadlineNanos(),
-                outcome -> call.attempt(() -> {
-                    switch (outcome) {
-                        case TableAccess.Refused(Refusal refusal) -> throw refusal;
-                        case TableAccess.Done done ->
-                            then.accept(page.putRawValue(
-                                    "rows",
-                                    new RawValue(
-                                            new String(Objects.requireNonNull(done.rows()), StandardCharsets.UTF_8))));
-                    }
-                }));
     }
 
     static ObjectNode describe(KeyedTable table) {

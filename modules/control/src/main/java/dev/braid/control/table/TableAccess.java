@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class TableAccess {
     private static final int MOST_WAITING = 256;
 
+    /** They have no quota, and each has a turn of its own, which changes wait for. */
+    private static final int MOST_WAITING_WHOLE_READS = 64;
+
     private static final long LEAST_TIME_NANOS = Seconds.nanos(3);
 
     /** Larger requests, and reads of a whole table, go alone. */
@@ -59,6 +62,7 @@ public final class TableAccess {
             KeyedTable table,
             List<TableChange> changes,
             Caller caller,
+            BooleanSupplier allowed,
             int bytes,
             Arrival arrival,
             long deadlineNanos,
@@ -91,6 +95,7 @@ public final class TableAccess {
         }
     }
 
+    public final TablePages pages;
     private final Parts node;
     private final List<Request> waiting = new ArrayList<>();
     private final TenantReads tenantReads;
@@ -104,6 +109,7 @@ public final class TableAccess {
         this.node = node;
         tenantReads = new TenantReads(node);
         checks = new TrioChecks(node);
+        pages = new TablePages(node);
         room = node.loop().heap().room(HeapUse.TABLE_CHANGES);
         TenantPartServer.start(node);
     }
@@ -113,16 +119,23 @@ public final class TableAccess {
             KeyedTable table,
             List<TableChange> changes,
             Caller caller,
+            BooleanSupplier allowed,
             int bytes,
             Arrival arrival,
             long deadlineNanos,
             Consumer<Outcome> reply) {
-        if (waiting.size() >= MOST_WAITING || !room.tryTakeOrAlone(bytes)) {
+        boolean isOneReadTooMany = changes.isEmpty()
+                && caller.tenant() == null
+                && waiting.stream()
+                                .filter(request -> request.isRead() && !request.isSmall())
+                                .count()
+                        >= MOST_WAITING_WHOLE_READS;
+        if (isOneReadTooMany || waiting.size() >= MOST_WAITING || !room.tryTakeOrAlone(bytes)) {
             reply.accept(new Refused(new Refusal(
-                    429, "too many changes to tables are waiting here; nothing was changed, so try again shortly")));
+                    429, "too many requests for tables are waiting here; nothing was changed, so try again shortly")));
             return;
         }
-        waiting.add(new Request(table, changes, caller, bytes, arrival, deadlineNanos, outcome -> {
+        waiting.add(new Request(table, changes, caller, allowed, bytes, arrival, deadlineNanos, outcome -> {
             room.add(-bytes);
             reply.accept(outcome);
         }));
@@ -131,7 +144,7 @@ public final class TableAccess {
 
     /** It sees every change that was acknowledged before. */
     public void read(KeyedTable table, Caller caller, long deadlineNanos, Consumer<Outcome> reply) {
-        change(table, List.of(), caller, 0, Arrival.at(node.loop().nanos()), deadlineNanos, reply);
+        change(table, List.of(), caller, () -> true, 0, Arrival.at(node.loop().nanos()), deadlineNanos, reply);
     }
 
     /** Goes on once this node's catalog is as new as that of most of the table trio. */

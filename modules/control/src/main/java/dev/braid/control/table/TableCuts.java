@@ -7,6 +7,7 @@ import dev.braid.platform.Loop;
 import dev.braid.sql.TenantParts;
 import dev.braid.wire.MalformedException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ final class TableCuts {
     sealed interface Outcome {}
 
     /** Each tenant's part as it was at a window. */
-    record Cut(long window, Map<String, TenantParts.Part> parts) implements Outcome {}
+    record Cut(long window, TenantParts.Parts parts) implements Outcome {}
 
     record Refused(String reason) implements Outcome {}
 
@@ -39,19 +40,19 @@ final class TableCuts {
         this.keepNanos = keepNanos;
     }
 
-    /** As of some window from the oldest to the newest. */
-    void find(KeyedTable table, long oldest, long newest, Consumer<Outcome> reply) {
-        Cut known = byStream.getOrDefault(table.stream(), new Cut(table.table().firstWindow(), Map.of()));
+    /** As of some window from the oldest to the newest. It has the first tenant's part, and the others' if they fit. */
+    void find(KeyedTable table, List<String> tenants, long oldest, long newest, Consumer<Outcome> reply) {
+        Cut known = byStream.getOrDefault(table.stream(), new Cut(table.table().firstWindow(), TenantParts.Parts.NONE));
         if (known.window() > newest) reply.accept(new Unavailable());
-        else if (known.window() >= oldest) {
+        else if (known.window() >= oldest && Collections.disjoint(known.parts().omitted(), tenants)) {
             if (!isCutting && known.window() < Math.min(newest, oldest + RENEW_AHEAD_WINDOWS))
-                renew(table, newest, _ -> {});
+                renew(table, tenants, newest, _ -> {});
             reply.accept(known);
-        } else if (isCutting) waiting.add(() -> find(table, oldest, newest, reply));
-        else renew(table, newest, reply);
+        } else if (isCutting) waiting.add(() -> find(table, tenants, oldest, newest, reply));
+        else renew(table, tenants, newest, reply);
     }
 
-    private void renew(KeyedTable table, long window, Consumer<Outcome> reply) {
+    private void renew(KeyedTable table, List<String> tenants, long window, Consumer<Outcome> reply) {
         isCutting = true;
         Consumer<Outcome> end = outcome -> {
             isCutting = false;
@@ -64,14 +65,14 @@ final class TableCuts {
             reply.accept(outcome);
             others.forEach(Runnable::run);
         };
-        new Fetch(table, window, end);
+        new Fetch(table, tenants, window, end);
     }
 
     private final class Fetch {
         private final Loop.Timer timeout;
         private Runnable cancel = () -> {};
 
-        Fetch(KeyedTable table, long window, Consumer<Outcome> end) {
+        Fetch(KeyedTable table, List<String> tenants, long window, Consumer<Outcome> end) {
             timeout = node.loop().schedule(FETCH_NANOS, () -> {
                 cancel.run();
                 end.accept(new Unavailable());
@@ -79,14 +80,14 @@ final class TableCuts {
             cancel = node.replicas().fetchTable(table.table(), window, parts -> {
                 timeout.cancel();
                 if (parts == null) end.accept(new Unavailable());
-                else node.loop().offload(Loop.Priority.PROTECTED_QUERY, () -> cut(table, window, parts), end);
+                else node.loop().offload(Loop.Priority.PROTECTED_QUERY, () -> cut(table, tenants, window, parts), end);
             });
         }
     }
 
-    private Outcome cut(KeyedTable table, long window, List<byte[]> parts) {
+    private Outcome cut(KeyedTable table, List<String> tenants, long window, List<byte[]> parts) {
         try (var room = new TableRoom(node.loop().heap(), parts)) {
-            return new Cut(window, TenantParts.ofRows(table.definition(), window, parts, room.bytes()));
+            return new Cut(window, TenantParts.ofRows(table.definition(), window, parts, tenants, room.bytes()));
         } catch (QueryLimitException | MalformedException e) {
             return new Refused(String.valueOf(e.getMessage()));
         }

@@ -85,6 +85,9 @@ final class TableSession {
     /** Once its DELETEs' traces are saved ahead of them, the last window that could gain a row from a request which missed those. */
     private OptionalLong tracedThrough = OptionalLong.empty();
 
+    /** The requests whose tokens were no longer good after the last reading. */
+    private List<TableAccess.Request> revoked = List.of();
+
     private long readSinceNanos;
     private boolean wasReadSlowly;
     private Amount deletedKeys = Amount.NONE;
@@ -192,6 +195,9 @@ final class TableSession {
     private void compute(OpenChanges.Found changes, List<byte[]> parts) {
         arrivedFromMillis = claimedAtMillis.orElse(changes.arrivedMillis());
         arrivedByMillis = arrivedFromMillis + Math.min(elapsedMillis(), Windows.LENGTH_MILLIS);
+        revoked = requests.stream()
+                .filter(request -> !request.allowed().getAsBoolean())
+                .toList();
         node.loop().offload(Loop.Priority.PROTECTED_QUERY, () -> edit(changes, parts), Runnable::run);
     }
 
@@ -243,6 +249,7 @@ final class TableSession {
 
     /** One request's refusal is its own: the others go on, and never see its reason. */
     private TableAccess.Outcome serve(TableAccess.Request request, TableEdit edit, long window) {
+        if (revoked.contains(request)) return new TableAccess.Refused(refusal(401, "the token is no longer good"));
         TableView view = request.caller().tenant() instanceof Caller.Tenant tenant
                 ? new TenantView(edit, tenant.name(), tenant.mostRows())
                 : edit;

@@ -114,16 +114,17 @@ final class TenantPartServer {
         private void findRows(OpenChanges.Found changes) {
             timeout.cancel();
             long savedFrom = Math.min(changes.readFrom(), Windows.of(changes.arrivedMillis()));
-            cuts.find(table, savedFrom, changes.readFrom(), outcome -> {
-                switch (outcome) {
-                    case TableCuts.Cut cut -> divide(changes, cut);
-                    case TableCuts.Refused(String reason) -> {
-                        refuse(reason);
-                        end();
-                    }
-                    case TableCuts.Unavailable _ -> end();
-                }
-            });
+            cuts.find(
+                    table, requests.stream().map(Request::tenant).toList(), savedFrom, changes.readFrom(), outcome -> {
+                        switch (outcome) {
+                            case TableCuts.Cut cut -> divide(changes, cut);
+                            case TableCuts.Refused(String reason) -> {
+                                refuse(reason);
+                                end();
+                            }
+                            case TableCuts.Unavailable _ -> end();
+                        }
+                    });
         }
 
         private void refuse(String reason) {
@@ -157,12 +158,14 @@ final class TenantPartServer {
         private void answer(OpenChanges.Found all, TableCuts.Cut cut, Map<String, List<Batch>> saved) {
 
             for (Request request : List.copyOf(requests)) {
+                // It asks again.
+                if (cut.parts().omitted().contains(request.tenant())) continue;
                 var own = new OpenChanges.Found(
                         all.window(),
                         all.readFrom(),
                         all.arrivedMillis(),
                         saved.getOrDefault(request.tenant(), List.of()));
-                TenantParts.Part rows = cut.parts().getOrDefault(request.tenant(), TenantParts.Part.EMPTY);
+                TenantParts.Part rows = cut.parts().byTenant().getOrDefault(request.tenant(), TenantParts.Part.EMPTY);
                 send(request, new TenantReads.Part(reading.trioMillis(), own, rows));
             }
         }

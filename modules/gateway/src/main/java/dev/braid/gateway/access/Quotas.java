@@ -176,7 +176,7 @@ public final class Quotas {
                 ? new Caller.Tenant(
                         Objects.requireNonNull(token.tenant()), limits.rows(), account.chargedNanos::addAndGet)
                 : null;
-        return new Caller(token.label(), tenant == null && token.role() == Role.ADMIN, tenant);
+        return new Caller(token.label(), tenant == null && token.role() == Role.ADMIN, tenant, token::coversStream);
     }
 
     private @Nullable Account accountOf(Token token) {

@@ -27,6 +27,7 @@ final class LoadMeter {
     private final Share processors = new Share();
     private final Share quota = new Share();
     private final Share loop = new Share();
+    private final Share process = new Share();
 
     private BitSet allowed = new BitSet();
     private @Nullable Quota limit;
@@ -51,6 +52,11 @@ final class LoadMeter {
     /** {@code root} holds {@code proc} and {@code sys}. */
     LoadMeter(Path root) {
         this.root = root;
+    }
+
+    /** How many cores this process has used since the last call. */
+    double sampleOwnCores(long nowNanos) {
+        return process.since((double) system.getProcessCpuTime(), (double) nowNanos);
     }
 
     /** The load since the last call, from 0 to 1. */

@@ -63,6 +63,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private @Nullable Timer endOfHold;
     private long hurriedUntilNanos = System.nanoTime();
     private volatile double load;
+    private volatile long ownCpuNanos;
 
     /** Netty logs an exception and carries on, so every callback here is guarded, and {@code fatal} gets what escapes. */
     public NettyLoop(Sockets sockets, Consumer<Throwable> fatal) {
@@ -219,6 +220,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     @Override
+    public long ownCpuNanos() {
+        return ownCpuNanos;
+    }
+
+    @Override
     public double load() {
         return load;
     }
@@ -290,6 +296,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     /** A sample spans a whole window, since work comes in a burst at each one's end. */
     private void sampleLoad() {
         load = loadMeter.sample(System.nanoTime());
+        ownCpuNanos = (long) (1e9 * loadMeter.sampleOwnCores(System.nanoTime()));
         scheduler.measured(load);
         afterSample.run();
         schedule(Beat.nanosToNext(this), this::sampleLoad);

@@ -20,6 +20,9 @@ public final class LoadShedder {
     /** Pausing less work than this each second would help nobody. */
     private static final long LEAST_WORK_NANOS = 50_000_000;
 
+    /** Nor would less than this part of what the node uses, with its compilers and its ingest. */
+    private static final int LEAST_WORK_SHARE = 8;
+
     /** One slow second may be the collector's doing, or a pause. */
     private static final int SLOW_SECONDS = 2;
 
@@ -39,6 +42,7 @@ public final class LoadShedder {
     private int neededCalmSeconds = LEAST_CALM_SECONDS;
     private int stride;
     private long second;
+    private long changeSecond;
 
     /** When queries last came back, or 0 if some have been paused since. */
     private long returnSecond;
@@ -63,15 +67,17 @@ public final class LoadShedder {
         slowSeconds = overloaded ? slowSeconds + 1 : 0;
         calmSeconds = slowestNanos > SLOW_NANOS / 2 && loop.load() >= ROOMY_LOAD ? 0 : calmSeconds + 1;
         second++;
-        if (slowSeconds >= SLOW_SECONDS) return pauseHalf(sample, running);
+        if (slowSeconds >= SLOW_SECONDS && pauseHalf(sample, running)) return true;
         boolean lastReturnLeftRoom = returnSecond > 0 && loop.load() < ROOMY_LOAD;
-        if (paused.isEmpty() || calmSeconds < (lastReturnLeftRoom ? LEAST_CALM_SECONDS : neededCalmSeconds))
-            return false;
+        boolean isCalm = calmSeconds >= (lastReturnLeftRoom ? LEAST_CALM_SECONDS : neededCalmSeconds);
+        // Slowness that outlasts a pause may have another cause, and would otherwise keep the queries out for good.
+        boolean isTrialDue = second - changeSecond >= (returnSecond > 0 ? neededCalmSeconds : MOST_CALM_SECONDS);
+        if (paused.isEmpty() || !(isCalm || isTrialDue)) return false;
         paused.sort(QueryCode.LEAST_IMPORTANT_FIRST);
         for (int left = stride; left > 0 && !paused.isEmpty(); left--) paused.removeLast();
         stride *= 2;
         calmSeconds = 0;
-        returnSecond = second;
+        returnSecond = changeSecond = second;
         return true;
     }
 
@@ -82,7 +88,7 @@ public final class LoadShedder {
                 .sorted(QueryCode.LEAST_IMPORTANT_FIRST)
                 .toList();
         long total = candidates.stream().mapToLong(code -> nanos(sample, code)).sum();
-        if (total < LEAST_WORK_NANOS) return false;
+        if (total < Math.max(LEAST_WORK_NANOS, loop.ownCpuNanos() / LEAST_WORK_SHARE)) return false;
         long freed = 0;
         for (int i = 0; freed < total / 2 || i < candidates.size() / 2; i++) {
             paused.add(candidates.get(i));
@@ -93,6 +99,7 @@ public final class LoadShedder {
     }
 
     private void planReturn() {
+        changeSecond = second;
         if (returnSecond > 0) {
             boolean isRelapse = returnSecond > COLD_SECONDS && second - returnSecond <= RELAPSE_SECONDS;
             neededCalmSeconds = isRelapse ? Math.min(2 * neededCalmSeconds, MOST_CALM_SECONDS) : LEAST_CALM_SECONDS;

@@ -69,6 +69,22 @@ class LoadShedderTest {
         assertThat(paused()).isEmpty();
     }
 
+    @Test
+    void queriesThatAreASmallPartOfAColdNodesWorkGoOn() {
+        loop.ownCpuNanos = 4_000_000_000L;
+        run(60, 1.0, 900);
+        assertThat(paused()).isEmpty();
+    }
+
+    @Test
+    void queriesComeBackThoughSomethingElseKeepsTheNodeSlow() {
+        run(10, 1.0, 900);
+        assertThat(paused()).hasSize(4);
+        loop.ownCpuNanos = 4_000_000_000L;
+        run(40, 1.0, 900);
+        assertThat(paused()).isEmpty();
+    }
+
     private void haveManyQueries() {
         running = IntStream.range(0, 100)
                 .mapToObj(id -> TestLoop.code(id, Priority.NORMAL))

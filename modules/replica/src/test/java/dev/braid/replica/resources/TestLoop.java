@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
 
 /** Runs everything at once, at a time and a load that the test sets. */
 public final class TestLoop implements Loop {
+    long ownCpuNanos;
     private final Heap heap = new Heap(200 << 20);
 
     final List<Priority> priorities = new ArrayList<>();
@@ -61,6 +62,11 @@ public final class TestLoop implements Loop {
     @Override
     public Heap heap() {
         return heap;
+    }
+
+    @Override
+    public long ownCpuNanos() {
+        return ownCpuNanos;
     }
 
     @Override
