@@ -4,7 +4,7 @@
 
 **Cause.** A request was dated when its turn came. The time that it had spent behind earlier ones, in a buffer or in the socket, was lost. A cut or a long question ahead of it would have done the same as the pause.
 
-**Fix.** Both ports date bytes by when their socket was last known to be empty (`ReadDates`, `DatedInput`).
+**Fix.** Both ports note when each stretch of bytes came (`ByteDates`). [My first way](steady-pipeline-is-refused-for-ever.md) was wrong.
 That alone would refuse a plain pipeline that changes one key twice, since each request's latest arrival is after the next one's earliest. So a batch's id names its connection, and one connection's changes never overtake each other.
 
 I rejected two simpler rules. Giving a pipelined request only its earliest date would let an older request, held at another node, replace it. Dating back only across a stall would miss the cut.

@@ -1,5 +1,6 @@
 package dev.braid.gateway.http;
 
+import dev.braid.platform.ByteDates;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -37,6 +38,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** How long a client may leave large replies unread while the room for them is short. */
     private static final int CROWDING_SECONDS = 3;
 
+    /** So much is read behind a call that waits for its turn, since changes count as of when they came. */
+    private static final int READ_AHEAD_BYTES = 192 << 10;
+
     private static final long MOVE_RETRY_NANOS = 100_000_000;
 
     final HttpLoop loop;
@@ -50,11 +54,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** What has come, and the conversation could not take yet. */
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
 
-    private ReadDates dates = new ReadDates();
+    private ByteDates dates = new ByteDates(System.nanoTime());
+    private long readBytes;
     private int id = ThreadLocalRandom.current().nextInt();
     private @Nullable ByteBuf output;
     private boolean flushDue;
-    private boolean consuming;
+    private @Nullable ByteBuf consuming;
     private boolean closing;
     private boolean trusted;
     private boolean paused;
@@ -92,7 +97,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         silentSeconds = 0;
         var bytes = (ByteBuf) message;
-        dates.read(bytes.readableBytes(), System.nanoTime());
+        dates.advanceTo(readBytes - input.readableBytes() - 1);
+        dates.mark(readBytes, System.nanoTime());
+        readBytes += bytes.readableBytes();
         boolean isLarge = bytes.readableBytes() >= LARGE_READ_BYTES;
         try {
             consume(input.isReadable() ? input.discardReadBytes().writeBytes(bytes) : bytes);
@@ -100,11 +107,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             bytes.release();
         }
         if (isLarge && conversation.newest() instanceof Exchange upload && !upload.received()) loop.loop.hurryClients();
-    }
-
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-        dates.endPass(System.nanoTime());
     }
 
     @Override
@@ -255,7 +257,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     long waitedNanos() {
-        return System.nanoTime() - dates.arrivedNanos();
+        int unreadBytes = Objects.requireNonNullElse(consuming, input).readableBytes();
+        return System.nanoTime() - dates.advanceTo(readBytes - unreadBytes - 1);
     }
 
     boolean isClosing() {
@@ -355,28 +358,24 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     /** Does whatever has become possible. Answers call it too, so it must not nest. */
     private void consume(ByteBuf bytes) {
-        if (consuming) return;
-        consuming = true;
+        if (consuming != null) return;
+        consuming = bytes;
         try {
             boolean more = true;
             while (!leavesNow() && more)
                 more = conversation.advance(closing ? bytes.skipBytes(bytes.readableBytes()) : bytes);
         } finally {
-            consuming = false;
+            consuming = null;
         }
         if (!bytes.isReadable()) input = Unpooled.EMPTY_BUFFER;
         else if (!input.isReadable())
             input = Unpooled.buffer(bytes.readableBytes()).writeBytes(bytes);
         if (!hasMoved() && channel.isOpen())
             loop.unreadRequests.hold(this, input.capacity() + conversation.headBytes());
-        if (!hasMoved() && paused != conversation.isHoldingBack()) {
+        boolean readsAhead = trusted && conversation.needsNodesLoop() && input.readableBytes() < READ_AHEAD_BYTES;
+        if (!hasMoved() && paused != (conversation.isHoldingBack() && !readsAhead)) {
             paused = !paused;
             channel.config().setAutoRead(!paused);
-            if (paused) dates.setBehind(true);
-            else
-                loop.loop.afterPendingInput(() -> {
-                    if (!hasMoved()) dates.setBehind(paused);
-                });
         }
     }
 
@@ -433,6 +432,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         arrived.conversation = conversation.handOver(arrived);
         arrived.input = input;
         arrived.dates = dates;
+        arrived.readBytes = readBytes;
         arrived.id = id;
         arrived.trusted = trusted;
         arrived.paused = paused;

@@ -1,42 +1,52 @@
 package dev.braid.history.postgres;
 
+import dev.braid.platform.ByteDates;
+import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 
-/** Knows how long what it reads may have lain in the socket, behind the client's earlier statements. */
+/** Knows how long what it gives may have waited behind the client's earlier statements. */
 final class DatedInput extends FilterInputStream {
-    private final InputStream socket;
-    private long emptyAtNanos = System.nanoTime();
-    private long arrivedNanos = emptyAtNanos;
+    private final InputStream encrypted;
+    private final ByteDates dates = new ByteDates(System.nanoTime());
+    private long givenBytes;
 
-    /** @param socket the same input, beneath any TLS */
-    DatedInput(InputStream plain, InputStream socket) {
-        super(plain);
-        this.socket = socket;
+    /** @param encrypted the same input beneath TLS, or an empty one */
+    DatedInput(InputStream plain, InputStream encrypted) {
+        super(new BufferedInputStream(plain));
+        this.encrypted = encrypted;
     }
 
-    /** The earliest that the bytes of the last read can have come. */
+    /** The earliest that the last byte that it gave can have come. */
     long arrivedNanos() {
-        return arrivedNanos;
+        return dates.advanceTo(givenBytes - 1);
     }
 
-    /** To be called before a reply leaves, so that a client which awaits each is never taken to have sent ahead. */
-    void noteIfEmpty() throws IOException {
-        if (isEmpty()) emptyAtNanos = System.nanoTime();
+    /** To be called before a reply leaves, so that what a client sends on getting it is dated no earlier. */
+    void noteWhatHasCome() throws IOException {
+        long now = System.nanoTime();
+        dates.mark(givenBytes + unreadBytes(), now);
+    }
+
+    /** Each message begins with this. */
+    @Override
+    public int read() throws IOException {
+        boolean waits = unreadBytes() == 0;
+        int value = in.read();
+        if (waits) dates.mark(givenBytes, System.nanoTime());
+        givenBytes++;
+        return value;
     }
 
     @Override
     public int read(byte[] into, int offset, int length) throws IOException {
-        boolean waits = isEmpty();
         int count = in.read(into, offset, length);
-        if (waits) emptyAtNanos = System.nanoTime();
-        arrivedNanos = emptyAtNanos;
-        noteIfEmpty();
+        givenBytes += Math.max(0, count);
         return count;
     }
 
-    private boolean isEmpty() throws IOException {
-        return in.available() == 0 && socket.available() == 0;
+    private long unreadBytes() throws IOException {
+        return (long) in.available() + encrypted.available();
     }
 }

@@ -1,12 +1,12 @@
 package dev.braid.history.postgres;
 
 import dev.braid.history.job.Unanswered;
-import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -35,8 +35,9 @@ final class Wire {
 
     /** @param bare the same socket, beneath any TLS */
     Wire(Socket socket, Socket bare) throws IOException {
-        input = new DatedInput(socket.getInputStream(), bare.getInputStream());
-        in = new DataInputStream(new BufferedInputStream(input));
+        input = new DatedInput(
+                socket.getInputStream(), socket.equals(bare) ? InputStream.nullInputStream() : bare.getInputStream());
+        in = new DataInputStream(input);
         out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
     }
 
@@ -146,7 +147,7 @@ final class Wire {
     }
 
     void flush() throws IOException {
-        input.noteIfEmpty();
+        input.noteWhatHasCome();
         release();
         out.flush();
     }
