@@ -181,17 +181,23 @@ class CoverageTest {
     }
 
     @Test
-    void aPastSpanLacksTheWindowsThatStillWaitForLateRows() {
+    void aQuestionLacksTheWindowsThatStillWaitForLateRows() {
         cluster.versions(
                 version(1, TestCluster.COLUMNS, START, new QueryOptions(QueryOptions.RegionalFeeds.OFF, 0, 300, 0)));
         cluster.clockAhead = 300;
         cluster.start("a");
         String before = "SELECT count(prefix) FROM pings WHERE window_time < ";
 
-        assertThatThrownBy(() -> cluster.ask("a", before + "'2027-01-01 22:01:00'"))
-                .hasMessageContaining("window_time < '2027-01-01T22:00:09Z'");
+        for (String sql : List.of(
+                before + "'2027-01-01 22:01:00'",
+                before + "now()",
+                "FROM pings WHERE minute(window_time) = 0",
+                "FROM pings"))
+            assertThatThrownBy(() -> cluster.ask("a", sql))
+                    .as(sql)
+                    .hasMessageContaining("window_time < '2027-01-01T22:00:09Z'");
         assertThat(cluster.ask("a", before + "'2027-01-01 22:00:09'")).containsExactly("9");
-        assertThat(cluster.ask("a", before + "now()")).containsExactly("9");
+        assertThat(cluster.ask("a", before + "now() - INTERVAL '5 min'")).containsExactly("9");
     }
 
     @Test

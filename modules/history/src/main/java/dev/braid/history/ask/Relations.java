@@ -41,9 +41,6 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
     /** Of windows that aren't in the archive: the newest, and any that found the disk full. */
     private static final long MOST_COPIED_BYTES = 256 << 20;
 
-    /** A dashboard ends its span at its own idea of the present, a moment before the question comes. */
-    private static final long PRESENT_WINDOWS = 5;
-
     /** What a question that came at some time wants. */
     record Wish(QuestionInputs outline, long nowMillis, Questions.Wanted wanted, Asker asker) {}
 
@@ -61,9 +58,10 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
                 .pasts()
                 .values()) {
             Span bounds = Objects.requireNonNull(outline.find(past.name())).byWindowTime();
-            Span awaited = awaitedBy(bounds, past, nowMillis);
-            if (!past.ended() && awaited.to() - awaited.from() <= patience.toSeconds() && awaited.overlaps(bounds))
-                return true;
+            Span needed = awaitedAt(nowMillis, past).within(bounds);
+            long windowsToCome =
+                    Math.max(needed.to(), past.awaited().to()) - past.awaited().from();
+            if (!past.ended() && needed.hasWindows() && windowsToCome <= patience.toSeconds()) return true;
         }
         return false;
     }
@@ -186,10 +184,9 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
         return relation(past, wish, files, reach, gaps);
     }
 
-    /** A span that is over also needs the windows that still wait for late rows. One that runs up to the present gets those that are due. */
-    private static Span awaitedBy(Span bounds, Past past, long nowMillis) {
-        boolean isOver = bounds.to() <= Windows.of(nowMillis) - PRESENT_WINDOWS;
-        return isOver ? new Span(past.awaited().from(), Math.max(past.awaited().to(), bounds.to())) : past.awaited();
+    /** All that have ended, even if the query still waits for their late rows. No question's text shows that it doesn't mean those. */
+    private static Span awaitedAt(long nowMillis, Past past) {
+        return new Span(past.awaited().from(), Windows.of(nowMillis));
     }
 
     private static List<Span> gapsOf(Span kept, List<Piece> pieces) {
@@ -204,9 +201,7 @@ public record Relations(LiveResults live, Archives archives, Tables tables, Runn
                 files,
                 span,
                 gaps,
-                wish.outline.find(past.name()) instanceof QuestionInputs.Read read
-                        ? awaitedBy(read.byWindowTime(), past, wish.nowMillis)
-                        : Span.NEVER,
+                awaitedAt(wish.nowMillis, past),
                 wish.asker.asOwner(past.newest().tenantColumn()));
     }
 

@@ -40,7 +40,8 @@ record GapCheck(Database database, List<Job.Relation> relations) {
         return new Unanswered(
                 Cause.LACKS_A_SPAN,
                 "this node has no results of " + relation.name() + " from " + first
-                        + " on; `braid why-stale` says why. To do without, add: window_time < '" + first + "'");
+                        + " on; unless it has an allowed_lateness, `braid why-stale` says why. To do without, add: window_time < '"
+                        + first + "'");
     }
 
     private static Unanswered lack(Job.Relation relation, Span gap) {

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * @param firstVersion files of earlier versions belong to a dropped query of the same name
  * @param kept the windows that can be asked about
  * @param readableFrom consoles can read the windows from this one on
- * @param awaited the windows after those that have ended. Other nodes may have them.
+ * @param awaited the windows after those that are due. Other nodes may have them.
  * @param ended whether no more windows will come unless its text is replaced
  */
 public record Past(List<Query> versions, long firstVersion, Span kept, long readableFrom, Span awaited, boolean ended)
