@@ -19,6 +19,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -488,6 +489,31 @@ class FpingTest {
         read(eachSecond(6, i -> (i % 3 == 0 ? "::1 : xmt/r\n" : lost(2)) + STEADY.replace("151", "15" + i)));
         assertThat(rows).hasSize(6 + 4 * 2);
         assertThat(complaints).hasSize(2);
+    }
+
+    /** fping writes a line in pieces, between which another fping may write. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 5})
+    void noTornLineMakesAPingCountTwice(int reports) throws IOException {
+        IntFunction<String> three = pings ->
+                lost(pings) + lost(pings).replace("::1", "::3") + lost(pings).replace("::1", "::4");
+        List<String> whole = (eachSecond(reports, _ -> three.apply(10)) + three.apply(10 * reports + 5))
+                .repeat(2)
+                .lines()
+                .toList();
+        for (int torn = 0; torn < whole.size(); torn++) {
+            var lines = new ArrayList<>(whole);
+            String line = whole.get(torn);
+            // A header is one piece, and can only land in another line.
+            lines.set(
+                    torn, line.startsWith("[") ? "::9 :" + line : line.substring(0, 5) + "::9 : [7], 64 bytes, 1.0 ms");
+            assertThat(pingsOf(String.join("\n", lines)).stream()
+                            .collect(Collectors.groupingBy(ping -> ping, Collectors.counting()))
+                            .values())
+                    .as("line %d", torn)
+                    .allMatch(pings -> pings <= 2 * (10 * reports + 5));
+            assertThat(complaints).isNotEmpty();
+        }
     }
 
     /** Up to 5.5, fping starts a new interval at SIGQUIT. From 5.6 on, its next report repeats the pings. */

@@ -27,7 +27,7 @@ final class Delivery {
     private final Nodes nodes;
     private final String query;
     private final Destination.Opener opener;
-    private final long earliest;
+    private long earliest;
 
     /** Where to start while the destination has no window: fixed once read, so that a failed first write leaves no gap. */
     private long first;
@@ -123,6 +123,10 @@ final class Delivery {
                 hasGoneBack = false;
                 emptyLooks = 0;
             }
+        } catch (RefusedException e) {
+            if (e.status() != 410 || destination.purgedUntil().isEmpty()) throw e;
+            earliest = destination.purgedUntil().getAsLong() + 1;
+            throw new IOException("the rows that were deleted are no longer kept, and stay missing", e);
         }
     }
 

@@ -22,6 +22,11 @@ interface Destination extends AutoCloseable {
         return false;
     }
 
+    /** The last delivered window, if the rows of all have since been deleted. Those may stay missing. */
+    default OptionalLong purgedUntil() {
+        return OptionalLong.empty();
+    }
+
     /** Prepares the destination, and returns the query's last window there, if it has any. */
     OptionalLong resume() throws IOException;
 

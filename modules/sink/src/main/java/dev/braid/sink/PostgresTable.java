@@ -54,6 +54,7 @@ final class PostgresTable implements Destination {
     private final String table;
     private final String query;
     private final @Nullable TypedRows typed;
+    private boolean mayReadTyped;
     private long earliest = Long.MIN_VALUE;
     private OptionalLong last = OptionalLong.empty();
     private OptionalLong lastTyped = OptionalLong.empty();
@@ -101,8 +102,9 @@ final class PostgresTable implements Destination {
             prepare(typed.table, TypedRows.OWN_COLUMNS);
             typed.resume();
             demandKey(typed.table);
-            lastTyped = typed.newestWindow();
-            if (last.isPresent()) firstBare = findFirstBare(last.getAsLong());
+            mayReadTyped = session.holds("has_table_privilege(?, 'SELECT')", typed.table);
+            lastTyped = mayReadTyped ? typed.newestWindow() : OptionalLong.empty();
+            if (mayReadTyped && last.isPresent()) firstBare = findFirstBare(last.getAsLong());
             return firstBare.isPresent() ? OptionalLong.of(firstBare.getAsLong() - 1) : last;
         } catch (SQLException e) {
             throw failures.of(e);
@@ -127,7 +129,12 @@ final class PostgresTable implements Destination {
 
     @Override
     public boolean isEmptied() {
-        return failures.hasDelivered() && (last.isEmpty() || (firstBare.isPresent() && lastTyped.isEmpty()));
+        return failures.hasDelivered() && (last.isEmpty() || purgedUntil().isPresent());
+    }
+
+    @Override
+    public OptionalLong purgedUntil() {
+        return firstBare.isPresent() && lastTyped.isEmpty() ? last : OptionalLong.empty();
     }
 
     /** A restore fails on a table that has been made and filled meanwhile. */
@@ -169,7 +176,7 @@ final class PostgresTable implements Destination {
             if (isRecorded(window) && !hasTypedRows) return;
             if ((typed != null && hasTypedRows) ? insertTyped(window, typed) : insertAsJson(window)) {
                 if (!isRecorded(window)) last = OptionalLong.of(window.window());
-                if (hasTypedRows) lastTyped = OptionalLong.of(window.window());
+                if (hasTypedRows && mayReadTyped) lastTyped = OptionalLong.of(window.window());
             }
             // Otherwise another sink may have been first.
             else if (resume().orElse(Long.MIN_VALUE) < window.window())

@@ -59,6 +59,41 @@ class DeliveryTest {
     }
 
     @Test
+    void butNotRowsThatWereAllDeleted() throws Exception {
+        try (var node = new ScriptedNode()) {
+            node.end = 1020;
+            var purged = new Destination() {
+                private long from = 5;
+
+                @Override
+                public void skipBefore(long window) {
+                    from = window;
+                }
+
+                @Override
+                public OptionalLong resume() {
+                    node.dropped = from < ScriptedNode.FIRST;
+                    return OptionalLong.of(from - 1);
+                }
+
+                @Override
+                public OptionalLong purgedUntil() {
+                    return OptionalLong.of(1010);
+                }
+
+                @Override
+                public void write(WindowReader.Window window) {
+                    throw new MalformedException("went on at " + window.window());
+                }
+
+                @Override
+                public void close() {}
+            };
+            assertThatThrownBy(delivery(node, purged)::run).hasMessage("went on at 1011");
+        }
+    }
+
+    @Test
     void aMendedQueryIsTakenUpAgainWhileOthersRun() throws Exception {
         try (var stopped = new ScriptedNode();
                 var running = new ScriptedNode()) {

@@ -294,6 +294,14 @@ class SinkTest {
                     .as("all its rows were old, and may be deleted")
                     .hasValue(5000);
             table.write(withCount(5001, 7));
+            admin.execute("GRANT INSERT ON apart TO writer");
+            try (var blind = typed(url.replace("=braid", "=writer"), "braid_windows", "apart")) {
+                blind.resume();
+                for (long window = 5002; window < 5004; window++) blind.write(withCount(window, 8));
+            }
+            admin.execute("TRUNCATE apart");
+            table.resume();
+            assertThat(table.purgedUntil()).hasValue(5003);
             admin.execute("DROP TABLE apart");
             assertThatThrownBy(table::resume).hasMessageContaining("restore it");
         }

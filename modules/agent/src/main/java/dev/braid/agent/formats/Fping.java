@@ -71,6 +71,7 @@ public final class Fping implements Format {
     private final class Reading {
         private final Sink sink;
         private final FpingLines lines;
+        private final FpingLedger ledger;
         private final FpingReports reports;
         private @Nullable Long millis;
         private boolean anyReport;
@@ -80,8 +81,8 @@ public final class Fping implements Format {
         Reading(Sink sink) {
             this.sink = sink;
             lines = new FpingLines(sink, () -> millis);
-            reports = new FpingReports(
-                    new FpingLedger(sink, () -> millis), lines, () -> sink.isLive() && isCumulative.getAsBoolean());
+            ledger = new FpingLedger(sink, () -> millis);
+            reports = new FpingReports(ledger, lines, () -> sink.isLive() && isCumulative.getAsBoolean());
         }
 
         void blankLine() throws IOException {
@@ -92,13 +93,30 @@ public final class Fping implements Format {
         }
 
         void line(String written) throws IOException {
+            try {
+                parse(written);
+            } catch (MalformedException e) {
+                // A header may have landed within the line of another fping.
+                Matcher header = HEADER.matcher(written);
+                if (header.find()) header(header);
+                lines.unreadableLine();
+                ledger.unreadableLine();
+                throw e;
+            }
+        }
+
+        private void parse(String written) throws IOException {
             String line = OTHER_ADDRESS.matcher(written).replaceAll("").strip();
             Matcher header = HEADER.matcher(line);
             Matcher parts = LINE.matcher(line);
             afterStatistics = line.endsWith("(elapsed real time)");
-            if (header.matches()) reports.header(3600 * number(header, 1) + 60 * number(header, 2) + number(header, 3));
+            if (header.matches()) header(header);
             else if (parts.matches() && read(parts)) anyReport = true;
             else if (!ROUTINE.matcher(line).matches()) remark(line);
+        }
+
+        private void header(Matcher time) throws IOException {
+            reports.header(3600 * number(time, 1) + 60 * number(time, 2) + number(time, 3));
         }
 
         void finish() throws IOException {
@@ -108,10 +126,8 @@ public final class Fping implements Format {
         }
 
         private void remark(String line) {
-            if (!WORDS.matcher(line).find() || TELLS_OF_A_PING.matcher(line).find()) {
-                lines.unreadableLine();
+            if (!WORDS.matcher(line).find() || TELLS_OF_A_PING.matcher(line).find())
                 throw new MalformedException(NOT_FPING);
-            }
             anyRemark = true;
             sink.remark(line);
         }

@@ -39,6 +39,9 @@ final class FpingLedger {
 
         int mostPings;
 
+        /** A line has been unreadable since the header of its last report. */
+        boolean isDamaged;
+
         Account(FpingRun run, FpingSummary last) {
             this.run = run;
             this.last = last;
@@ -52,7 +55,9 @@ final class FpingLedger {
         /** Whether a line in another run's report is rather this run's, as when lines are lost or mixed. */
         boolean goesOnIn(FpingRun other, Net target) {
             return run.end == null
-                    && (run.mayBeSeveral || (isFirm() && (run.mayList(target) || !other.first.equals(target))));
+                    && (isDamaged
+                            || run.mayBeSeveral
+                            || (isFirm() && (run.mayList(target) || !other.first.equals(target))));
         }
 
         boolean matches(FpingSummary total) {
@@ -79,9 +84,36 @@ final class FpingLedger {
     /** The run whose totals have begun since the last line of any report. */
     private @Nullable FpingRun totalling;
 
+    private boolean isReportDamaged;
+
     FpingLedger(Format.Sink sink, Supplier<@Nullable Long> millis) {
         this.sink = sink;
         this.millis = millis;
+    }
+
+    void header() {
+        isReportDamaged = false;
+    }
+
+    void unreadableLine() {
+        isReportDamaged = true;
+        accounts.values()
+                .forEach(mentions -> mentions.values().forEach(account -> {
+                    account.isDamaged = true;
+                    account.run.hasLostLines = true;
+                }));
+    }
+
+    /** Takes a line that may be of totals or a report whose start was unreadable. Only what is new either way counts. */
+    boolean takesAfterDamage(FpingSummary line) throws IOException {
+        if (!(oldest(line.target()) instanceof Account account) || !account.isDamaged || account.run.end != null)
+            return false;
+        if (account.run.first.equals(line.target())
+                ? !keepPace(line.sent(), account.last.sent())
+                : account.pacedReports == 0) return false;
+        count(account.run, takeHeld(account.run));
+        count(new Entry(line.target(), 1), account.counted.couldBePartOf(line) ? freshOf(account, line) : line);
+        return true;
     }
 
     /** Comes for each line of a report, before its pings count. */
@@ -94,6 +126,8 @@ final class FpingLedger {
                 .computeIfAbsent(entry.mention(), _ -> new Account(run, line));
         account.run = run;
         account.last = line;
+        account.isDamaged = isReportDamaged;
+        run.hasLostLines |= isReportDamaged;
         run.targets.add(entry.target());
         if (entry.equals(new Entry(run.first, 1))) run.reports(line.sent());
         account.reports++;
@@ -151,6 +185,7 @@ final class FpingLedger {
     boolean isTotalBeside(FpingRun reporting, FpingSummary line) {
         return oldest(line.target()) instanceof Account account
                 && !account.run.equals(reporting)
+                && !(account.isDamaged && keepPace(line.sent(), account.last.sent()))
                 && awaits(account, line)
                 && (account.counted.couldBePartOf(line) || !keepPace(line.sent(), reporting.lastPings));
     }
@@ -198,7 +233,10 @@ final class FpingLedger {
     private FpingSummary settle(Account account, FpingSummary line) throws IOException {
         FpingRun run = account.run;
         if (run.end instanceof FpingRun.End end) return settleAfter(end, account, line);
-        if (!run.first.equals(line.target())) return beyond(account, line);
+        if (!run.first.equals(line.target())) {
+            count(run, takeHeld(run));
+            return beyond(account, line);
+        }
         boolean mayHaveEnded = run.mentions.isEmpty() && run.repeats.hasHadAny();
         if (mayHaveEnded
                 ? !(run.repeats.couldBeMentions() && line.sent() > account.last.sent() && account.matches(line))
@@ -207,8 +245,7 @@ final class FpingLedger {
             return line;
         }
         countRepeats(run);
-        var held = new ArrayList<>(run.intervals.end());
-        held.addAll(run.intervals.release());
+        List<FpingRun.Line> held = takeHeld(run);
         int heldPings = held.stream()
                 .filter(each -> each.entry().equals(new Entry(run.first, 1)))
                 .mapToInt(each -> each.pings().sent())
@@ -229,7 +266,9 @@ final class FpingLedger {
     /** Tells the rest of a run's totals from the lines of quiet runs. */
     private FpingSummary settleAfter(FpingRun.End end, Account account, FpingSummary line) {
         boolean hasPace = keepPace(line.sent(), end.sent());
-        boolean isListed = account.isFirm() || account.run.mayList(line.target());
+        boolean isListed = account.isFirm()
+                || account.run.mayList(line.target())
+                || (account.run.hasLostLines && account.pacedReports > 0);
         boolean isOwn = isListed && account.lastCouldBePartOf(line);
         if (end.isSure() && isListed) {
             boolean hadPace = account.pacedReports > 0;
@@ -256,12 +295,22 @@ final class FpingLedger {
         return Math.abs(pings - others) <= FpingRun.MOST_WOBBLE;
     }
 
+    private static List<FpingRun.Line> takeHeld(FpingRun run) throws IOException {
+        var held = new ArrayList<>(run.intervals.end());
+        held.addAll(run.intervals.release());
+        return held;
+    }
+
     /** Closes the account. */
     private FpingSummary beyond(Account account, FpingSummary total) {
         if (accounts.get(total.target()) instanceof NavigableMap<Integer, Account> mentions) {
             mentions.pollFirstEntry();
             if (mentions.isEmpty()) accounts.remove(total.target());
         }
+        return freshOf(account, total);
+    }
+
+    private static FpingSummary freshOf(Account account, FpingSummary total) {
         FpingTally counted = account.counted;
         // The pings from before the input began may have been sent by the agent's last run.
         boolean mayBeOld = account.fallsShortOf(total) && account.run.intervals.knowsPeriod();

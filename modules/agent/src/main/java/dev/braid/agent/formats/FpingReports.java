@@ -42,6 +42,7 @@ final class FpingReports {
         this.secondOfDay = secondOfDay;
         close();
         ownLines.header();
+        ledger.header();
     }
 
     void line(FpingSummary line) throws IOException {
@@ -50,7 +51,11 @@ final class FpingReports {
             headers--;
             open = new Report(runOf(line.target()), secondOfDay);
             open.add(line);
-        } else if (open == null) summary(line, List.of());
+            return;
+        }
+        boolean mayLackItsStart = open == null || (open.has(line) && !open.expects(line));
+        if (mayLackItsStart && ledger.takesAfterDamage(line)) return;
+        if (open == null) summary(line, List.of());
         else open.take(line);
     }
 

@@ -38,6 +38,9 @@ final class FpingRun {
     /** Two headers came together before either list was known, so this one may be of both. */
     boolean mayBeSeveral;
 
+    /** Then one of its targets may be missing from a report. */
+    boolean hasLostLines;
+
     /** The first target's, in all reports and in the last. */
     long pings;
 
