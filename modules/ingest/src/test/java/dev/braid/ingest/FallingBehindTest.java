@@ -237,11 +237,14 @@ class FallingBehindTest {
             because = "Their hedges leave a node with no senders, and the site is then 4 s behind for 16 s",
             with = "less than: 1000L")
     void soDoesOneWhoseProbesStayWhereTheyLastGotAReceipt() {
-        getRidOfManySlowClocks(5, false);
+        getRidOfManySlowClocks(new TestSite(5).unsharded().start(), 5, false);
     }
 
     private static void getRidOfManySlowClocks(long syncMillis, boolean returnHome) {
-        var site = new TestSite(syncMillis).start();
+        getRidOfManySlowClocks(new TestSite(syncMillis).start(), syncMillis, returnHome);
+    }
+
+    private static void getRidOfManySlowClocks(TestSite site, long syncMillis, boolean returnHome) {
         List<Probe> right = site.addProbes(30, false), slow = site.addProbes(9, false);
         slow.forEach(probe -> probe.clockMillis = -4000);
         right.forEach(probe -> probe.returnsHome = returnHome);

@@ -145,6 +145,18 @@ class MovesTest {
     }
 
     @Test
+    void aSourceThatMakesUpTheMovesWindowWithinTheLatenessIsNotMissingFromIt() {
+        site.addProbes(30, false).forEach(probe -> probe.returnsHome = true);
+        long at = move(OLD);
+        for (long until = at - 3800; until < at + 1000; until += 250)
+            runTo(until).save(0, batch("a", until - 250, until, false, 1));
+        assertThat(SavingTest.late(runTo(at + 2500).save(0, batch("a", at + 950, at + 1200, true, 1))))
+                .contains(Windows.of(at));
+        assertThat(site.run(8000).sealed.get(NEW).get(Windows.of(at)).missing()).isOne();
+        assertThat(site.delayed.get(NEW).get(Windows.of(at)).missing()).isZero();
+    }
+
+    @Test
     void theNewTrioWaitsForProbesThatAnOutageOfTheOldOneHoldsUp() {
         site.addProbes(6, true);
         long at = move(OLD);

@@ -149,7 +149,8 @@ public final class SealedWindows {
                 : arrivals.arrivedBy(read.window + read.lateness, read.window, read.stream);
         if (late == null) return false;
         for (Entry entry : late) if (!seal.batches().contains(entry.label().key())) entries.add(entry);
-        int missing = missingSources(read, seal, entries);
+        List<Label> covering = seal.missing().isEmpty() ? List.of() : covering(read.window, seal, entries);
+        int missing = missingSources(read, seal, covering);
         Consumer<List<LateRows>> goOn = arrived -> load(
                 read,
                 read.wanted == Wanted.ARRIVALS ? List.of() : entries,
@@ -158,7 +159,7 @@ public final class SealedWindows {
                         List.of(),
                         tooLate(read, arrived),
                         missing,
-                        absences(read, seal, entries, arrived)));
+                        absences(read, seal, covering, arrived)));
         if (read.wanted == Wanted.BATCHES) goOn.accept(List.of());
         else
             arrivals.read(
@@ -170,23 +171,28 @@ public final class SealedWindows {
         return true;
     }
 
+    /** A placeholder covers its time too. The shard that has those rows says whether they are missing. */
+    private List<Label> covering(long window, Seal seal, List<Entry> entries) {
+        Stream<Entry> placeholders = store.batchesIn(window).stream()
+                .filter(entry -> Placeholder.is(entry.label())
+                        && seal.batches().contains(entry.label().key()));
+        return Stream.concat(entries.stream(), placeholders).map(Entry::label).toList();
+    }
+
     /** A source that was given up on is not missing from a window that has waited until its batches came. */
-    private static int missingSources(Read read, Seal seal, List<Entry> entries) {
+    private static int missingSources(Read read, Seal seal, List<Label> covering) {
         List<SourceId> givenUpOn = seal.missing().stream()
                 .filter(source -> source.countsIn(read.stream))
                 .toList();
         if (read.lateness == 0) return givenUpOn.size();
-        return MissingSources.among(
-                        givenUpOn, entries.stream().map(Entry::label).toList(), read.window, _ -> true)
-                .size();
+        return MissingSources.among(givenUpOn, covering, read.window, _ -> true).size();
     }
 
-    private static Absences absences(Read read, Seal seal, List<Entry> entries, List<LateRows> arrived) {
+    private static Absences absences(Read read, Seal seal, List<Label> covering, List<LateRows> arrived) {
         if (read.wanted == Wanted.ARRIVALS || (seal.missing().isEmpty() && arrived.isEmpty())) return Absences.NONE;
         var covered = new TreeMap<SourceId, List<Absences.Stretch>>();
         for (SourceId source : seal.missing()) if (source.countsIn(read.stream)) covered.put(source, new ArrayList<>());
-        for (Entry entry : entries) {
-            Label label = entry.label();
+        for (Label label : covering) {
             if (covered.get(label.source()) instanceof List<Absences.Stretch> its)
                 its.add(Absences.Stretch.ofBatch(label.source().name(), label.from(), label.until(), label.last()));
         }
