@@ -50,7 +50,6 @@ No reader can do without refusals, since each of these pairs prints the same byt
 | Keep each batch's offsets, and read only the hole again | A batch that has expired may have been saved, with its receipt lost. Its rows would count twice too. |
 | Keep the offsets before the hole, and refuse to start | Chosen. Only the operator knows which is worse. |
 
-## Not solved: where a run ended in a power loss
+## Where a run ended in a power loss
 
-The spool doesn't sync the end of its newest batch, so the next run ends the old one at too early a time, and the site waits out 10 s. Neither way out was built. A sync for each batch costs an idle probe four a second.
-A 409 gives the end of the newest batch, but the old run's `last` must follow the new run's first batch, which is then the newest.
+A sync for each batch would cost an idle probe four a second. So the next run [asks the site](bugs/power-loss-leaves-site-waiting.md), before its own first batch becomes the newest.

@@ -10,6 +10,7 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.BatchParser;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
+import dev.braid.testing.ExpectedToFail;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -192,6 +193,21 @@ class ClientTest {
                         ByteBuffer.allocate(9).putLong(lostAt - 5000).array());
                 site.writer(spool).close();
             }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(because = "A writer with a backlog doesn't ask", with = "the run's end")
+    void alsoIfASavedBatchIsBackInTheSpool() throws Exception {
+        try (var site = new MockSite()) {
+            long lostAt = site.coveredUntil = System.currentTimeMillis() - 60_000;
+            site.saves = batch -> batch.from() >= lostAt || batch.from() == lostAt - 5000;
+            site.refusalStatus = 409;
+            try (var lost = new Spool(spool, SCHEMA)) {
+                lost.add(List.of(empty(lostAt - 5000)));
+            }
+            site.writer(spool).close();
+            assertThat(site.saved).as("the run's end").anyMatch(batch -> batch.last() && batch.from() == lostAt);
         }
     }
 
