@@ -10,4 +10,4 @@
 - A window has one frame, which holds every tenant's rows, so no tenant's part can leave before another's. A frame for each tenant would be another design.
 - A limit on all tenants' rows together lets the first ones lock out the rest, and no fixed number fits all nodes.
 
-So the operator who admits tenants must size for their quotas, as for probes.
+So the operator who admits tenants must size for their quotas, as for probes. The open script `customers/many-tenants-delay-alerts` shows it.

@@ -14,4 +14,4 @@
 
 **Runs.** `neighbours/restart.yaml` ran twice on a machine with twice as much work as cores. Pinned to four of those, the three nodes got one core together and took 35 s to start, and it failed: even the protected query never caught up, and the rest were still paused after a minute. Unpinned, it held. We ran neither without the change, so they don't show what it gains. `distinct.yaml` held.
 
-**Left.** Heavy unprotected queries still give way while a cold node's cores are full, and then have that time to catch up.
+**Left.** Heavy unprotected queries still give way while a cold node's cores are full, and then have that time to catch up. `OverloadTest.anUnprotectedQueryGoesOnWhile…` is expected to fail.

@@ -6,6 +6,6 @@
 
 **Fix.** [One table of shares](../heap-shares.md), from which all take their bounds. A stage whose arriving frames overfill the heap is paused.
 
-**Tests.** `HeapTest`, `FullHeapTest`, `UncountedHeapTest`, and `MemoryBudgetTest.queriesThatGrowAfterASnapshotHasBegunLeaveItItsRoom`.
+**Tests.** `HeapTest`, `FullHeapTest`, `UncountedHeapTest`, `UnrulyClientsTest.aFullHeap…`, and `MemoryBudgetTest.queriesThatGrowAfterASnapshotHasBegunLeaveItItsRoom`.
 
 **Cost.** On a nearly full heap, large batches get 429, exports and reads of tables are refused, and queries can pause before they hold half. A snapshot or compaction gets 61% of the heap less the queries' part, where it got 66%. Each buffer's change is an atomic addition.

@@ -12,6 +12,7 @@ import dev.braid.node.shell.NettyLoop;
 import dev.braid.node.shell.Sockets;
 import dev.braid.node.shell.WarmUp;
 import dev.braid.platform.FreePorts;
+import dev.braid.platform.Heap;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -105,6 +106,10 @@ public final class TestNode implements AutoCloseable {
     static void await(String what, Callable<Boolean> condition) throws Exception {
         for (long start = System.nanoTime(); !condition.call(); Thread.sleep(20))
             if (System.nanoTime() - start > TimeUnit.SECONDS.toNanos(60)) throw new AssertionError("never saw " + what);
+    }
+
+    Heap heap() {
+        return loop.heap();
     }
 
     void onLoop(Runnable task) {

@@ -11,6 +11,8 @@ import dev.braid.control.Control;
 import dev.braid.gateway.http.HttpLimits;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.node.shell.Sockets;
+import dev.braid.platform.Heap;
+import dev.braid.platform.HeapUse;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -313,5 +315,24 @@ class UnrulyClientsTest {
             node.member.unanswered.forEach(reply -> reply.accept(node.member.saveOutcome));
         });
         for (int i = 0; i < 70; i++) assertThat(wire.reply().status()).isEqualTo(200);
+    }
+
+    @Test
+    void aFullHeapClosesHalfSentRequestsAndRefusesOnlyLargeBatches() throws Exception {
+        node = new TestNode(directory, "", Sockets.best(), new HttpLimits(1000, 4 << 20, 300, 300, 300, 300));
+        Heap.Room others = node.heap().room(HeapUse.UNREAD_REQUESTS);
+        others.set(node.heap().bytes());
+        Wire oldest = connect().send(Wire.head("GET", "/ready", null) + "GET /re");
+        oldest.reply();
+        for (int i = 0; i < 50; i++) {
+            Wire wire = connect().send("GET /re");
+            if (i % 2 == 0) wire.close();
+        }
+        assertThat(oldest.closedByPeer()).isTrue();
+
+        assertThat(node.call("POST", BATCHES, INGEST, batch(1)).status()).isEqualTo(200);
+        assertThat(node.call("POST", BATCHES, INGEST, batch(20_000)).status()).isEqualTo(429);
+        others.set(0);
+        assertThat(node.call("POST", BATCHES, INGEST, batch(20_000)).status()).isEqualTo(200);
     }
 }

@@ -266,6 +266,25 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
         new ResultCheck(cluster, sources, deliveries).run();
     }
 
+    @Test
+    @ExpectedToFail(
+            because = "A node can't tell a cold start's overload from a lasting one",
+            with = "paused after the restart")
+    void anUnprotectedQueryGoesOnWhileItsNodesRestartOnFullCores() {
+        start(1, BY_TARGET.formatted(1), 2, 384 << 20);
+        send("PUT", "priorities/costly", "{\"priority\": \"normal\"}");
+        world.runFor(Duration.ofSeconds(2));
+        for (Machine machine : world.machines()) {
+            machine.kill();
+            machine.load = 1;
+            machine.extraWorkNanos = 420_000_000;
+        }
+        world.machines().forEach(Machine::start);
+        assertThat(world.runUntil(() -> costly().pausedBecause() != null, Duration.ofSeconds(30)))
+                .as("paused after the restart")
+                .isFalse();
+    }
+
     private void burstPastASiteStagesRoom() {
         start(1, BY_TARGET.formatted(1), 2, 600 << 10);
         raiseLoad(4000);
