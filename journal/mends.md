@@ -119,6 +119,11 @@ The simulator's storms now cut datagrams alone, or TCP alone, one way or both.
 Seed 804530 had windows that belonged to no version. A query was dropped while it waited for a suspended site, so its end was lowered to where the known consoles were. A silent node had given eight more.
 Waiting for that node would hang every other console for as long as the site is away. So the version keeps its first end as its doubt, as a stopped one does. No later query of that name begins inside it, the node raises no false `results-overran`, and the simulator checks those windows' rows.
 
+## A majority that is lost during a hold
+
+The query waits, and must. The members that are gone may have agreed on its end, and given the next version's windows, or not. The other nodes see the same either way, so going on with either text could split the consoles.
+A single change that names an end far ahead has the same gap for any node that misses it. `LastResortsTest` has the case.
+
 ## An obstacle in mid-cut
 
 Seed 814423 ended the placer. A group's tables were checked before its new trios opened, and with those trios one table had no checkpoint to start from. A group is now [carried out in a draft that can be taken back](placer-faults.md), and called off whole if that fails.

@@ -135,6 +135,20 @@ Tables over `HAVING`, rankings and inner joins behave as before: they hold exact
 
 On three real nodes, a live table kept its count of 3 and took the withdrawal, and one with a `HAVING` kept its verdict. With a lateness both counted 4, and `braid run` agreed.
 
+## A group that had no verdict
+
+`tables/having-keeps-late-row-from-latest` asks for less: that late rows pass a `HAVING` where their group had no row in its second. That revises no result, but has no bounded solution either.
+
+Take `HAVING COUNT(*) < 2`, and a key that has two punctual rows in each second of some set S, and none in the others. Its table is empty whatever S is. One late row of second s must then enter it exactly if s is not in S.
+So the state must tell any two such sets apart: a bit for each key and second, for as long as a row can be late. Only the logs have that, and only until they expire.
+
+| Less than that | Why not |
+| --- | --- |
+| Judge the late rows alone | The table would show a count of 1 for a second that had 3. |
+| Keep each group's newest second, and pass only later rows | A backlog that follows a probe's live rows is older, and would still be left out. And it needs a row for every group that ever failed, which a `HAVING` is there to avoid: tables that fit today would stop their queries. |
+
+Neither was built. A filter on the `LATEST` in place of the `HAVING` takes late rows, and so does `allowed_lateness`.
+
 ## Deleted keys
 
 A deleted key is needed only while an older row can still come. A change to a keyed table lands within ten minutes of its number, so its replicas and shares forget deletions after that.

@@ -233,6 +233,7 @@ public final class ReplicaHost implements Replicas {
         var warnings = new ArrayList<Warning>();
         failures.addWarnings(warnings);
         tables.addWarnings(warnings);
+        if (dataflow != null) MissingJars.addWarnings(self, dataflow.catalog(), warnings);
         for (StageReplica replica : replicas.values()) replica.addWarnings(warnings);
         return warnings;
     }

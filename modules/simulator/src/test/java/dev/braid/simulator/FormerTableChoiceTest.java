@@ -9,6 +9,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Net;
 import dev.braid.frame.Rows;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Windows;
 import java.time.Duration;
 import java.util.function.BiFunction;
@@ -71,6 +72,24 @@ class FormerTableChoiceTest extends ScriptScenario {
         run(text.formatted("later"));
 
         assertThat(countOf("q", now() + 5)).isEqualTo(count).isEqualTo(countOf("later"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            because = "The older table lacks the rows that its filter hid, and their input may have expired",
+            with = "the same filter")
+    void theReaderOfAYoungerWholeTableComesToAgreeWithIt() {
+        start(FILTERED);
+        fill(1);
+        run("CREATE QUERY younger AS SELECT COUNT(*) FILTER (" + FILTERED.substring(DERIVED_TABLE.length())
+                + ") AS n FROM " + DERIVED_TABLE);
+        long young = now();
+        rewriteTables((version, use) -> version.name().equals("q")
+                ? filtered(version, use)
+                : new Table(use.table().id(), young, young, null));
+
+        long window = now() + 30;
+        assertThat(countOf("younger", window)).as("the same filter").isEqualTo(countOf("q", window));
     }
 
     private void ping(String source, long millis, int times) {

@@ -2,17 +2,22 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.catalog.Query;
 import dev.braid.cluster.NodeId;
+import dev.braid.control.Control;
 import dev.braid.simulator.client.Console;
 import dev.braid.testing.ExpectedToFail;
 import dev.braid.world.Machine;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Results and logs after a forced override, or once a table has outgrown the heap. */
+/** Results and logs after a forced override, without the catalog's majority, or once a table has outgrown the heap. */
 class LastResortsTest extends TableScenario {
     @Test
     @ExpectedToFail(
@@ -86,5 +91,30 @@ class LastResortsTest extends TableScenario {
         world.runFor(Duration.ofSeconds(45));
         sources.getFirst().stop();
         expire();
+    }
+
+    @Test
+    @ExpectedToFail(
+            because = "No node can tell whether the lost majority had agreed on the version's end",
+            with = "the held query's next window")
+    void aQueryGoesOnIfTheCatalogLosesItsMajorityDuringItsReplacement() {
+        start("measurements");
+        keysAfter(10);
+        var request = new Control.Request(
+                "POST", List.of("queries"), Map.of(), query("m", "measurements").getBytes(StandardCharsets.UTF_8));
+        cluster.machine(operatorsNode)
+                .run(() -> cluster.running(operatorsNode).member().control().handle(request, _ -> {}));
+        assertThat(world.runUntil(() -> newest().holdWindow() != Query.OPEN, Duration.ofSeconds(5)))
+                .isTrue();
+        long hold = newest().holdWindow();
+
+        var sites = new HashSet<String>();
+        for (NodeId member : cluster.catalog().members())
+            if (sites.add(cluster.topology.node(member).site()))
+                cluster.machine(member).kill();
+        world.runFor(Duration.ofSeconds(60));
+
+        assertThat(console.nextWindow()).isGreaterThanOrEqualTo(hold);
+        assertThat(console.nextWindow()).as("the held query's next window").isGreaterThan(hold);
     }
 }

@@ -9,7 +9,9 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.operators.plan.StageTable;
 import dev.braid.operators.plan.UserFunction;
+import dev.braid.replica.CrashNote;
 import dev.braid.replica.Replicas;
+import dev.braid.replica.flow.Dataflow;
 import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.client.Console;
@@ -20,6 +22,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -181,13 +184,7 @@ public class MendTest extends TableScenario {
         feed("s0");
         long shown = endEveryNode();
         long stop = newest().endWindow();
-        Predicate<Machine> away = machine -> machine.name().startsWith("s2-");
-        Runnable heal = world.network().cut(away, away.negate());
-        mend();
-        Query rerun = cluster.catalog().queries().get(1);
-        world.machines().forEach(machine -> crashOutOfMemory(machine, rerun));
-        heal.run();
-        run(40);
+        failTheRerun();
         long first = newest().firstWindow();
         assertThat(first).isGreaterThanOrEqualTo(shown);
         for (Node node : site("s0").nodes()) {
@@ -197,6 +194,57 @@ public class MendTest extends TableScenario {
         }
         console = new Console(cluster, site("s0"), 0, "q", first, deliveries);
         keysAfter(10);
+    }
+
+    @Test
+    @ExpectedToFail(
+            because = "Only the old text's rows are right, and it ends the nodes again",
+            with = "the first window that can be read")
+    void aMendSkipsNoWindowEvenThen() {
+        start("measurements");
+        feed("s0");
+        endEveryNode();
+        long stop = newest().endWindow();
+        failTheRerun();
+
+        ResultSeries feed =
+                cluster.running(new NodeId("s0-1")).member().results().feed("q");
+        assertThat(feed.oldestKeptFor(stop))
+                .as("the first window that can be read")
+                .isLessThanOrEqualTo(stop);
+    }
+
+    private void failTheRerun() {
+        Predicate<Machine> away = machine -> machine.name().startsWith("s2-");
+        Runnable heal = world.network().cut(away, away.negate());
+        mend();
+        Query rerun = cluster.catalog().queries().get(1);
+        world.machines().forEach(machine -> crashOutOfMemory(machine, rerun));
+        heal.run();
+        run(40);
+    }
+
+    @Test
+    @ExpectedToFail(
+            because = "A function that has ended one node in a window is trusted to have ended all that tried it",
+            with = "consoles-disagree")
+    void consolesAgreeAfterAFunctionHasEndedOnlyOneNode() {
+        start("measurements");
+        feed("s0");
+        run(10);
+        long shown = console.nextWindow();
+        await(() -> console.nextWindow() > shown, 3);
+        world.machines().forEach(Machine::losePower);
+        Machine ended = cluster.machine(new NodeId("s2-1"));
+        Map<String, byte[]> files = ended.disk().copy();
+        files.put(CrashNote.FILE, new CrashNote(Dataflow.fileName(newest()), "its function exited", 0, shown).encode());
+        ended.disk().restore(files);
+        world.machines().forEach(Machine::start);
+        await(() -> newest().stoppedBecause() != null, 60);
+
+        mend();
+        console = new Console(cluster, site("s1"), 0, "q", shown, deliveries);
+        keysAfter(30);
     }
 
     @Test

@@ -39,6 +39,18 @@ class MissingJarTest extends ScriptScenario {
     }
 
     @Test
+    void everyNodeSaysForItselfThatItLacksTheJar() {
+        stopForWantOfTheJar();
+        world.runFor(Duration.ofSeconds(5));
+
+        String refusal = Requests.json(Requests.send(cluster, operatorsNode, "POST sql", counting("q", "measurements")))
+                .toString();
+
+        assertThat(cluster.topology.nodes())
+                .allMatch(node -> refusal.contains(node.id().name()));
+    }
+
+    @Test
     void itCanBeForced() {
         stopForWantOfTheJar();
 

@@ -115,6 +115,29 @@ class RetiredSiteTest extends TableScenario {
     }
 
     @Test
+    void soItDoesOnceTheRestHaveEndedThatFeed() {
+        form(3, COUNT.replace(" q AS", " q WITH (regional_feeds = 'always') AS"));
+        Requests.ok(cluster, ASKED, "PUT retention", "{\"retention_s\": 60}");
+        keysAfter(15);
+        Requests.ok(cluster, ASKED, "POST sites/s2/suspend", "");
+        keysAfter(8);
+        Predicate<Machine> inside = machine -> machine.name().startsWith("s2");
+        Runnable heal = world.network().cut(inside, inside.negate());
+        var beyond = new Console(cluster, site("s2"), 0, "q.r2", Windows.of(world.millis()), deliveries);
+        keysAfter(130);
+        assertThat(cluster.catalog().queries()).noneMatch(feed -> feed.name().equals("q.r2") && feed.isOpen());
+
+        assertThat(add(3, "[]").status()).isEqualTo(200);
+        keysAfter(30);
+
+        assertThat(beyond.nextWindow()).isGreaterThan(Windows.of(world.millis()) - 3);
+        assertThat(cluster.catalog().isOpened("s3")).isFalse();
+        assertThat(status()).contains("site-unopened", "q.r2");
+        heal.run();
+        await(() -> newest().trios().contains("s3"), 60);
+    }
+
+    @Test
     void itsRegionsFeedKeepsANewSiteShutUntilItsConsolesAreGivenUp() {
         retire(3, COUNT.replace(" q AS", " q WITH (regional_feeds = 'always') AS"));
         assertThat(Requests.json(add(3, "[]")).toString()).contains("q.r2", "consoles");

@@ -3,6 +3,7 @@ package dev.braid.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.simulator.check.ResultCheck;
+import dev.braid.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,23 @@ class SameLatestTest extends ScriptScenario {
     }
 
     @Test
+    @ExpectedToFail(
+            because = "The younger table's windows had been given before the older one was asked for",
+            with = "a window from before the move")
+    void theyAgreeBeforeTheMoveToo() {
+        start("measurements");
+        long past = now();
+        fill(1);
+        run(counting("young", TABLE));
+        long window = now() + 2;
+        long given = countOf("young", window);
+
+        ok("POST queries?from=" + past, counting("old", TABLE));
+
+        assertThat(countOf("old", window)).as("a window from before the move").isEqualTo(given);
+    }
+
+    @Test
     void aLiveReaderReplaysAnOlderTableBeforeItMoves() {
         start("measurements");
         fill(2);
@@ -51,6 +69,30 @@ class SameLatestTest extends ScriptScenario {
         assertThat(newest().firstWindow()).isGreaterThan(now() + 15);
         for (int second = 0; second < 40; second++) keysAfter(1);
         assertThat(keysAfter(1)).isPositive().isEqualTo(keysFromAllInput());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {TABLE, DERIVED_TABLE})
+    void readersOfATableThatIsBuiltOnOneThatMovesComeToAgree(String inner) {
+        String outer = "LATEST((SELECT ts, target, (SELECT COUNT(*) FROM " + inner
+                + ") AS known FROM counted), DESCRIPTOR(ts), DESCRIPTOR(target)) WHERE known > 30";
+        start("measurements");
+        long past = now();
+        fill(4);
+        world.runFor(Duration.ofSeconds(10));
+        run(counting("young", outer));
+        fill(1);
+        world.runFor(Duration.ofSeconds(80));
+
+        ok("POST queries?from=" + past, counting("old", inner));
+        world.runFor(Duration.ofSeconds(30));
+        run(counting("report WITH (allowed_lateness = '3 s')", outer));
+
+        long window = now() + 15;
+        assertThat(countOf("young", window))
+                .isEqualTo(countOf("report", window))
+                .isPositive();
+        assertThatNoVersionFollows();
     }
 
     @Test

@@ -168,6 +168,10 @@ class SiteRepairTest extends TableScenario {
 
     @Test
     void aResumeWaitsForTheSilentHoldersOfItsRegionsRows() {
+        resumeBesideSilentHolders(() -> {});
+    }
+
+    private void resumeBesideSilentHolders(Runnable meanwhile) {
         start(REGIONAL_TABLE);
         feed("s1");
         long keys = fillAndExpire();
@@ -182,11 +186,18 @@ class SiteRepairTest extends TableScenario {
         holders.forEach(Machine::kill);
         run(20);
         Requests.ok(cluster, cluster.placers().getFirst(), "POST sites/s1/resume", "");
+        meanwhile.run();
         run(70);
         String status = status();
         holders.forEach(Machine::start);
         assertThat(keysAfter(80)).isEqualTo(keys);
         assertThat(status).contains("resume-waits", holders.getFirst().name());
+    }
+
+    @Test
+    void aReplacementMeanwhileGivesUpNoneOfThem() {
+        resumeBesideSilentHolders(() ->
+                Requests.ok(cluster, cluster.placers().getFirst(), "POST queries", query("keys", REGIONAL_TABLE)));
     }
 
     @Test

@@ -100,7 +100,7 @@ final class QueryChanges {
                 if (old.name().equals(declared.name()) && !staysAsItIs(old, declared)) {
                     checkProtection(call, old);
                     if (call.isForced()) continue;
-                    Reruns.checkHasItsFunctions(old);
+                    Reruns.checkHasItsFunctions(context.view(), context.state(), old);
                     checkKeepsItsTables(draft, old, declared);
                 }
         }

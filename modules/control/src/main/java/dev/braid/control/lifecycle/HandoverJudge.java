@@ -11,6 +11,7 @@ import dev.braid.control.catalog.PendingStop;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Health;
+import dev.braid.operators.plan.QueryOptions;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -43,6 +44,17 @@ public final class HandoverJudge {
     /** Whether enough nodes are up to confirm an end that lies ahead. */
     boolean canConfirmAhead(ClusterState state, Query query) {
         return cutovers.canConfirmAhead(state, query);
+    }
+
+    /** Whether a feed was ended for its sites' silence, so that their consoles may be reading it still. */
+    public boolean mayRunOnUntold(ClusterState state, Query feed) {
+        return feed.isRegionalFeed()
+                && !feed.isOpen()
+                && feed.equals(state.newest(feed.name()))
+                && state.newest(Query.parentName(feed.name())) instanceof Query parent
+                && parent.isOpen()
+                && parent.plan().options().regionalFeeds() == QueryOptions.RegionalFeeds.ALWAYS
+                && !canConfirmAhead(state, feed);
     }
 
     /** The awaited sites whose consoles might not hear of a change. */

@@ -17,6 +17,7 @@ import dev.braid.operators.plan.QueryOptions;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -252,11 +253,19 @@ public final class QuerySites {
         if (!state.handovers().isEmpty()) return;
         List<String> newcomers = newcomers(view, draft);
         List<Query> readers = draft.readersOf(newcomers);
-        if (!readers.stream()
-                .allMatch(query -> judge.canConfirmAhead(state, query) && handovers.mayPlan(state, query, newcomers)))
-            return;
+        if (unconfirmable(state, draft, newcomers) != null
+                || !readers.stream().allMatch(query -> handovers.mayPlan(state, query, newcomers))) return;
         if (readers.isEmpty()) for (String trio : newcomers) draft.open(trio, Windows.of(view.millis()), view::livesOf);
         for (Query query : readers) renewAhead(state, draft, query.leavingOut(silentSites(state, query)), newcomers, 0);
+    }
+
+    /** A reader of these trios whose consoles could not be told that it counts them, if there is one. */
+    private @Nullable Query unconfirmable(ClusterState state, Draft draft, List<String> trios) {
+        for (Query query : trios.isEmpty() ? List.<Query>of() : draft.queries)
+            if (!Collections.disjoint(Zones.trios(draft.topology, query.plan()), trios)
+                    && (query.isOpen() ? !judge.canConfirmAhead(state, query) : judge.mayRunOnUntold(state, query)))
+                return query;
+        return null;
     }
 
     /** The trios that have yet to open, and whose nodes run. */
@@ -277,12 +286,11 @@ public final class QuerySites {
                 .map(Trio::name)
                 .filter(trio -> !draft.isOpened(trio))
                 .toList();
-        for (Query query : draft.readersOf(shut))
-            if (!judge.canConfirmAhead(state, query))
-                return query.name()
-                        + " reads only sites that are silent, and silent consoles might go on with it and lack the rows of "
-                        + site.name()
-                        + ". If those sites are retired, switch their consoles off with `braid site add SITE --force`, or drop the query";
+        if (unconfirmable(state, draft, shut) instanceof Query query)
+            return query.name()
+                    + " reads only sites that are silent, and silent consoles might go on with it and lack the rows of "
+                    + site.name()
+                    + ". If those sites are retired, switch their consoles off with `braid site add SITE --force`, or drop the query";
         return null;
     }
 

@@ -4,6 +4,8 @@ import dev.braid.catalog.Baseline;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
 import dev.braid.catalog.TableUse;
+import dev.braid.cluster.Node;
+import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
@@ -12,8 +14,8 @@ import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.control.table.Baselines;
 import dev.braid.control.table.Rewinds;
-import dev.braid.operators.plan.Program;
-import java.util.TreeSet;
+import dev.braid.replica.MissingJars;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,19 +37,21 @@ public final class Reruns {
     }
 
     /** Refuses a mend that would skip windows only for want of a jar, which can be put back. */
-    public static void checkHasItsFunctions(Query old) {
-        if (old.stoppedBecause() == null || old.reach() == old.endWindow()) return;
-        for (String function : new TreeSet<>(Program.functionsOf(old.plan())))
-            try {
-                Class.forName(function.substring(0, function.lastIndexOf('.')), false, Program.class.getClassLoader());
-            } catch (ClassNotFoundException | LinkageError _) {
+    public static void checkHasItsFunctions(ClusterView view, ClusterState state, Query old) {
+        for (String function : MissingJars.neededToMend(old)) {
+            List<NodeId> lacking = state.topology().nodes().stream()
+                    .map(Node::id)
+                    .filter(node -> view.details(node).warnings().contains(MissingJars.warning(node, old, function)))
+                    .toList();
+            if (!lacking.isEmpty() || MissingJars.isMissingHere(function))
                 throw new Refusal(
                         409,
                         "consoles may have had windows " + old.endWindow() + " to " + (old.reach() - 1) + " of "
                                 + old.name()
                                 + ", and only its old text can give them again, which needs " + function
-                                + "; restart the nodes with its jar first, or force the replacement to skip those windows");
-            }
+                                + "; restart " + (lacking.isEmpty() ? "the nodes" : lacking)
+                                + " with its jar first, or force the replacement to skip those windows");
+        }
     }
 
     /** Accounts for the windows from a stopped version's end up to {@code next}, where another version is to begin. */

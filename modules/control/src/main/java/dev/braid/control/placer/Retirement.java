@@ -13,6 +13,7 @@ import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Health;
 import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
+import dev.braid.control.lifecycle.HandoverJudge;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.table.Baselines;
 import dev.braid.platform.Loop;
@@ -51,6 +52,7 @@ final class Retirement {
                 if (agesFrom(query) < view.present(query.plan()) - draft.keepWindows
                         && !awaitsMend(state, query)
                         && !awaitsHistory(state, query)
+                        && !new HandoverJudge(view).mayRunOnUntold(state, query)
                         && state.catalog().keptCheckpoints().stream()
                                 .noneMatch(kept -> kept.partition().query() == query.id())) forget(draft, query.id());
             } else if (query.holdWindow() != Query.OPEN) {

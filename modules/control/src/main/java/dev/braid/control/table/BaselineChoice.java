@@ -206,16 +206,33 @@ final class BaselineChoice {
                 .filter(offer -> offer.baseline().rightFromWindow() <= rightFrom)
                 .min(Comparator.comparingLong((Offer offer) -> keptSites(use, offer.baseline()))
                         .thenComparingLong(offer -> lackedSites(offer.baseline()))
+                        .thenComparing(offer -> !hasSameLatests(use, offer))
                         .thenComparing(offer -> !waitsAlike(offer))
                         .thenComparingInt(offer -> offer.baseline().rewinds().size())
                         .thenComparingLong(offer -> -offer.baseline().fromWindow()))
                 .orElse(null);
         if (best == null || !isKept(Objects.requireNonNull(use.baseline()))) return best;
         return isExact(use, best.baseline())
+                        && hasSameLatests(use, best)
                         && waitsAlike(best)
                         && best.baseline().rewinds().isEmpty()
                 ? best
                 : null;
+    }
+
+    /** Whether the tables that the owner's rows were made from are the new version's too. */
+    private boolean isBuiltAlike(TableUse use, Offer offer, Predicate<Table> counts) {
+        return tables.stream()
+                .filter(below -> below.in(plan).fills().contains(use.in(plan).id()))
+                .map(TableUse::table)
+                .filter(counts)
+                .allMatch(below -> offer.owner().tables().stream()
+                        .anyMatch(its -> its.table().equals(below)));
+    }
+
+    /** New panes may begin too late to rebuild a table from, so they don't count. */
+    private boolean hasSameLatests(TableUse use, Offer offer) {
+        return isBuiltAlike(use, offer, below -> !below.isOfPanes());
     }
 
     private boolean waitsAlike(Offer offer) {
@@ -315,6 +332,7 @@ final class BaselineChoice {
         Baseline source = offer.baseline();
         boolean sameRows = isExact(use, source)
                 && waitsAlike(offer)
+                && isBuiltAlike(use, offer, _ -> true)
                 && offer.owner().inputFromWindow() == inputFrom
                 && trios.containsAll(offer.owner().trios());
         return new Baseline(

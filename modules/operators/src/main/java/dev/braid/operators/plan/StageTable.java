@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * @param deleted names the condition under which it drops a key, and is empty if it drops none
  * @param regional whether each region has just the keys of its own sites
  * @param sums for panes, what they sum, with any lateness
- * @param fills for panes, the ids of the plan's LATEST tables that their sums reach
+ * @param fills the ids of the plan's other LATEST tables that its rows reach
  */
 public record StageTable(
         String id,
@@ -80,9 +80,7 @@ public record StageTable(
                         id, ownId, rows.text(latest.deleted()), index, operator, regional, "", Set.of()));
             }
         }
-        return tables.stream()
-                .map(table -> table.isOfPanes() ? table.withFills(plan, tables) : table)
-                .toList();
+        return tables.stream().map(table -> table.withFills(plan, tables)).toList();
     }
 
     private StageTable withFills(QueryPlan plan, List<StageTable> tables) {
@@ -100,7 +98,9 @@ public record StageTable(
             reached.add(here);
         }
         Set<String> filled = tables.stream()
-                .filter(table -> !table.isOfPanes() && reached.get(table.stage).get(table.operator))
+                .filter(table -> !table.isOfPanes()
+                        && !table.equals(this)
+                        && reached.get(table.stage).get(table.operator))
                 .map(StageTable::id)
                 .collect(Collectors.toUnmodifiableSet());
         return new StageTable(id, ownId, deleted, stage, operator, regional, sums, filled);
