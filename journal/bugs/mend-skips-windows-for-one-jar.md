@@ -2,7 +2,7 @@
 
 **Found by** the developers, by reading.
 
-**How it showed.** See the script of this name.
+**How it showed.** On three real nodes, six windows were gone when only the placer had the jar. In one run in which two had it, none was.
 
 **Cause.** Only the placer looked for the old text's functions. The rerun then failed elsewhere, and its windows were given up.
 

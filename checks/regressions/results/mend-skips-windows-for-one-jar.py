@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A query stops for want of its jar, which is put back on every node but one that is not the placer. A mend must leave no gap, or be refused.
+"""A query stops for want of its jar, which is put back only on the placer. A mend must leave no gap, or be refused.
 --control puts it back on all."""
 from rig import *
 
@@ -17,17 +17,18 @@ need(c.ready(*c.nodes) and eventually(lambda: c.must("queries/q")["state"] == "s
 c.kill(*c.nodes)
 c.form()
 placer = need(eventually(c.placer), "no placer")
-bare = next(node for node in c.nodes if node != placer)
-c.kill(bare)
-c.start(bare, **({} if CONTROL else {"BRAID_CLASSPATH": ""}))
-need(c.ready(bare), "it did not start")
-time.sleep(5)
-need(c.placer() != bare, "the placer moved")
+others = [node for node in c.nodes if node != placer]
+for bare in others:
+    c.kill(bare)
+    c.start(bare, **({} if CONTROL else {"BRAID_CLASSPATH": ""}))
+    need(c.ready(bare), "it did not start")
+    time.sleep(10)
+need(c.placer() == placer, "the placer moved")
 status, reply = c.api("queries", MEND)
 say(status, reply)
 if status == 409 and not CONTROL:
-    c.kill(bare)
-    c.form(bare)
+    c.kill(*others)
+    c.form(*others)
     time.sleep(5)
     status, reply = c.api("queries", MEND)
 need(status == 200, reply)

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param pausedBecause why nodes have paused it, while that keeps its windows from coming
  * @param tables one for each LATEST and long window in its plan
  * @param hasThirdSite it reads two sites, and a third could run its replicas when it was made
+ * @param lastSite the only one that a later version counts, if so. It may finish this one alone.
  */
 public record Query(
         long id,
@@ -39,7 +40,8 @@ public record Query(
         @Nullable String pausedBecause,
         List<TableUse> tables,
         Lineage lineage,
-        boolean hasThirdSite) {
+        boolean hasThirdSite,
+        @Nullable String lastSite) {
     /** Stands for a window that has not been set. */
     public static final long OPEN = Long.MAX_VALUE;
     /** Stands for the id of a version that is still to be made. */
@@ -76,7 +78,8 @@ public record Query(
                 null,
                 List.of(),
                 new Lineage(id, firstWindow),
-                false);
+                false,
+                null);
     }
 
     /** A query with no past and no end, over every trio that it can need. */
@@ -176,7 +179,8 @@ public record Query(
                 null,
                 settled,
                 lineage,
-                hasThirdSite);
+                hasThirdSite,
+                lastSite);
     }
 
     /** Whether it only gives windows that were in doubt when its original failed. */
@@ -284,6 +288,10 @@ public record Query(
         return changed(copy -> copy.hasThirdSite = has);
     }
 
+    public Query leftTo(String site) {
+        return changed(copy -> copy.lastSite = site);
+    }
+
     public Query leavingOut(List<String> sites) {
         return changed(copy -> copy.leftOutSites = sites);
     }
@@ -347,6 +355,9 @@ public record Query(
         Lineage lineage = lineage();
         boolean hasThirdSite = hasThirdSite();
 
+        @Nullable
+        String lastSite = lastSite();
+
         Query toQuery() {
             return new Query(
                     id,
@@ -364,7 +375,8 @@ public record Query(
                     pausedBecause,
                     tables,
                     lineage,
-                    hasThirdSite);
+                    hasThirdSite,
+                    lastSite);
         }
     }
 }

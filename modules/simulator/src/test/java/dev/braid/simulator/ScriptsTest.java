@@ -167,4 +167,28 @@ class ScriptsTest extends ScriptScenario {
 
         assertThat(countOf("q")).isEqualTo(7);
     }
+
+    @Test
+    void versionsThatDifferOnlyInTheirSitesDoNotFillTheCatalog() {
+        start("measurements");
+        run("CREATE TABLE notes (family BIGINT, note VARCHAR) AS VALUES "
+                + IntStream.range(0, 15)
+                        .mapToObj(n -> "(" + n + ", '" + n + "x".repeat(60_000) + "')")
+                        .collect(Collectors.joining(", ")));
+        for (int n = 0; n < 10; n++)
+            run(counting(
+                    "large" + n,
+                    "measurements JOIN notes ON notes.family = FAMILY(target) + " + n + " AND note > source"));
+
+        for (int outage = 0; outage < 3; outage++) {
+            ok("POST sites/s2/suspend", "");
+            assertThat(world.runUntil(() -> !newest().leftOutSites().isEmpty(), Duration.ofSeconds(90)))
+                    .isTrue();
+            ok("POST sites/s2/resume", "");
+            assertThat(world.runUntil(() -> newest().leftOutSites().isEmpty(), Duration.ofSeconds(90)))
+                    .isTrue();
+        }
+
+        run(counting("another", "measurements"));
+    }
 }

@@ -1,10 +1,12 @@
 package dev.braid.control.catalog;
 
+import dev.braid.catalog.Query;
 import dev.braid.catalog.SharedJob;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.platform.AtomicFile;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 
 /** The limits on what a change may add. A catalog that is past one may still change in any way that doesn't make it larger. */
@@ -65,11 +67,15 @@ public final class CatalogSize {
         for (Handover handover : state.handovers()) if (handover.successor() != null) queries.add(handover.successor());
         var texts = new ArrayList<>(state.definitions().texts());
         state.scripts().forEach(script -> texts.add(script.sql()));
-        queries.forEach(query -> texts.add(query.sql()));
+        var plans = new HashMap<String, QueryPlan>();
+        for (Query query : queries) {
+            texts.add(query.sql());
+            plans.put(PlanIdentity.nameOf(query.plan()), query.plan());
+        }
         return texts.stream()
                         .mapToLong(text -> text.getBytes(StandardCharsets.UTF_8).length)
                         .sum()
-                + queries.stream().mapToLong(query -> bytesOf(query.plan())).sum();
+                + plans.values().stream().mapToLong(CatalogSize::bytesOf).sum();
     }
 
     private static Refusal full() {

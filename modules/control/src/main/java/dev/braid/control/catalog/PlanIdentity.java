@@ -5,14 +5,23 @@ import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import dev.braid.wire.Digest;
 import dev.braid.wire.WireWriter;
-import java.util.Arrays;
+import java.util.Collections;
+import java.util.Map;
+import java.util.WeakHashMap;
 
 /** Tells plans apart, whose own {@code equals} compares their programs by identity. */
 public final class PlanIdentity {
+    private static final Map<QueryPlan, String> NAMES = Collections.synchronizedMap(new WeakHashMap<>());
+
     private PlanIdentity() {}
 
+    /** Equal plans have one name, under which they are stored once. */
+    static String nameOf(QueryPlan plan) {
+        return NAMES.computeIfAbsent(plan, _ -> Digest.of(Smile.write(plan)).toString());
+    }
+
     public static boolean isSame(QueryPlan one, QueryPlan other) {
-        return one.equals(other) || Arrays.equals(Smile.write(one), Smile.write(other));
+        return one.equals(other) || nameOf(one).equals(nameOf(other));
     }
 
     /** Catalogs have stored these since 0.4, so what is digested must not change. The text has the later options. */

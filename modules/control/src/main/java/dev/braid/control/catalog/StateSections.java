@@ -87,7 +87,9 @@ final class StateSections {
         parts.put("failures", state.failures());
         parts.put("scripts", state.scripts());
         for (Query query : catalog.queriesAndJobs()) {
-            parts.put("plan/" + query.id(), query.plan());
+            String plan = PlanIdentity.nameOf(query.plan());
+            parts.put("plan-of/" + query.id(), plan);
+            parts.putIfAbsent("plan/" + plan, query.plan());
             parts.put("query/" + query.id(), query.with(NO_PLAN));
             parts.put("replicas/" + query.id(), catalog.placement().ofQuery(query.id()));
         }
@@ -155,7 +157,9 @@ final class StateSections {
     /** Also notes its replicas. */
     private Query query(long id) {
         replicas.add(sections.read("replicas/" + id, listDecoder(Replica.class).andThen(Placement.Group::new)));
-        QueryPlan plan = one("plan/" + id, QueryPlan.class);
+        // Release 0.5 stored a copy for each version.
+        String name = sections.has("plan-of/" + id) ? one("plan-of/" + id, String.class) : Long.toString(id);
+        QueryPlan plan = one("plan/" + name, QueryPlan.class);
         Function<byte[], Query> bare = decoder(TYPES.constructType(Query.class));
         return sections.read("query/" + id, bare.andThen(query -> query.with(plan)));
     }

@@ -6,6 +6,7 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Handover;
 import dev.braid.control.health.ClusterView;
+import dev.braid.replica.flow.Dataflow;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,25 @@ final class ChainCut {
         var successors = new Successors(view, state, draft, handover, end);
         cutChain(state, successors.lastKept(), end, null);
         successors.add();
+        if (!successors.areNone()) releaseLastSite(draft.queries.getLast());
+    }
+
+    /**
+     * The earlier versions may still owe windows, and there may be no other site to pass them through. A site is guarded so that it can be
+     * suspended, and a query's only site can't be.
+     */
+    private void releaseLastSite(Query newest) {
+        List<String> sites = newest.trios().stream()
+                .map(trio -> draft.topology.trio(trio).site())
+                .distinct()
+                .toList();
+        if (sites.size() != 1) return;
+        String site = sites.getFirst();
+        draft.queries.replaceAll(version -> version.name().equals(newest.name())
+                        && version.lastSite() == null
+                        && Dataflow.guards(draft.topology, version, site)
+                ? version.leftTo(site)
+                : version);
     }
 
     /**

@@ -101,6 +101,7 @@ public final class Dataflow {
      * With only two sites to run at, that would leave one node that must not fail.
      */
     public static boolean guards(Topology topology, Query query, String site) {
+        if (site.equals(query.lastSite())) return false;
         int needed = query.hasThirdSite() ? 1 : 2;
         var others = new HashSet<String>();
         for (String trio : query.trios()) {
