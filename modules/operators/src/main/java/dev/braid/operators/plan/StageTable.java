@@ -84,6 +84,7 @@ public record StageTable(
     }
 
     private StageTable withFills(QueryPlan plan, List<StageTable> tables) {
+        if (equals(tables.getLast())) return this;
         var reached = new ArrayList<BitSet>();
         var reachedOutputs = new BitSet();
         for (Stage each : plan.stages()) {
