@@ -345,4 +345,5 @@ Independent testers (models) read these changes. They found the others as strict
 | --- | --- | --- |
 | `results/mend-changes-given-windows` | Forces the mend whose jar is gone, and allows a gap only after that 409 | It gave no verdict once such a mend was refused. |
 | `tables/waiting-reader-fills-latest-from-young-panes` | Accepts a 409 that creates no query | [The input has expired](bugs/lateness-keeps-same-latest-apart.md). |
+| The simulator's list of ended feeds | Forgets a version that an earlier cut took back | Seed 73 held windows against both that version and the one that gave them. |
 | Two cases of `HandoverTest`, `TableIdentityTest.aTableWithOtherColumnsStartsEmpty`, and the simulator's drawn replacements | Add `force=true` | They mean to start another table, which [now needs it](bugs/recomputed-column-empties-latest.md). |

@@ -178,6 +178,11 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
         cluster.onChange((_, after) -> after.queries().stream()
                 .filter(query -> query.isRegionalFeed() && !query.isOpen())
                 .forEach(feed -> endedFeeds.put(feed.id(), feed)));
+        // One that goes with its replicas was taken back by an earlier cut, so its windows are another's.
+        cluster.onChange((before, after) -> endedFeeds
+                .keySet()
+                .removeIf(id -> !before.placement().ofQuery(id).isEmpty()
+                        && after.queries().stream().noneMatch(query -> query.id() == id)));
         var arrivals = new ArrivalWatch(cluster, sources);
         arrivals.start();
         followNewQueries();

@@ -185,6 +185,19 @@ class SameLatestTest extends ScriptScenario {
         assertThat(countOf("q")).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            (SELECT ts, rtt_us FROM measurements %s), DESCRIPTOR(ts), DESCRIPTOR()                                                 | m        | WHERE rtt_us > 0
+            (SELECT ts, 1 AS k FROM measurements %s), DESCRIPTOR(ts), DESCRIPTOR(k)                                                | m        | WHERE rtt_us > 0
+            (SELECT m.ts, %s AS k FROM measurements m JOIN route_changes r ON rtt_us = origin_as), DESCRIPTOR(ts), DESCRIPTOR(k) | m.rtt_us | r.origin_as
+            """)
+    void norIsATableEmptiedWhoseKeySaysLittleOfItsRows(String arguments, String before, String after) {
+        start("LATEST(" + arguments.formatted(before) + ")");
+
+        assertThat(send("POST sql", counting("q", "LATEST(" + arguments.formatted(after) + ")")))
+                .isEqualTo(409);
+    }
+
     @Test
     void aTableOfOtherThingsNeedsNoForce() {
         start(TABLE);

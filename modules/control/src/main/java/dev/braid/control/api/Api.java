@@ -81,7 +81,7 @@ public final class Api {
     private boolean serveForwarded(
             long id, Control.Request request, long sendersVersion, boolean mayWait, Consumer<Control.Response> reply) {
         Call call = call(id, request, reply);
-        boolean isInDoubt = staleness.mayBeStale(sendersVersion)
+        boolean isInDoubt = staleness.mayBeStale(sendersVersion, mayWait)
                 || call.mayBeAbandoned()
                 || (mayWait && call.arrival().doubtMillis() > 0);
         return (isRead(request) || !isInDoubt) && serveHere(id, request, reply);

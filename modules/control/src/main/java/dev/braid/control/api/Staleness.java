@@ -1,5 +1,7 @@
 package dev.braid.control.api;
 
+import dev.braid.catalog.KeyedTable;
+import dev.braid.catalog.Table;
 import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
@@ -24,17 +26,28 @@ final class Staleness {
     private final ArrayDeque<Long> versions = new ArrayDeque<>();
     private List<String> revoked = List.of();
     private long revokedInVersion;
+    private List<Table> tables = List.of();
+    private long tablesInVersion;
+    private long nextQueryId;
+    private long queriesInVersion;
 
     Staleness(Loop loop, CatalogStore store) {
         this.store = store;
         stalls = new StallClock(loop, STALL_NANOS);
-        store.watch(this::noteRevocations);
+        store.watch(this::noteChanges);
     }
 
-    private void noteRevocations() {
+    private void noteChanges() {
         List<String> now = store.state().catalog().revokedTokens();
         if (!now.equals(revoked)) revokedInVersion = store.version();
         revoked = now;
+        List<Table> keyed = store.state().catalog().keyedTables().stream()
+                .map(KeyedTable::table)
+                .toList();
+        if (!keyed.equals(tables)) tablesInVersion = store.version();
+        tables = keyed;
+        if (store.state().nextQueryId() != nextQueryId) queriesInVersion = store.version();
+        nextQueryId = store.state().nextQueryId();
     }
 
     /** Call every second. */
@@ -48,10 +61,11 @@ final class Staleness {
         return stalls.awakeNanos() < WAKING_NANOS;
     }
 
-    /** For a request from a node that had this version. One that still waits asks again, with its newest. */
-    boolean mayBeStale(long sendersVersion) {
+    /** For a request from a node that had this version. One that still waits asks again, with its newest. Its names may mean other tables or queries by now. */
+    boolean mayBeStale(long sendersVersion, boolean mayWait) {
         return hasJustWoken()
-                || sendersVersion < revokedInVersion
+                || sendersVersion < Math.max(revokedInVersion, tablesInVersion)
+                || (mayWait && sendersVersion < queriesInVersion)
                 || (!versions.isEmpty() && sendersVersion < versions.getFirst());
     }
 }

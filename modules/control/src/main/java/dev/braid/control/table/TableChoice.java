@@ -316,7 +316,7 @@ public final class TableChoice {
                 : new Table(latest.id(), first, Math.min(first, inputFromWindow), null);
     }
 
-    /** Whether a new text leaves a LATEST for a younger one whose key comes from some of the same columns, so that users would take it for the same. */
+    /** Whether a new text leaves a LATEST for a younger one that users would take for the same. */
     public boolean wouldEmptyATable(QueryPlan plan) {
         if (follows == null) return false;
         for (StageTable latest : StageTable.all(plan)) {
@@ -327,9 +327,7 @@ public final class TableChoice {
             for (TableUse old : ending(plan))
                 if (!old.table().isOfPanes()
                         && first > old.table().firstWindow()
-                        && !Collections.disjoint(
-                                latest.keySources(plan), old.in(follows.plan()).keySources(follows.plan())))
-                    return true;
+                        && latest.resembles(plan, old.in(follows.plan()), follows.plan())) return true;
         }
         return false;
     }

@@ -4,8 +4,10 @@ import dev.braid.wire.Digest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.stream.Collectors;
@@ -137,6 +139,20 @@ public record StageTable(
         return tableId.equals(id) || tableId.equals(ownId) || tableId.equals(filteredId());
     }
 
+    /** Whether users could take it for another LATEST: their keys share a stream's column. With no such key, or after a join, their streams decide. */
+    public boolean resembles(QueryPlan plan, StageTable other, QueryPlan othersPlan) {
+        Set<String> key = keySources(plan), othersKey = other.keySources(othersPlan);
+        Set<String> common = new HashSet<>(streams(plan));
+        common.retainAll(other.streams(othersPlan));
+        return common.size() > (key.isEmpty() || othersKey.isEmpty() ? 0 : 1) || !Collections.disjoint(key, othersKey);
+    }
+
+    private Set<String> streams(QueryPlan plan) {
+        return sources(plan, stage, operator).stream()
+                .map(source -> Objects.requireNonNull(source.stream()))
+                .collect(Collectors.toSet());
+    }
+
     /** The streams' columns that a LATEST's key is computed from. */
     public Set<String> keySources(QueryPlan plan) {
         var latest = (Operator.Latest)
@@ -146,6 +162,7 @@ public record StageTable(
                 .columns();
         return latest.keys().stream()
                 .flatMap(key -> Stream.of(columns.get(key).split(Provenance.OR, -1)))
+                .filter(name -> !name.isEmpty())
                 .collect(Collectors.toUnmodifiableSet());
     }
 

@@ -4,8 +4,12 @@ import dev.braid.catalog.MissedArrivals;
 import dev.braid.ingest.SealedLog;
 import dev.braid.ingest.SealedLog.SealedWindow;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 
 /**
@@ -15,15 +19,22 @@ import java.util.function.Consumer;
  * @param firstSeal nothing has arrived at the trio before this window
  */
 public record MissedReads(List<MissedArrivals> missed, SealedLog log, long firstSeal) {
-    private record Read(long arrivedIn, long rowsBefore) {}
+    record Read(long arrivedIn, long rowsBefore) {}
 
     void addTo(SealedWindow sealed, String stream, Consumer<SealedWindow> reply, Runnable gone) {
-        var reads = new ArrayList<Read>();
+        add(readsFor(missed, sealed.window()).tailMap(firstSeal).values().iterator(), sealed, stream, reply, gone);
+    }
+
+    /** By their windows of arrival. Two tables may have missed the same, whose rows must count once. */
+    static SortedMap<Long, Read> readsFor(List<MissedArrivals> missed, long frame) {
+        var reads = new TreeMap<Long, Read>();
         for (MissedArrivals span : missed)
-            span.takenIn(sealed.window())
-                    .filter(window -> window >= firstSeal)
-                    .forEach(window -> reads.add(new Read(window, span.firstWindow())));
-        add(reads.iterator(), sealed, stream, reply, gone);
+            span.takenIn(frame)
+                    .forEach(window -> reads.merge(
+                            window,
+                            new Read(window, span.firstWindow()),
+                            BinaryOperator.maxBy(Comparator.comparingLong(Read::rowsBefore))));
+        return reads;
     }
 
     private void add(
