@@ -10,4 +10,4 @@ A further message, "the answer is coming", would also stop the node from asking 
 
 **Test.** `NarrowConsoleLinkTest`, whose three cuts failed before. In the script of this name, consoles are now on time within 20 s, and the link is offered 3.8 Mbit/s in the first 10 s and under 1 after that.
 
-**Cost.** Large missed windows come from other sites at the pace of catch-up. **Left:** `BurstRate` still sends a longer live queue faster, which `isolation/table-fetch-delays-protected-query` shows.
+**Cost.** Large missed windows come from other sites at the pace of catch-up. **Left:** `BurstRate` still sends a longer live queue faster. Tables and snapshots [have since left it](../fetches.md).

@@ -35,6 +35,11 @@ public interface FrameStreams {
         /** Nobody wants this window any more. */
         void unwant(long window);
 
+        /** Whether its frames are the parts of one large whole, which yield to those of live windows. */
+        default boolean isFetch() {
+            return false;
+        }
+
         /** The last subscriber has left. */
         void close();
     }

@@ -30,7 +30,7 @@ public interface Messenger {
         CATCH_UP,
         /** As control, between nodes that both send some every second. A loss is mended about a second later. */
         ROUTINE,
-        /** Paced like live traffic, since a user waits for it, but after every live frame. */
+        /** Somebody waits for it, so it takes all the room that live frames leave. */
         AFTER_FRAMES
     }
 

@@ -34,6 +34,7 @@ final class Traffic {
     int staggerMillis;
 
     private final Map<String, Integer> lagMillis = new HashMap<>();
+    private final Set<StreamKey> fetches = new HashSet<>();
     private final Map<String, Integer> swollenBytes = new HashMap<>();
 
     Traffic(Globe globe) {
@@ -63,6 +64,14 @@ final class Traffic {
             });
         }
         return read(key, from, receiver, senders);
+    }
+
+    /** Fetches parts that all exist already. */
+    Reader fetch(int parts, int bytes, String receiver, String... senders) {
+        Reader reader = streamFrom(window() - parts, bytes, receiver, senders);
+        reader.end = window();
+        fetches.add(reader.key);
+        return reader;
     }
 
     Reader read(StreamKey key, long from, String receiver, String... senders) {
@@ -141,6 +150,11 @@ final class Traffic {
         public void unwant(long window) {
             assertThat(wanted.remove(window)).isTrue();
             unanswered.remove(window);
+        }
+
+        @Override
+        public boolean isFetch() {
+            return fetches.contains(key);
         }
 
         @Override

@@ -22,8 +22,10 @@ public final class Bottleneck {
 
     private final List<RelayShare> relays;
     private final BurstRate live;
+    private final FetchRate fetch;
     private final CatchUpRate catchUp;
     private final PacedLine liveLine;
+    private final PacedLine fetchLine;
     private final PacedLine catchUpLine;
 
     private double loss;
@@ -46,6 +48,8 @@ public final class Bottleneck {
         live = new BurstRate(initialSpreadNanos, !relays.isEmpty(), congestion, loop, now);
 
         liveLine = new PacedLine(reach == Nearness.SITE ? null : live, relays, now);
+        fetch = new FetchRate(now);
+        fetchLine = new PacedLine(reach == Nearness.SITE ? null : fetch, relays, now);
         catchUpLine = new PacedLine(reach == Nearness.SITE ? null : catchUp, relays, now);
 
         usedAt = now;
@@ -57,22 +61,35 @@ public final class Bottleneck {
         boolean spareIsLive = hasRoom(now);
 
         liveLine.clear();
+        fetchLine.clear();
         catchUpLine.clear();
+        boolean fetchWaits = false;
+        for (Pacer.Flow flow : flows) fetchWaits |= flow.waitingBytes(Lane.FETCH) > 0;
         for (int i = flows.size() - 1; i >= 0; i--) {
             Pacer.Flow flow = flows.get(i);
             PacketChunk chunk = flow.next();
             if (chunk == null) flows.remove(i);
-            else
-                (chunk.queuedIn == Lane.BULK || (chunk.queuedIn == Lane.SPARE && spareIsLive) ? liveLine : catchUpLine)
-                        .offer(flow, chunk);
+            else {
+                PacedLine line = switch (chunk.queuedIn) {
+                    case URGENT, BULK -> liveLine;
+                    case SPARE -> spareIsLive ? liveLine : catchUpLine;
+                    case FETCH -> fetchLine;
+                    case CATCH_UP -> catchUpLine;
+                };
+                line.offer(flow, chunk);
+                // What goes before a fetch may take its turns too, or a burst that is spread thin would leave it no
+                // time.
+                if (fetchWaits && chunk.queuedIn != Lane.CATCH_UP) fetchLine.offer(flow, chunk);
+            }
             liveLine.add(flow.waitingBytes(Lane.BULK), flow.newestWindow());
             if (spareIsLive) liveLine.add(flow.waitingBytes(Lane.SPARE), Long.MIN_VALUE);
         }
         live.makeWayForCatchUp(catchUp.backlogged(now));
         live.expectLimit(now - limitedAt < LIMIT_MEMORY_NANOS);
-        if (liveLine.isEmpty()) return catchUpLine.send(liveLine.freeAt(), now);
+        if (liveLine.isEmpty())
+            return fetchLine.isEmpty() ? catchUpLine.send(liveLine.freeAt(), now) : fetchLine.send(now, now);
         long liveAt = liveLine.send(now, now);
-        if (liveAt != now) return liveAt;
+        if (liveAt != now) return Nanos.earlier(liveAt, fetchLine.send(now, now));
         catchUp.yieldUntil(liveLine.freeAt());
         reviewLoad(now);
         return liveAt;

@@ -86,13 +86,13 @@ final class OutgoingMessage {
         @Override
         protected Lane lane() {
             if (priority == Priority.CATCH_UP) return Lane.CATCH_UP;
-            return length <= SMALL_BYTES ? Lane.URGENT : Lane.BULK;
+            if (length <= SMALL_BYTES) return Lane.URGENT;
+            return priority == Priority.AFTER_FRAMES ? Lane.FETCH : Lane.BULK;
         }
 
         /** Control first, then messages by the order of their size, and then frames. */
         @Override
         protected long rank() {
-            if (priority == Priority.AFTER_FRAMES) return Long.MAX_VALUE;
             return Long.MIN_VALUE + 64L * priority.ordinal() + (length >> 16 == 0 ? 0 : 1);
         }
 

@@ -8,6 +8,8 @@ public enum Lane {
     BULK,
     /** What another sender should deliver too. It goes as bulk on a clear link, and as catch-up on a congested one. */
     SPARE,
+    /** Tables and snapshots that somebody waits for. They go at a rate of their own, which keeps the queue short. */
+    FETCH,
     /** Snapshots, and frames that the receiver's twin has passed. */
     CATCH_UP
 }

@@ -40,6 +40,10 @@ final class Publication {
         return source != null;
     }
 
+    boolean isFetch() {
+        return source != null && source.isFetch();
+    }
+
     void open(Publisher publisher) {
         Outlet opened = new Answers();
         outlet = opened;

@@ -28,6 +28,7 @@ final class Transfer {
     private final Block[] blocks;
 
     private final boolean isProtected;
+    private final boolean isFetch;
     private boolean announced;
     /** Null once it is cancelled, since its symbols may stay in a queue for long. */
     private @Nullable OfferedFrame frame;
@@ -47,6 +48,7 @@ final class Transfer {
         layout = frame.layout();
         small = frame.small();
         isProtected = subscriber.demand().terms().isProtected();
+        isFetch = subscriber.publication.isFetch();
         blocks = new Block[layout.blocks()];
         for (int i = 0; i < blocks.length; i++) blocks[i] = new Block();
     }
@@ -139,7 +141,8 @@ final class Transfer {
         @Override
         protected Lane lane() {
             if (!needed()) return Lane.CATCH_UP;
-            return small ? Lane.URGENT : inShare() ? Lane.BULK : Lane.SPARE;
+            if (small) return Lane.URGENT;
+            return isFetch ? Lane.FETCH : inShare() ? Lane.BULK : Lane.SPARE;
         }
 
         private boolean inShare() {
@@ -158,6 +161,7 @@ final class Transfer {
         /** Protected queries first, then the oldest window, and within it the smaller frame. */
         @Override
         protected long rank() {
+            if (isFetch && !inShare()) return Long.MAX_VALUE;
             return (isProtected ? Long.MIN_VALUE / 2 : 0)
                     + window * 32
                     + 32

@@ -14,7 +14,7 @@ import java.util.Set;
 
 /** Fetches the tables that a run must be filled with before its first window, from the trios that feed them or from baselines. */
 final class TableSeeds {
-    /** As with a snapshot, what catch-up hasn't brought by then comes as live traffic. */
+    /** As with a snapshot, what catch-up hasn't brought by then is hurried. */
     private static final long HURRY_NANOS = 3_000_000_000L;
 
     private record Share(TableBranch table, String trio, TableFetch fetch) {}

@@ -38,7 +38,7 @@ public final class TableFetch implements FrameStreams.Sink {
         subscription.allowBefore(window + allowed);
     }
 
-    /** Whether it travels as live traffic, and not as catch-up. */
+    /** Whether it takes all the room that live frames leave, or travels as catch-up. */
     public void urgent(boolean urgent) {
         subscription.neededFrom(urgent ? 0 : Long.MAX_VALUE);
     }

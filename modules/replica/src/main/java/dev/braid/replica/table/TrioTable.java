@@ -359,6 +359,11 @@ final class TrioTable {
         }
 
         @Override
+        public boolean isFetch() {
+            return true;
+        }
+
+        @Override
         public void close() {
             wants.clear();
             readers.remove(this);

@@ -13,7 +13,7 @@ import java.util.function.LongPredicate;
 
 /**
  * Pulls snapshots a few pieces at a time, so that no queue on the way ever holds much of one. What the catch-up lane hasn't
- * brought by a deadline comes as live traffic.
+ * brought by a deadline takes all the room that live frames leave.
  */
 public final class SnapshotFetches {
     private static final int PIECES_UNDER_WAY = 8;

@@ -102,7 +102,7 @@ public final class SnapshotShelf {
             if (offset > bytes.size()) return;
             usedNanos = loop.nanos();
             byte[] part = bytes.read(offset, Math.min(PIECE_BYTES, bytes.size() - offset));
-            Messenger.Priority priority = ask.hurried() ? Messenger.Priority.LIVE : Messenger.Priority.CATCH_UP;
+            Messenger.Priority priority = ask.hurried() ? Messenger.Priority.AFTER_FRAMES : Messenger.Priority.CATCH_UP;
             send(to, priority, new ReplicaMessage.Piece(name, id, window, bytes.size(), offset, part));
         }
     }

@@ -1,0 +1,19 @@
+# A rate for tables and snapshots
+
+Live bulk is paced by what waits, which suits one second's frames. [A table flooded the link](bugs/table-fetch-delays-protected-query.md) that way.
+
+The figures are from `FetchTest` in virtual time: 16 MB beside 0.2 Mbit/s of live frames, over 1.5 Mbit/s, with queues of 60, 250 and 1,000 ms.
+
+| Option | Worst live frame, ms | Verdict |
+| --- | --- | --- |
+| Paced as bulk, behind live frames | 69,902; 3,088; 6,741 | Order at the sender doesn't help in the link's queue. |
+| As catch-up | Not built | On a link that has queued once in five minutes, trains grow by a packet a second. Consoles may be waiting for a table. |
+| Its own rate, whose gain grows after each calm round trip | 2,069; 2,372; 2,321 | It overshot every two seconds. Live bursts then spread over the whole second, and left it no time. |
+| Small steps near the limit, and live frames may take its turns | 913; 1,548; 2,330 | What is left is the first overshoot. |
+| The same, but as bulk until the link shows a limit | 1,014; 1,548; 2,185 | A second quicker on a wide link. But it needs a switch between two rates, and took over 30 s, for 22, at 10 Mbit/s. |
+| The same, starting at 256 kB/s | 801; 1,548; 4,189 | |
+| **From 48 kB/s, by 70% a round trip, and less as a queue shows** | 953; 430; 791 | Chosen. The fetch takes about 138 s, where the link's room allows about 105. |
+
+We guessed that a target of 50 ms, above what live bursts aim at, would do better. It gave 4.5 s behind the deep queue, so the target is 30.
+
+The constants were tuned on these cases. Behind a queue of 20 ms, which overflows unseen, the worst frame took 1.6 s. At 0.8 Mbit/s a fetch uses only about half of the room.
