@@ -10,23 +10,29 @@ import org.junit.jupiter.api.Test;
 /** The worst of 32 random networks: a cable with a third to spare is cut, and most detours are capped too. */
 class CutOfAFullCableTest {
     private static final long SEED = 30;
-    private static final long WORST_MILLIS = worstLargeFrameMillis();
+    private static final long WORST_MILLIS = worstLargeFrameMillis(SEED, Globe.AMERICA, Globe.OCEANIA);
 
     @Test
     void theCutIsNotLongTakenForAJam() {
-        assertThat(WORST_MILLIS).isLessThan(4000);
+        assertThat(worstLargeFrameMillis(22, Globe.AMERICA, Globe.OCEANIA)).isLessThan(3500);
+        assertThat(WORST_MILLIS).isLessThan(2800);
+    }
+
+    @Test
+    void norIsOneBetweenTwoOfItsSitesWhileOthersGetThrough() {
+        assertThat(worstLargeFrameMillis(SEED, "sfo", "syd")).isLessThan(2000);
     }
 
     @Test
     @ExpectedToFail(
-            because = "For its first second, the cut of a full cable looks like a jam",
+            because = "A lost burst is sent again over detours that are nearly full themselves",
             with = "less than: 2000L")
     void everyFrameIsOnTime() {
         assertThat(WORST_MILLIS).isLessThan(2000);
     }
 
-    private static long worstLargeFrameMillis() {
-        var globe = new Globe(SEED, 20, 3);
+    private static long worstLargeFrameMillis(long seed, String one, String other) {
+        var globe = new Globe(seed, 20, 3);
         var job = new Lanternet(globe, true);
         var random = new SplittableRandom(SEED * 7919);
         // The draws that gave this network no loss, little jitter and the usual distances.
@@ -44,7 +50,7 @@ class CutOfAFullCableTest {
             int queueMillis = random.nextInt(40, 400);
             if (random.nextBoolean()) globe.cap(a, b, Math.max(0.2, megabits), queueMillis);
         });
-        globe.after(12.175473525006838, () -> globe.cut(Globe.AMERICA, Globe.OCEANIA));
+        globe.after(12.175473525006838, () -> globe.cut(one, other));
         long from = job.traffic.window();
         globe.run(25);
         return Traffic.percentile(Traffic.delays(job.large, from), 100);

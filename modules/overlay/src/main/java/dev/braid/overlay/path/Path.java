@@ -63,6 +63,7 @@ public final class Path {
     private final TimeoutBackoff backoff;
     private final SendQueue sendQueue;
     private final SendWindow window;
+    private final Silence silence = new Silence();
     private final ArrayDeque<SentPacket> flight = new ArrayDeque<>();
     /** Given up on, though a late acknowledgement can still save their resending. */
     private final ArrayDeque<SentPacket> overdue = new ArrayDeque<>();
@@ -132,6 +133,7 @@ public final class Path {
         feedback.answered(now);
         if (delays.roundTripNanos() - delays.leastRoundTripNanos() > QUEUED_NANOS) queuedAt = now;
         answeredAt = now;
+        silence.end();
         answeredSendAt = now - delays.newestRoundTripNanos();
         boolean steady = wasMeasured && strikes < 2;
         if (doubtedBytes == 0) prove(now);
@@ -188,8 +190,9 @@ public final class Path {
 
     /** Whether the path still delivers, but through a jam. */
     public boolean jammed(long now) {
-        long silence = forward.isDirect() && back.isDirect() ? bottleneck.silenceNanos(now) : now - answeredAt;
-        return congested(now) && silence < CUT_SILENCE_NANOS && !(suspect() && now - doubtedAt > EXCUSED_NANOS);
+        if (silence.isTooLongForAJam()) return false;
+        long unanswered = forward.isDirect() && back.isDirect() ? bottleneck.silenceNanos(now) : now - answeredAt;
+        return congested(now) && unanswered < CUT_SILENCE_NANOS && !(suspect() && now - doubtedAt > EXCUSED_NANOS);
     }
 
     /** The same, and the jam loses packets. */
@@ -264,6 +267,7 @@ public final class Path {
     public void timeOut(long now) {
         SentPacket largest = flight.element();
         for (SentPacket packet : flight) if (packet.bytes > largest.bytes) largest = packet;
+        silence.add(flight);
         feedback.timedOut(flight, now);
         strike(largest, now);
         abandon();
