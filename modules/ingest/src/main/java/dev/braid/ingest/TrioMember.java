@@ -257,8 +257,10 @@ final class TrioMember implements TrioPeer.Handler {
     }
 
     void start() {
+        Trio given = trio;
+        if (given.isStandingBy(self)) trio = given.asBefore();
         for (NodeId member : trio.members()) if (!member.equals(self)) peers.add(slot -> newPeer(member, slot));
-        configure(trio, catalog);
+        configure(given, catalog);
         agreement.load();
         disputes.load(ledger.sealedBefore());
         pulse.drive(this::pass);

@@ -2,6 +2,7 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.cluster.Buckets;
 import dev.braid.cluster.Trio;
 import java.time.Duration;
 import java.util.List;
@@ -81,5 +82,21 @@ class HeirTest {
             assertThat(site.run(15_000).ingest(3).trios().getFirst().fenced()).containsExactly(site.ids.get(dead));
             Promises.check(site);
         }
+    }
+
+    @Test
+    void aTrioGainsAShardWhileItsLeaverStandsBy() {
+        var site = new TestSite(1, 4).unsharded().start();
+        site.addProbes(6, false);
+        Trio trio = site.run(10_000).trios.getFirst();
+        site.trios.set(0, trio.withSeat(site.ids.get(2), site.ids.get(3)).remembering(trio.members()));
+        site.publish();
+        site.buckets = Buckets.dealtTo(List.of(TestSite.SITE))
+                .withShards(TestSite.SITE, 2, site.run(500).window());
+        site.publish();
+        site.run(2000).trios.set(0, trio);
+        site.publish();
+        assertThat(site.run(10_000).ingest(2).trios().getFirst().ableShards()).isEqualTo(2);
+        assertWhole(site);
     }
 }
