@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -69,8 +70,11 @@ class DrawnFaultsTest {
                 cluster.stop(node);
                 inflict(fault, node, cluster);
                 cluster.next += STEP;
+                cluster.refills = new CompletableFuture<>();
                 cluster.start(node);
                 String asked = node.equals("c") ? "a" : node;
+                answers(cluster, asked, FIRST);
+                cluster.refills.complete(null);
                 await(() -> answers(cluster, asked, FIRST));
                 long from = random.nextLong(FIRST, cluster.next);
                 await(() -> answers(cluster, asked, from));
@@ -96,18 +100,25 @@ class DrawnFaultsTest {
         }
     }
 
-    /** False if the node refuses. */
+    /** False if the node refuses. A wrong answer fails the test. */
     private static boolean answers(TestCluster cluster, String node, long from) {
         long raw = LongStream.rangeClosed(from, cluster.next)
                 .boxed()
                 .flatMap(window -> Stream.of("a", "b").flatMap(trio -> TestLog.expected(trio, window).stream()))
                 .filter(line -> line.endsWith("false"))
                 .count();
+        boolean hasResults = answers(
+                cluster,
+                node,
+                "SELECT sum(n) FROM pings WHERE window_time >= to_timestamp(" + from + ")",
+                LongStream.range(from, cluster.next).sum());
+        return answers(cluster, node, "SELECT count(*) FROM s WHERE NOT late AND ts >= to_timestamp(" + from + ")", raw)
+                && hasResults;
+    }
+
+    private static boolean answers(TestCluster cluster, String node, String sql, long right) {
         try {
-            assertThat(cluster.ask(node, "SELECT sum(n) FROM pings WHERE window_time >= to_timestamp(" + from + ")"))
-                    .containsExactly("" + LongStream.range(from, cluster.next).sum());
-            assertThat(cluster.ask(node, "SELECT count(*) FROM s WHERE NOT late AND ts >= to_timestamp(" + from + ")"))
-                    .containsExactly("" + raw);
+            assertThat(cluster.ask(node, sql)).as(sql).containsExactly("" + right);
             return true;
         } catch (Unanswered refusal) {
             assertThat(refusal.why().status).as(refusal.reason()).isEqualTo(503);

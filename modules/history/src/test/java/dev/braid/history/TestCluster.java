@@ -75,6 +75,9 @@ final class TestCluster implements AutoCloseable {
     volatile Runnable beforeCallToLogs = () -> {};
     volatile Supplier<String> tablePage = () -> "{}";
 
+    /** Requests for missing files arrive once this is complete. */
+    volatile CompletableFuture<Void> refills = CompletableFuture.completedFuture(null);
+
     /** If set, a window has just this batch. */
     volatile LongFunction<Batch> batches;
 
@@ -338,7 +341,12 @@ final class TestCluster implements AutoCloseable {
 
         @Override
         public boolean send(NodeId to, Channel channel, Priority priority, byte[] message) {
-            handlers.getOrDefault(to, (_, _) -> {}).receive(self, message);
+            var head = new WireReader(message);
+            head.i64();
+            boolean asksForAFile = head.bool() && head.u8() == PeerRequests.Kind.PIECE.ordinal();
+            Runnable delivery = () -> handlers.getOrDefault(to, (_, _) -> {}).receive(self, message);
+            if (asksForAFile) refills.thenRun(delivery);
+            else delivery.run();
             return true;
         }
 
