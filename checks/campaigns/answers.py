@@ -20,7 +20,8 @@ for node in FOUNDERS:
     c.clock(node, 0)
 c.form()
 operator, record, tally, steps = Operator(c), Record(), collections.Counter(), collections.Counter()
-probes, columns, hushed, calm_since = {}, {stream: ["rtt_us"] for stream in c.streams}, threading.Event(), math.inf
+probes, columns, under_way = {}, {stream: ["rtt_us"] for stream in c.streams}, set()
+hushed, calm = threading.Event(), threading.Event()
 # For each query, the factors and first windows of the texts that some node may take for the present one.
 texts, factors = {name: [] for name in REMADE}, iter(range(1, 10**6))
 remaking = threading.Lock()
@@ -119,11 +120,13 @@ QUESTIONS = {"measurements": raw_question, "brief": raw_question, "kept_sums": r
 
 def ask_and_judge(draw, node, kind):
     sql, judge = QUESTIONS[kind](draw, kind)
-    began = time.time()
+    began, began_in_calm = time.time(), calm.is_set()
+    under_way.add(began)
     status, reply = c.call(node, "/v1/select", sql, 150)
+    under_way.discard(began)
     if status != 200:
-        if began > calm_since:
-            bug(f"a sound cluster refuses: {node} answers {sql[:200]} with {status} {reply}; {c.problems(FOUNDERS)}")
+        if began_in_calm or status not in (0, 429, 503) and not (status == 400 and kind in REMADE):
+            bug(f"a refusal has no cause: {node} answers {sql[:200]} with {status} {reply}; {c.problems(FOUNDERS)}")
         tally["refusals"] += 1
         if status:
             say(node, "refuses", kind + ":", status, str(reply)[:400])
@@ -299,7 +302,6 @@ def take_step(fault, change):
 
 def check_that_refusals_end():
     """The probes send no rows for a part of it, so that the report has just one right answer."""
-    global calm_since
     hushed.set()
     operator.await_("every receipt", record.is_settled)
     time.sleep(2)
@@ -314,9 +316,11 @@ def check_that_refusals_end():
         texts[name] = texts[name][-1:]
     for site in operator.retired:
         record.removals[site][1] = min(record.removals[site][1], time.time())
-    calm_since = time.time()
+    calm.set()
     time.sleep(CALM_S)
-    calm_since = math.inf
+    calm.clear()
+    ended = time.time()
+    operator.await_("the last answers of the calm", lambda: min(under_way.copy(), default=ended) >= ended)
 
 
 threading.excepthook = lambda failure: sys.excepthook(None, failure.exc_value, None)

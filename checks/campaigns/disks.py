@@ -2,6 +2,7 @@
 """disks.py [SEED [STEPS [MINUTES]]]: an operator takes drawn steps, obeys only what the commands answer, and forces nothing but a retired site's
 removal. Each disk that they release is destroyed at once. Copying is slow, and nodes crash meanwhile. Tables, raw rows and kept results must then
 equal the receipts."""
+import hashlib
 from rig.asking import *
 from rig.upkeep import Operator
 
@@ -14,7 +15,7 @@ c = Cluster({"ams": dict(nodes=4, consoles=False), "hq": dict(nodes=2, streams=[
                CREATE QUERY kept WITH (retention = '30 d') AS SELECT v, pad FROM s WHERE pad IS NOT NULL;""", retention="1m").form()
 c.must("sql", "CREATE TABLE notes (v BIGINT PRIMARY KEY);")
 operator = Operator(c)
-rows, notes, tally = {"ams": []}, [], collections.Counter()
+rows, notes, pads, tally = {"ams": []}, [], hashlib.md5(), collections.Counter()
 members = lambda: [node for trio in operator.trios("ams") for node in trio]
 spares = lambda site: sorted(set(c.names(site)) - set(members()))
 
@@ -30,6 +31,7 @@ def write(count):
         if status != 200:
             bug(f"{site} answers a batch with {status} {reply}; {c.problems(operator.running())}")
         rows[site] += values
+        pads.update("".join(row["pad"] or "" for row in batch["rows"]).encode())
     if (inserted := operator.api("sql", f"INSERT INTO notes VALUES ({values[0]})"))[0] != 200:
         bug(f"an INSERT gets {inserted}; {c.problems(operator.running())}")
     notes.append(values[0])
@@ -131,10 +133,12 @@ def check():
     c.heal()
     need(operator.console_nodes() or operator.set_consoles("hq", True), "no site got consoles")
     for name, values in {"notes": notes, "s": sum(rows.values(), []), "kept": rows["ams"]}.items():
-        question, right = f"SELECT count(*) AS n, sum(v) AS total FROM {name}", (200, [{"n": len(values), "total": sum(values)}])
+        question = f"SELECT count(*) AS n, sum(v) AS total, md5(string_agg({'NULL' if name == 'notes' else 'pad'}, '' ORDER BY v)) AS pads FROM {name}"
+        right = (200, [{"n": len(values), "total": sum(values), "pads": None if name == "notes" else pads.hexdigest()}])
         time.sleep(1)
-        if (found := ask(c, operator.console_nodes()[0], question, 240)) != right:
-            bug(f"{name} gives {found}, and should give {right}; {c.problems(operator.running())}")
+        for node in operator.console_nodes():
+            if (found := ask(c, node, question, 240)) != right:
+                bug(f"at {node}, {name} gives {found}, and should give {right}; {c.problems(operator.running())}")
     say("all is there after", sum(tally.values()), "steps:", dict(sorted(tally.items())))
 
 

@@ -9,6 +9,6 @@ a query with no retention of its own began wherever consoles could read from, so
 
 **Fix.** `Catalog.retainedFrom` says from when everything is owed, by the retention time alone. Whatever is missing after that is a gap, and the refusal names it. Trimming all sites to the shortest log was the other option, but a sum over "the last day" would still have been short.
 
-**Test.** `CoverageTest.aLogThatWasLostIsAGapButOneThatExpiredIsNot` and `soAreResults`; `OperationsTest.queriesLetGoOfInputThatALogHasNoRoomFor` and `aLongerRetentionOwesOnlyWhatTheShorterOneKept` in `control`.
+**Test.** `CoverageTest.aLogThatWasLostIsAGapButOneThatExpiredIsNot` and `resultsThatWereLostAreAGapToo`; `OperationsTest.queriesLetGoOfInputThatALogHasNoRoomFor` and `aLongerRetentionOwesOnlyWhatTheShorterOneKept` in `control`.
 
-**Cost.** Where the size limit cuts, questions need a bound on `ts`. The catalog has a new section. An earlier one lacks it, so a retention that 0.5 has just lengthened shows as a gap until that expires.
+**Cost.** Where the size limit cuts, questions need a bound on `ts`. The catalog has a new section. An earlier one [uses its old mark](upgrade-takes-expiry-for-a-gap.md).

@@ -6,8 +6,8 @@
 
 **Cause.** A catalog with no mark of what has expired took 0.5's mark in its place. That one says where a new query may start, which is later.
 
-**Fix.** Such a catalog has no mark, so whatever is missing within the retention time is named as a gap.
+**Fix.** The mark only excuses rows that are missing, and hides none that are there. The first fix dropped the mark, [which was wrong too](upgrade-takes-expiry-for-a-gap.md).
 
-**Test.** `StateSectionsTest`.
+**Test.** `CoverageTest.whatMayHaveExpiredCountsWhileItIsThere`.
 
 **Cost.** None.

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param safeBeforeWindow no running query needs batches from before this window, except of the trios whose feeds are held
  * @param revokedTokens each matches a token's id or its name
  * @param spansMachines whether nodes have run on different machines at once. If not, it is a trial, in which each node counts as a machine.
- * @param keptFromWindow earlier batches and results expired under a shorter retention than today's
+ * @param keptFromWindow earlier batches and results may have expired under a shorter retention than today's
  */
 public record Catalog(
         long version,
@@ -85,9 +85,9 @@ public record Catalog(
                 1, topology, List.of(), streams, queries, inputs, replicas, DEFAULT_KEEP_WINDOWS, firstWindow);
     }
 
-    /** The first window that the cluster's retention time covers. A later one that has gone, as for want of room, is a gap. */
-    public long retainedFrom(long presentWindow) {
-        return Math.max(presentWindow - keepWindows, keptFromWindow);
+    /** The first window that a store owes under the cluster's retention time. A later one that it lacks, as for want of room, is a gap. */
+    public long retainedFrom(long presentWindow, long oldestStored) {
+        return Math.max(presentWindow - keepWindows, Math.min(oldestStored, keptFromWindow));
     }
 
     /** These trios all keep their batches from the catalog's own safe window on, and some perhaps from this earlier one. */

@@ -294,15 +294,17 @@ class OperationsTest {
 
     @Test
     void queriesLetGoOfInputThatALogHasNoRoomFor() {
+        rig.ok("PUT", "retention", "{\"retention_s\": 300000}");
         rig.run(200);
+        assertThat(rig.catalog().keptFromWindow()).isPositive();
         long fitsFrom = rig.logsFitFromWindow = window() - 150;
         rig.await("the safe window", 20, () -> rig.catalog().safeBeforeWindow() >= fitsFrom);
         assertThat(rig.request("POST", "queries?from=-170", "light:extra").status())
                 .isEqualTo(422);
         rig.ok("POST", "queries?from=-60", "light:extra");
-        assertThat(rig.catalog().retainedFrom(window()))
+        assertThat(rig.catalog().keptFromWindow())
                 .as("questions still count it as owed")
-                .isLessThan(fitsFrom - 50);
+                .isZero();
     }
 
     @Test
@@ -310,7 +312,7 @@ class OperationsTest {
         rig.ok("PUT", "retention", "{\"retention_s\": 60}");
         rig.run(200);
         rig.ok("PUT", "retention", "{\"retention_s\": 600}");
-        assertThat(rig.catalog().retainedFrom(window())).isBetween(window() - 60, window() - 50);
+        assertThat(rig.catalog().keptFromWindow()).isBetween(window() - 60, window() - 50);
     }
 
     @Test

@@ -168,7 +168,17 @@ class CoverageTest {
     }
 
     @Test
-    void soAreResults() {
+    void whatMayHaveExpiredCountsWhileItIsThere() {
+        cluster.versions(version(1, TestCluster.COLUMNS, START, 0));
+        cluster.amend(List.of(), START + 5);
+        start();
+
+        assertThat(cluster.ask("a", COUNT)).containsExactly("20");
+        assertThat(cluster.ask("a", "SELECT count(prefix) FROM pings")).containsExactly("9");
+    }
+
+    @Test
+    void resultsThatWereLostAreAGapToo() {
         cluster.versions(version(1, TestCluster.COLUMNS, START, 0));
         cluster.readableFrom = START + 5;
         cluster.start("a");

@@ -55,7 +55,8 @@ final class CatalogChanges {
     void keep(Draft draft, long windows) {
         if (windows > draft.keepWindows) {
             draft.expiredBeforeWindow = context.state().oldestInput(context.window());
-            draft.keptFromWindow = context.state().catalog().retainedFrom(context.window() + NOTICE_WINDOWS);
+            draft.keptFromWindow =
+                    Math.max(draft.keptFromWindow, context.window() + NOTICE_WINDOWS - draft.keepWindows);
         }
         draft.keepWindows = windows;
     }

@@ -83,6 +83,7 @@ final class FormerCatalog {
                         Fields.readList(in, FormerQueries::readStream),
                         Fields.readList(in, _ -> new Definitions.Definition(in.text(), in.text()))));
 
+        long expiredBefore = sections.readOr("expired", WireReader::varint, 0L);
         var catalog = new Catalog(
                 version,
                 sections.read("sites", FormerCatalog::readTopology),
@@ -97,7 +98,7 @@ final class FormerCatalog {
                 List.copyOf(jobs),
                 List.of(),
                 false,
-                0);
+                expiredBefore);
         FormerQueries.Handovers handovers = sections.read("handovers", FormerQueries::readHandovers);
         return new ClusterState(
                 catalog,
@@ -111,7 +112,7 @@ final class FormerCatalog {
                 head.moves(),
                 handovers.all(),
                 head.failureScores(),
-                sections.readOr("expired", WireReader::varint, 0L),
+                expiredBefore,
                 sections.readOr("slice-orders", in -> Fields.readList(in, FormerCatalog::readSliceOrder), List.of()),
                 sections.readOr(
                         "requests",

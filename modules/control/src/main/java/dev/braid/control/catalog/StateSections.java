@@ -151,7 +151,7 @@ final class StateSections {
                 jobs,
                 list("tables", KeyedTable.class),
                 sections.has("spans-machines") && one("spans-machines", Boolean.class),
-                sections.has("kept-from") ? one("kept-from", Long.class) : 0);
+                one(sections.has("kept-from") ? "kept-from" : "expired", Long.class));
     }
 
     /** Also notes its replicas. */

@@ -56,6 +56,8 @@ final class Maintenance {
         // A log that is nearly at its size limit keeps less than the retention time, and no new query may count on
         // more.
         if (fitsFrom > draft.expiredBeforeWindow) draft.expiredBeforeWindow = fitsFrom + keepWindows / 8;
+        // A mark from 0.5 may stand for such a cut, which questions must not take for expiry.
+        if (fitsFrom > 0) draft.keptFromWindow = 0;
         long step = Math.min(LONGEST_STEP_WINDOWS, keepWindows / 4);
         long due = draft.safeBeforeWindow + step;
         if (fitsFrom > draft.safeBeforeWindow) due = Math.min(due, fitsFrom);

@@ -23,7 +23,7 @@ class StateSectionsTest {
     }
 
     @Test
-    void aCatalogOfRelease05HidesNoRowsThatTheLogsMayStillHave() {
+    void aCatalogOfRelease05StillSaysWhatMayHaveExpired() {
         Draft draft = Draft.first(new Topology(List.of()), List.of(), new NodeId("a"), 0);
         draft.keptFromWindow = 100;
         draft.expiredBeforeWindow = 130;
@@ -34,6 +34,6 @@ class StateSectionsTest {
         stored.parts.remove("kept-from");
 
         assertThat(StateSections.join(1, stored, null).catalog().keptFromWindow())
-                .isZero();
+                .isEqualTo(130);
     }
 }

@@ -54,9 +54,9 @@ public record Past(List<Query> versions, long firstVersion, Span kept, long read
 
     /** Windows that were lost or skipped end what consoles can read. They have not expired, so they are a gap. */
     private static long owedFrom(Catalog catalog, long readableFrom, long next) {
-        long unexpired = next - catalog.keepWindows();
-        if (readableFrom < unexpired) return readableFrom;
-        return Math.max(unexpired + EXPIRING_WINDOWS, Math.min(readableFrom, catalog.keptFromWindow()));
+        return readableFrom < next - catalog.keepWindows()
+                ? readableFrom
+                : catalog.retainedFrom(next + EXPIRING_WINDOWS, readableFrom);
     }
 
     public Query newest() {

@@ -42,7 +42,7 @@ public record RowPast(StreamDefinition stream, Trio trio, Site site, Span kept, 
         long present = Math.min(Windows.of(nowMillis), log.sealedBefore());
         long from = stream.retentionWindows() > 0
                 ? Math.max(stream.keptFromWindow(), present - stream.retentionWindows())
-                : catalog.retainedFrom(present);
+                : catalog.retainedFrom(present, log.oldestKept());
         return new RowPast(
                 stream,
                 trio,
