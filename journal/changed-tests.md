@@ -333,6 +333,7 @@ Independent testers (models) read these changes. They found the others as strict
 
 | Test | Verdict |
 | --- | --- |
+| `SinkTest.assertALostTailLeavesNoGap` | As strict. It now awaits the commit's marker before it copies the log, which on a busy machine it had copied too early. |
 | `FpingTest`, a target that is listed twice, and a killed run | Both inputs can be read in two ways. The tests, and `connectors/dead-target-listed-twice-counts-once`, now demand the right rows, or a refusal by name and no wrong row. A short cumulative run must be refused too. |
 | `SharedTableTest.queriesWithAnyAllowedLatenessSeeTheTable` | Looser. It got a longer retention after it met a 409, and no longer covers a waiting reader at 60 s. Its earlier form has yet to be put back. |
 | `FpingTest`, a target that is listed twice | Looser: 2 rows for 4. `connectors/dead-target-listed-twice-counts-once` shows the bug that this hides, and is expected to fail. |

@@ -285,6 +285,13 @@ class FpingTest {
     }
 
     @Test
+    void aRunWhosePingsAllTimeOutAfterItsLastReportCountsWhole() throws IOException {
+        read(header(0) + lost(0) + lost(4));
+        assertThat(rows).hasSize(4);
+        assertThat(complaints).isEmpty();
+    }
+
+    @Test
     void totalsSendNoPingsFromBeforeTheInputBegan() throws IOException {
         read(eachSecond(10, _ -> lost(5)) + lost(9000));
         assertThat(rows).hasSize(50);

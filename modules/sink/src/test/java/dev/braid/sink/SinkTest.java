@@ -40,6 +40,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.FeatureUpdate;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerInterceptor;
@@ -604,6 +605,15 @@ class SinkTest {
         try (var topic = new KafkaTopic(settings, "rolled-back", "q", false, tenure)) {
             topic.resume();
             topic.write(window(1));
+            // A commit returns before its marker is in the log.
+            try (var admin = Admin.create(settings)) {
+                var partition = new TopicPartition("rolled-back", 0);
+                while (admin.listOffsets(Map.of(partition, OffsetSpec.latest()))
+                                .partitionResult(partition)
+                                .get()
+                                .offset()
+                        < 2) Thread.sleep(10);
+            }
             start(List.of(), "cp", "-a", "data/rolled-back-0", "older").waitFor();
             for (long window = 2; window < 5; window++) topic.write(window(window));
             stopAll();

@@ -65,6 +65,8 @@ final class FpingLedger {
         }
 
         boolean fallsShortOf(FpingSummary total) {
+            // Reports that came before the first timeout show no pace, and nothing in them can count twice.
+            if (counted.pings() == 0 && total.received() == 0) return false;
             return total.sent() - counted.pings() > run.mostUnreportedPings(mostPings);
         }
 
