@@ -625,7 +625,7 @@ final class TrioMember implements TrioPeer.Handler {
         peers.learnSiteClock();
         fencing.step(recovery.needsFence());
         recovery.step();
-        refill.step();
+        refill.step(self.equals(trio.heir()));
         peerWatch.step(isStoring());
         transfers.step();
         for (TrioPeer peer : peers) if (peer.isOpen()) copies[peer.slot()].step();

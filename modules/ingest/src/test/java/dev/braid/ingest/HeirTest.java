@@ -99,4 +99,21 @@ class HeirTest {
         assertThat(site.run(10_000).ingest(2).trios().getFirst().ableShards()).isEqualTo(2);
         assertWhole(site);
     }
+
+    @Test
+    void aLeaverThatHasRestartedDoesNotPassForAnOldDiskWhenItsSeatComesBack() {
+        var site = new TestSite(1, 4).start();
+        site.addProbes(6, false);
+        Trio trio = site.run(10_000).trios.getFirst();
+        site.trios.set(0, trio.withSeat(site.ids.get(2), site.ids.get(3)).remembering(trio.members()));
+        site.machine(3).kill();
+        site.publish();
+        site.run(5000).machine(3).start();
+        site.machine(2).kill();
+        site.machine(2).start();
+        loseDisk(site.run(2000), 0);
+        site.run(2000).trios.set(0, trio);
+        site.publish();
+        assertWhole(site.run(10_000));
+    }
 }

@@ -139,11 +139,12 @@ public final class Refill {
         sessions[peer.slot()] = new Session();
     }
 
-    public void step() {
+    /** @param isHeir its progress then counts for nothing, since the seat may go back to a disk that has not made it */
+    public void step(boolean isHeir) {
         boolean nothingToGet = areBothCopied() || lacksBefore <= ledger.oldestKept();
         if (lacksBefore != NOTHING && nothingToGet) lackNothing();
         if (store.log().reached(ticket)) syncedLacksBefore = lacksBefore;
-        if (store.log().reached(closingTicket)) {
+        if (!isHeir && store.log().reached(closingTicket)) {
             if (syncingClosedBefore > syncedClosedBefore) store.noteLazily(reach());
             syncedClosedBefore = syncingClosedBefore;
             syncingClosedBefore = store.log().writtenClosedBefore();
