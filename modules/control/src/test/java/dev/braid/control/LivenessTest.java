@@ -8,8 +8,10 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.ReplicaId;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.world.Machine;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +90,17 @@ class LivenessTest {
                 "every region to be split",
                 35,
                 () -> rig.catalog().topology().regions().stream().allMatch(region -> slices(region) >= 8));
+    }
+
+    @Test
+    @ExpectedToFail(because = "A load must last 10 s before its slice is split", with = "windows behind")
+    void aSurgePastANodesCapacityIsMetBeforeWindowsAreLate() {
+        rig.run(30);
+        cost(zone -> zone.equals("europe") ? 1_200_000_000 : LIGHT_NANOS);
+        for (int second = 0; second < 30; second++) {
+            rig.run(1);
+            assertThat(Collections.max(backlogs.values())).as("windows behind").isLessThan(2);
+        }
     }
 
     @Test

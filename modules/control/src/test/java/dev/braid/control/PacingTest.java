@@ -220,6 +220,19 @@ class PacingTest {
     }
 
     @Test
+    void butSplitsASliceThatCannotKeepUp() {
+        rig.workNanos = (partition, _) -> partition.equals(EUROPE) ? 900_000_000 : 1_000_000;
+        for (Machine machine : rig.world.machines())
+            stutter(machine, rig.random.nextInt(200, 1300), rig.random.nextInt(300, 1500));
+        rig.await(
+                "a split",
+                120,
+                () -> rig.catalog().replicas().stream()
+                        .anyMatch(replica ->
+                                replica.serving() && replica.partition().slices() > 1));
+    }
+
+    @Test
     void aPauseOfEveryMachineChangesNothing() {
         rig.run(120);
         long version = rig.catalog().version();

@@ -4,6 +4,7 @@ import static dev.braid.overlay.Globe.AMERICA;
 import static dev.braid.overlay.Globe.EUROPE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 
 /** Cables with little room beyond their usual traffic. Copies, repeats and probes must not make that worse. */
@@ -41,6 +42,17 @@ class TightCapsTest {
         assertThat(megabits).isLessThan(1.3 * job.usualMegabits());
         assertThat(small).isLessThan(500);
         assertThat(large).isLessThan(2000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            because = "A burst has left before its sender can know that the cable is narrower",
+            with = "less than: 2000L")
+    void andNoFrameIsLateMeanwhile() {
+        job.capAll(1.3);
+        long from = job.traffic.window();
+        globe.run(15);
+        assertThat(Traffic.percentile(Traffic.delays(job.large, from), 100)).isLessThan(2000);
     }
 
     private void cutUnderCaps(String name) {
