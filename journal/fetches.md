@@ -17,3 +17,17 @@ The figures are from `FetchTest` in virtual time: 16 MB beside 0.2 Mbit/s of liv
 We guessed that a target of 50 ms, above what live bursts aim at, would do better. It gave 4.5 s behind the deep queue, so the target is 30.
 
 The constants were tuned on these cases. Behind a queue of 20 ms, which overflows unseen, the worst frame took 1.6 s. At 0.8 Mbit/s a fetch uses only about half of the room.
+
+## Jitter
+
+As first built, the rate took jitter for a queue, and stayed at its floor on a wide link. The figures are seconds for 8 MB:
+
+| Jitter of up to | 50 ms | 100 ms | 200 ms | 50 ms, and 2% loss | Worst live frame at 1.5 Mbit/s with no jitter, ms |
+| --- | --- | --- | --- | --- | --- |
+| Paced as bulk | 0.8 | 2.2 | 13 | 10 | 69,902 |
+| As first built | 127 | Over 600 | Over 600 | 161 | 953 |
+| Discount the median change between answers | 2.3 | 3.3 | 4.4 | 3.4 | 3,687 |
+| Discount only changes that reverse | 2.3 | 3.0 | 4.4 | 3.0 | 5,132 |
+| **The same, measured only while the fetch runs** | 6.6 | 6.6 | 9.2 | 24 | 1,380 |
+
+Live bursts mix small and large packets, whose times on a narrow link look like jitter. A fetch's own steady stream doesn't. At 0.6 Mbit/s it still can: there one live frame took 2.6 s.

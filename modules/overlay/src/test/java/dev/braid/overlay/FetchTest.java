@@ -47,6 +47,23 @@ class FetchTest {
         assertThat(fetched).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"20, 0", "35, 0", "50, 0", "100, 0", "200, 0", "1, 0.05", "50, 0.02", "1, 0.2"})
+    void jitterAndRandomLossDoNotPassForANarrowLink(long jitterMillis, double loss) {
+        var globe = new Globe(1, 2, 3);
+        var traffic = new Traffic(globe);
+        liveStreams(traffic);
+        globe.changeWide(path -> {
+            path.jitterNanos = jitterMillis * 1_000_000;
+            path.loss = loss;
+        });
+        globe.run(20.4);
+
+        Traffic.Reader fetch = traffic.fetch(PARTS, PART_BYTES, "ams-1", "nyc-1", "nyc-2");
+        assertThat(globe.world.runUntil(() -> fetch.next == fetch.end, Duration.ofSeconds(30)))
+                .isTrue();
+    }
+
     @Test
     void soDoThePiecesOfASnapshot() {
         var globe = new Globe(1, 2, 3);

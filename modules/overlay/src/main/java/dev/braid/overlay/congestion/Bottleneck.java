@@ -20,9 +20,9 @@ public final class Bottleneck {
     public final Congestion congestion;
     final List<Pacer.Flow> flows = new ArrayList<>(2);
 
+    final FetchRate fetch;
     private final List<RelayShare> relays;
     private final BurstRate live;
-    private final FetchRate fetch;
     private final CatchUpRate catchUp;
     private final PacedLine liveLine;
     private final PacedLine fetchLine;
@@ -48,7 +48,7 @@ public final class Bottleneck {
         live = new BurstRate(initialSpreadNanos, !relays.isEmpty(), congestion, loop, now);
 
         liveLine = new PacedLine(reach == Nearness.SITE ? null : live, relays, now);
-        fetch = new FetchRate(now);
+        fetch = new FetchRate(this::loss, now);
         fetchLine = new PacedLine(reach == Nearness.SITE ? null : fetch, relays, now);
         catchUpLine = new PacedLine(reach == Nearness.SITE ? null : catchUp, relays, now);
 

@@ -31,6 +31,7 @@ public final class CongestionDetector {
     /** An acknowledgement has come, and the delays know it. */
     public void answered(long now) {
         bottleneck.answered(delays.newestQueueNanos() - delays.peerStallNanos() > QUEUE_IN_SIGHT_NANOS, now);
+        bottleneck.fetch.sawReversal(delays.reversalNanos(), now);
         if (reach != Nearness.WORLD) return;
         long newest = believesDelay(now) ? delays.newestBurstQueueNanos() - delays.peerStallNanos() : 0;
         long queue = Math.max(

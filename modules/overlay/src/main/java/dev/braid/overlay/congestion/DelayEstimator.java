@@ -23,6 +23,8 @@ public final class DelayEstimator {
     private int originMicros;
     private long newestOneWay;
     private long steadyOneWay;
+    private long step;
+    private long reversal;
     private long peerStall;
 
     public DelayEstimator(long guessNanos, long now) {
@@ -52,6 +54,9 @@ public final class DelayEstimator {
         }
         long oneWay = (ack.oneWayMicros() - originMicros) * Nanos.MICRO;
         steadyOneWay = Math.min(oneWay, newestOneWay);
+        long next = oneWay - newestOneWay;
+        reversal = (next > 0) == (step > 0) ? 0 : Math.min(Math.abs(next), Math.abs(step));
+        step = next;
         newestOneWay = oneWay;
         peerStall = ack.stallMillis() * Nanos.MILLI;
         recentBase.add(-oneWay, now);
@@ -96,6 +101,11 @@ public final class DelayEstimator {
     /** The queue that has built up within the last few seconds. A path that has merely become longer soon shows none. */
     long burstQueueNanos() {
         return hasOrigin ? Math.max(0, steadyOneWay + recentBase.value()) : 0;
+    }
+
+    /** How much of the change before it the newest delay has undone. */
+    long reversalNanos() {
+        return reversal;
     }
 
     /** How much of a queue may really be a wait for the peer's loop. */

@@ -1,6 +1,7 @@
 package dev.braid.overlay.congestion;
 
 import dev.braid.overlay.time.Nanos;
+import java.util.function.DoubleSupplier;
 
 /**
  * The rate for a table or snapshot that somebody waits for.
@@ -24,14 +25,25 @@ final class FetchRate implements RateController {
     /** Near the limit, each second adds this share of the rate, and this much. */
     private static final double RISE = 0.15, RISE_BYTES_PER_SECOND = 8_000;
 
+    /** Jitter shows only between packets that are far apart, since they keep their order. */
+    private static final double SPARSE_BYTES_PER_SECOND = 100_000;
+
+    private final Jitter jitter = new Jitter();
+    private final DoubleSupplier loss;
     private double bytesPerSecond;
     private long changedAt;
     private long sentAt;
     private long heldAt;
     private long bytesSinceChange;
 
-    FetchRate(long now) {
+    FetchRate(DoubleSupplier loss, long now) {
+        this.loss = loss;
         changedAt = sentAt = heldAt = now - Nanos.AGES;
+    }
+
+    /** Only while it runs, since live bursts alone look like jitter. */
+    void sawReversal(long nanos, long now) {
+        if (bytesPerSecond <= SPARSE_BYTES_PER_SECOND && now - sentAt < Nanos.SECOND) jitter.add(nanos);
     }
 
     @Override
@@ -48,7 +60,8 @@ final class FetchRate implements RateController {
     }
 
     @Override
-    public void delivered(SentPacket packet, long queueNanos, long hiddenNanos, long now) {
+    public void delivered(SentPacket packet, long delayNanos, long hiddenNanos, long now) {
+        long queueNanos = Math.max(0, delayNanos - jitter.rangeNanos());
         long roundTripNanos = Math.max(Nanos.MILLI, now - packet.sentAt);
         if (queueNanos + Math.min(hiddenNanos, TARGET_NANOS * 2 / 3) > TARGET_NANOS)
             backOff(packet, 1 - (double) queueNanos / roundTripNanos, now);
@@ -61,13 +74,16 @@ final class FetchRate implements RateController {
 
     /** Near the limit, a part of the step is the same for all senders, which evens out their shares. */
     private double step(long queueNanos, long roundTripNanos, long now) {
-        if (now - heldAt > FORGET_NANOS) return bytesPerSecond * FIRST_GAIN * (1 - (double) queueNanos / TARGET_NANOS);
+        if (now - heldAt > FORGET_NANOS || jitter.rangeNanos() > TARGET_NANOS)
+            return bytesPerSecond * FIRST_GAIN * (1 - (double) queueNanos / TARGET_NANOS);
         return (RISE_BYTES_PER_SECOND + RISE * bytesPerSecond) * roundTripNanos / Nanos.SECOND;
     }
 
     @Override
     public void dropped(SentPacket packet, long queueNanos, long now) {
-        backOff(packet, 0.7, now);
+        // Random loss beside jitter passes for overflow.
+        if (queueNanos >= jitter.rangeNanos() || loss.getAsDouble() > 2 * CongestionDetector.HEAVY_LOSS)
+            backOff(packet, 0.7, now);
     }
 
     /** Once a round trip. */
