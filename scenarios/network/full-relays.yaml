@@ -1,11 +1,11 @@
 about: >
   Europe sends more than two relays can carry, and is cut off from the Americas. The relays of the other regions, one a
-  site, are held to a low rate. They must refuse some of it, and the flows must find room elsewhere without hopping.
+  site, must turn flows away, and those must find room elsewhere.
 extends: base.yaml
-warm_up: 40
+warm_up: 25
 duration: 40
-cluster: {cities: [ams, lon, nyc, sin, sao, for, bog, per, syd], nodes_per_site: 1, java_options: -Xmx1g -XX:ActiveProcessorCount=4, settings: {relay_mbit: 3}}
-probes: {rows_per_second: 40000, site_skew: 1.5, binary: true, naive_pct: 0, export_rows: 500000}
+cluster: {cities: [ams, lon, nyc, sin, sao, for, bog, per, syd], nodes_per_site: 1, java_options: -Xmx1g -XX:ActiveProcessorCount=4}
+probes: {rows_per_second: 150000, site_skew: 1.5, binary: true, naive_pct: 0, export_rows: 500000}
 data: {prefixes: 2000000, zipf: 0.5}
 queries: {lanternet: [region_health, worst_prefixes], generated: 10}
 steps:
@@ -13,5 +13,5 @@ steps:
   - {at: 20, do: braid, run: routes, prints: the direct path is silent}
 phases:
   calm: {from: 0, until: 10}
-  cut: {from: 10, until: 40, at_least: {refused_claims: 1}, at_most: {route_changes: 4}}
+  cut: {from: 10, until: 40, at_least: {refused_bytes: 1}, at_most: {route_changes: 4}}
 expect: {checked_windows: 3}
