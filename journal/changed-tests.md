@@ -348,3 +348,17 @@ Independent testers (models) read these changes. They found the others as strict
 | `tables/waiting-reader-fills-latest-from-young-panes` | Accepts a 409 that creates no query | [The input has expired](bugs/lateness-keeps-same-latest-apart.md). |
 | The simulator's list of ended feeds | Forgets a version that an earlier cut took back | Seed 73 held windows against both that version and the one that gave them. |
 | Two cases of `HandoverTest`, `TableIdentityTest.aTableWithOtherColumnsStartsEmpty`, and the simulator's drawn replacements | Add `force=true` | They mean to start another table, which [now needs it](bugs/recomputed-column-empties-latest.md). |
+
+## The eased scenarios, run again
+
+These judgements are model-labelled, by a model that wrote none of the changes. Each run had seed 1, on a machine with a load of 55 to 90.
+
+| Test | Was the earlier form wrong? | Is the newer as strict? | Outcome |
+| --- | --- | --- | --- |
+| `one-way` | No | No: it lacked the return to the direct path soon after a cut. | **The first form held, and is back.** Its worst window took 404 ms. |
+| `full-relays` | No. Relays do drop: 9 MB at the load of 150,000 rows a second, and 259 kB at the lighter one. | No: it asked only for a refused claim, at a quarter of the load. | **The form with that load held, and is back,** with the later limit on route changes. Its run had 2, where 4 are allowed. |
+| `scan` | Yes. The lab refuses 14 million prefixes. With 8 million even ones every window was on time, but none that was checked had a row, so the run gave no verdict. | Its limits are the same. Skew makes the state smaller. | It stays. |
+| `surge` | It pinned 4 to 6 slices, which no document promises. It was untimed from the start. | Stricter: 130 checked windows for 5. | It stays, and **it failed its run.** Every answer was right, and the worst window took 3.9 s. But the stage went on in eighths and sixths, where it demands exactly 8 slices. That count depends on timing too. |
+| `slice-faults` | No. It failed because the site was still behind when the surge came. | **No:** the surge is 40 s further from the restart. | The first form is back. It needs 51 machines, so **neither was run.** Later runs recovered in 35 s, well before its surge, though not in the 20 s that both forms ask. |
+| `one-disk.py third` | Not changed | | Three runs of three gave a verdict, and held. Why it sometimes gives none is still [a lead](../checks/leads.md). |
+| `flood` | In part. The first seconds of a new cap are a stated limit. Its second freeze was not wrong. | **No.** The laggard has longer, and no longer has to serve alone. The 25 ms are the same. | **The present form failed:** the p99 rose by 219 ms, and `worst_prefixes` took 3.4 s. Receipts' p99 tripled too, but the cause is not traced. In two more runs, side by side, this release failed, with a rise of 75 ms, and 0.5 held. The earlier form was **not run or put back.** |
