@@ -361,4 +361,4 @@ These judgements are model-labelled, by a model that wrote none of the changes. 
 | `surge` | It pinned 4 to 6 slices, which no document promises. It was untimed from the start. | Stricter: 130 checked windows for 5. | It stays, and **it failed its run.** Every answer was right, and the worst window took 3.9 s. But the stage went on in eighths and sixths, where it demands exactly 8 slices. That count depends on timing too. |
 | `slice-faults` | No. It failed because the site was still behind when the surge came. | **No:** the surge is 40 s further from the restart. | The first form is back. It needs 51 machines, so **neither was run.** Later runs recovered in 35 s, well before its surge, though not in the 20 s that both forms ask. |
 | `one-disk.py third` | Not changed | | Three runs of three gave a verdict, and held. Why it sometimes gives none is still [a lead](../checks/leads.md). |
-| `flood` | In part. The first seconds of a new cap are a stated limit. Its second freeze was not wrong. | **No.** The laggard has longer, and no longer has to serve alone. The 25 ms are the same. | **The present form failed:** the p99 rose by 219 ms, and `worst_prefixes` took 3.4 s. Receipts' p99 tripled too, but the cause is not traced. In two more runs, side by side, this release failed, with a rise of 75 ms, and 0.5 held. The earlier form was **not run or put back.** |
+| `flood` | In part. The first seconds of a new cap are a stated limit. Its second freeze was not wrong. | **No.** The laggard has longer, and no longer has to serve alone. The 25 ms are the same. | **The present form failed:** the p99 rose by 219 ms, and `worst_prefixes` took 3.4 s. Receipts' p99 tripled too, but the cause is not traced. In two more runs, side by side, this release failed, with a rise of 75 ms, and 0.5 held, with 24. No window was late in either. **So it may be a regression;** the earlier verdict on cuts (ff355ec6) is a suspect. The earlier form was **not run or put back.** |
