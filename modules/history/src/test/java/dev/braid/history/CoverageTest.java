@@ -239,6 +239,8 @@ class CoverageTest {
     void aNodeThatMayNotKnowEverySiteAnswersOnlyAboutThoseThatAreNamed() {
         start();
         cluster.oldCatalogs.put("a", cluster.catalog);
+        assertThatThrownBy(() -> cluster.ask("a", "SELECT added FROM s WHERE site = 'a'"))
+                .hasMessageContaining("may not know every column");
         for (String condition :
                 List.of("true", "site <> 'b'", "site = 'c'", "site = 'a' OR n = 1", "site IN ('a', region)"))
             assertThatThrownBy(() -> cluster.ask("a", COUNT + " WHERE " + condition))

@@ -95,7 +95,7 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
                         new Relations.Wish(outline, text.nowMillis(), Questions.Wanted.COLUMNS, asker),
                         scratch.inner(0),
                         effort);
-                split = seat.report(new Job.Divide(text, directory, empty, placesIn(catalog)), Split.class);
+                split = divide(new Job.Divide(text, directory, empty, placesIn(catalog)), knowsAllSites);
                 seat.leave();
                 if (!knowsAllSites && !split.parts().stream().allMatch(Split.Part::namesItsSites))
                     throw new Unanswered(
@@ -109,6 +109,18 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
                 seat.take();
             }
             return select(wish, text, split, partFiles, scratch);
+        }
+    }
+
+    private Split divide(Job.Divide job, boolean isCatalogCurrent) throws IOException, InterruptedException {
+        try {
+            return seat.report(job, Split.class);
+        } catch (Unanswered refusal) {
+            if (isCatalogCurrent || refusal.why() != Unanswered.Cause.BAD_SQL) throw refusal;
+            throw new Unanswered(
+                    Unanswered.Cause.UNAVAILABLE,
+                    "this node can't reach most of the catalog's members, so it may not know every column: "
+                            + refusal.reason());
         }
     }
 
