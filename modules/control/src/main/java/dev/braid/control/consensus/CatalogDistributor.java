@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * Brings agreed versions to every node. A new one is pushed down a tree, and a node that missed it fetches it from the
@@ -108,7 +109,10 @@ public final class CatalogDistributor {
         List<NodeId> targets = received.body().list(Fields::readNode);
         EncodedCatalog known = store.incoming();
         EncodedCatalog encoded = EncodedCatalog.apply(known, changes);
-        if (encoded != null && (known == null || known.clusterId() == encoded.clusterId())) store.offer(encoded);
+        if (encoded != null && (known == null || known.clusterId() == encoded.clusterId())) {
+            store.offer(encoded);
+            notePush(encoded, changes);
+        }
         push(changes, targets);
     }
 
@@ -116,9 +120,42 @@ public final class CatalogDistributor {
         long theirs = received.body().varint();
         EncodedCatalog encoded = store.incoming();
         if (encoded == null || encoded.version() <= theirs || transfers.isUnderWay(received.from(), theirs)) return;
+        NodeId asker = received.from();
+        Site site = otherSites(encoded).stream()
+                .filter(each -> has(each, asker))
+                .findAny()
+                .orElse(null);
+        if (site != null && transfers.isUnderWay(site.name(), theirs)) return;
         byte[] changes = encoded.changesSince(theirs);
-        transfers.began(received.from(), theirs, changes.length);
-        push(changes, List.of(received.from()));
+        if (site == null || changes.length < ResendGuard.LARGE_BYTES) {
+            transfers.began(asker, theirs, changes.length);
+            send(changes, List.of(asker));
+            return;
+        }
+        // One copy serves the whole site. If it is lost, another of its nodes gets the next.
+        transfers.began(site.name(), theirs, changes.length);
+        transfers.began(asker, theirs, 2 * changes.length);
+        send(
+                changes,
+                Stream.concat(Stream.of(asker), site.nodes().stream().map(Node::id))
+                        .distinct()
+                        .toList());
+    }
+
+    /** Those who have large changes first must not send them to a site to which they are still being pushed. */
+    private void notePush(EncodedCatalog encoded, byte[] changes) {
+        if (changes.length < ResendGuard.LARGE_BYTES) return;
+        for (Site site : otherSites(encoded)) transfers.began(site.name(), encoded.version() - 1, changes.length);
+    }
+
+    private List<Site> otherSites(EncodedCatalog encoded) {
+        return encoded.state().topology().sites().stream()
+                .filter(site -> !has(site, channel.self()))
+                .toList();
+    }
+
+    private static boolean has(Site site, NodeId node) {
+        return site.nodes().stream().anyMatch(each -> each.id().equals(node));
     }
 
     private void compare(ControlChannel.Message received) {

@@ -1,6 +1,5 @@
 package dev.braid.control.consensus;
 
-import dev.braid.cluster.NodeId;
 import dev.braid.platform.Loop;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,7 +11,8 @@ final class ResendGuard {
     /** A link of 2 Mbit/s. */
     private static final long NANOS_PER_BYTE = 4000;
 
-    private record Transfer(NodeId to, Object what) {}
+    /** @param to a node, or the name of a site */
+    private record Transfer(Object to, Object what) {}
 
     private final Loop loop;
     private final Map<Transfer, Long> dueNanos = new HashMap<>();
@@ -25,12 +25,12 @@ final class ResendGuard {
         return bytes < LARGE_BYTES ? 0 : bytes * NANOS_PER_BYTE;
     }
 
-    boolean isUnderWay(NodeId to, Object what) {
+    boolean isUnderWay(Object to, Object what) {
         dueNanos.values().removeIf(due -> loop.nanos() - due >= 0);
         return dueNanos.containsKey(new Transfer(to, what));
     }
 
-    void began(NodeId to, Object what, int bytes) {
+    void began(Object to, Object what, int bytes) {
         dueNanos.put(new Transfer(to, what), loop.nanos() + nanosFor(bytes));
     }
 }
