@@ -37,6 +37,10 @@ final class ControlClient {
 
     private static final String SELECT = "select?progress=true";
     private static final Duration CONNECT_TIME = Duration.ofSeconds(2);
+
+    /** It includes the handshake, which takes a new JVM seconds on a busy machine. */
+    private static final Duration TLS_CONNECT_TIME = Duration.ofSeconds(8);
+
     private static final Duration READ_TIME = Duration.ofSeconds(8);
     private static final Duration DOWNLOAD_TIME = Duration.ofMinutes(5);
     private static final Duration CHANGE_TIME = Duration.ofSeconds(45);
@@ -58,12 +62,16 @@ final class ControlClient {
 
     /** Without a file of certificates, it trusts the system's. */
     ControlClient(List<String> addresses, String token, @Nullable Path trusted) throws IOException {
-        this(addresses, token, httpClient(trusted));
+        this(addresses, token, httpClient(addresses, trusted));
     }
 
-    private static HttpClient httpClient(@Nullable Path trusted) throws IOException {
-        var builder =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIME);
+    private static HttpClient httpClient(List<String> addresses, @Nullable Path trusted) throws IOException {
+        var builder = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .connectTimeout(
+                        addresses.stream().anyMatch(each -> each.startsWith("https:"))
+                                ? TLS_CONNECT_TIME
+                                : CONNECT_TIME);
         return (trusted == null ? builder : builder.sslContext(Trust.only(trusted))).build();
     }
 

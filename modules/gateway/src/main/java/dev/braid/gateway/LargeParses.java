@@ -38,7 +38,10 @@ final class LargeParses {
         long rows = Math.min(claimedRows, BatchParser.MAX_VALUES / columns);
         long needed = 2L * bodyBytes + columns * (rows * BYTES_PER_VALUE + Column.wastedBytes(rows));
         long bytes = Math.min(needed, room.mostBytes() - MOST_EXPANDED_BYTES);
-        return room.tryTake(bytes) ? () -> room.add(-bytes) : null;
+        room.add(bytes);
+        if (room.heldBytes() <= room.briefLimitBytes()) return () -> room.add(-bytes);
+        room.add(-bytes);
+        return null;
     }
 
     /** Runs a task on its loop once there is a place, which the task must {@link #leave}. */

@@ -127,6 +127,12 @@ public final class Heap {
             return Math.min(Math.max(counted + spare, STEP_BYTES), mostBytes);
         }
 
+        /** The limit for a brief, large task, which borrows the shares that others are assured of and don't use. Queries would otherwise shut it out for good. */
+        public long briefLimitBytes() {
+            long used = heldByUse.values().stream().mapToLong(AtomicLong::get).sum() - cachedBytes;
+            return Math.clamp(counted + HeapUse.Rank.STATE.linePercent * onePercent - used, limitBytes(), mostBytes);
+        }
+
         /** Whether other buffers have taken some of its most. */
         public boolean isShort() {
             return limitBytes() < mostBytes;
