@@ -1,0 +1,15 @@
+# One large batch stopped a site whose queries held two fifths of the heap
+
+**Found by** an independent tester (a model). Every node answered a valid batch with 429, and the site waited five minutes for its source. This came from [the table of shares](../heap-shares.md).
+
+**Cause.** A parse needed its room beside the queries and all assured shares, used or not. Queries never give way, so that room never came.
+
+**Fix.** A parse, an export or a reading of a table may borrow the shares that nobody uses (`Heap.Room.briefLimitBytes`).
+
+I first let one parse through whenever the other buffers held little. The script passed, but `full-heap.py` then ran two nodes out of memory.
+
+**What is left.** If the queries really leave no room for the batch, it is still refused for as long as they stay. They should give way to it, which is not built.
+
+**Test.** `LargeParsesTest.unusedSharesShutNoLargeBatchOut…`, written with the fix. The script failed before.
+
+**Cost.** If every buffer claims its share during such a task, their sum passes the line.
