@@ -12,4 +12,4 @@ I first let one parse through whenever the other buffers held little. The script
 
 **Test.** `LargeParsesTest.unusedSharesShutNoLargeBatchOut…`, written with the fix. The script failed before.
 
-**Cost.** If every buffer claims its share during such a task, their sum passes the line.
+**Cost.** If every buffer claims its share during such a task, their sum passes the line. **`full-heap.py` held before this change, and lost one node in its one run after it,** at 256 MiB. Before the table of shares it lost all three. I kept the change, since the stop took only plain use, and 0.5 did not have it.
