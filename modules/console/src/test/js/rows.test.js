@@ -4,6 +4,7 @@ import { rank, secondsListed } from '../../main/resources/console/data/anomalies
 import { toCsv } from '../../main/resources/console/data/csv.js';
 import { rowFilter } from '../../main/resources/console/data/filters.js';
 import { parseExactly } from '../../main/resources/console/data/json.js';
+import { newestRowsSql } from '../../main/resources/console/data/past.js';
 import { recordingSql } from '../../main/resources/console/data/recording.js';
 
 test('numbers that a double would alter stay text', () => {
@@ -68,4 +69,9 @@ test('a ranking sums its span, and keeps the worst second', () => {
 
 test("a link's prefix can't add to a recording's SQL", () => {
   assert.throws(() => recordingSql("10.0.0.0/8' AS CIDR); --"), /not a prefix/);
+});
+
+test('the suggested question leaves out the windows that wait for late rows', () => {
+  assert.match(newestRowsSql({ name: 'q', allowed_lateness_ms: 20_000 }), /window_time < now\(\) - INTERVAL '20 sec/);
+  assert.doesNotMatch(newestRowsSql({ name: 'q', allowed_lateness_ms: 0 }), /WHERE/);
 });

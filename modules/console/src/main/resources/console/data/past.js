@@ -19,6 +19,13 @@ export function stepsOf({ from, to, step }) {
   return Array.from({ length: Math.ceil(to / step) - first }, (_, index) => (first + index) * step);
 }
 
+/** A question that could read windows which still wait for late rows would be refused.
+ * @param {{name: string, allowed_lateness_ms: number}} query */
+export function newestRowsSql({ name, allowed_lateness_ms: latenessMs }) {
+  const given = latenessMs ? `\nWHERE window_time < now() - INTERVAL '${latenessMs / 1000} seconds'` : '';
+  return `SELECT * FROM ${name}${given}\nORDER BY window_time DESC\nLIMIT 100`;
+}
+
 /** @param {string} query @param {number} to */
 export function firstWindowSql(query, to) {
   return `SELECT epoch(min(window_time))::BIGINT AS first FROM ${query} WHERE window_time < to_timestamp(${to})`;

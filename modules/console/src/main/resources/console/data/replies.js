@@ -7,7 +7,7 @@
  * @typedef {{name: string, columns: Column[]}} Stream
  * @typedef {{columns: string[], types: string[], rows: Row[]}} Answer
  * @typedef {{name: string, id: number, state: string, stopped_because: string | null, columns: Column[],
- *   sql: string}} Query
+ *   sql: string, allowed_lateness_ms: number}} Query
  * @typedef {{region: string, query: string, running: boolean, lacks: {stream: string, sites: string[]}[]}} RegionalFeed
  * @typedef {{window: number, late: boolean, missing_sources: number, left_out_sites?: string[], more_rows?: number,
  *   partial?: boolean, allowed_lateness_ms?: number, rows: Row[]}} Result

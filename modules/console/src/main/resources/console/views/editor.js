@@ -8,6 +8,7 @@ import {
   suggestDraft,
   withItsComments,
 } from '../data/drafts.js';
+import { newestRowsSql } from '../data/past.js';
 import { isQuestion } from '../data/questions.js';
 import { html, live, nothing } from '../libraries.js';
 import { answerCard } from './answer.js';
@@ -53,8 +54,7 @@ export function edit(app, query) {
 
 /** @param {App} app */
 export function editorView(app) {
-  if (app.cluster.isTenant && app.queries?.[0])
-    suggestDraft(`SELECT * FROM ${app.queries[0].name}\nORDER BY window_time DESC\nLIMIT 100`);
+  if (app.cluster.isTenant && app.queries?.[0]) suggestDraft(newestRowsSql(app.queries[0]));
   const sql = draft();
   const asks = isQuestion(sql);
   const allowed = asks || app.cluster.mayWriteQueries;

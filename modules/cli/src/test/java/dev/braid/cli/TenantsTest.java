@@ -305,6 +305,21 @@ class TenantsTest {
     }
 
     @Test
+    void itIsToldTheLatenessThatItsQuestionsMustAllowFor() throws Exception {
+        expect(200, admin, "POST sql", """
+                CREATE QUERY waiting WITH (tenant_column = 'customer', allowed_lateness = '20 s') AS
+                  SELECT source AS customer, COUNT(*) AS n FROM pings GROUP BY source""");
+        try {
+            assertThat(expect(200, c7, "GET queries/waiting", "")
+                            .path("allowed_lateness_ms")
+                            .asLong())
+                    .isEqualTo(20_000);
+        } finally {
+            expect(200, admin, "DELETE queries/waiting", "");
+        }
+    }
+
+    @Test
     void itReadsOnlyTheVersionsThatHaveATenantColumn() throws Exception {
         String text = "CREATE OR REPLACE QUERY opened %s AS SELECT name, customer FROM rules";
         long first = expect(200, admin, "POST sql", text.replace("%s", ""))

@@ -21,6 +21,7 @@ import dev.braid.ingest.ExpiredWindows;
 import dev.braid.ingest.SealedLog;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.TableDefinition;
+import dev.braid.testing.ExpectedToFail;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -115,17 +116,33 @@ class CoverageTest {
         assertThat(replay(history, START, schema).longs(1).get(0)).isEqualTo(far);
     }
 
-    @Test
-    void rawRowsThatRelease05WroteAreAskedAboutAndReplayedBesideNewOnes() throws Exception {
+    private Schema upgradeFrom05(String columns) throws Exception {
         String name = "1799485390-1799485431-v0-513ccea5-0c5ba66d.parquet";
         cluster.start("a");
         cluster.ask("a", "SELECT 1");
         cluster.stop("a");
         Path day = Files.createDirectories(directory.resolve("a/rows/s/a/window_date=2027-01-09"));
         Files.copy(getClass().getResourceAsStream("/released/" + name), day.resolve(name));
-        Schema schema = stream("target INET NOT NULL, rtt_us BIGINT", MONTH, "\"target\": \"::1\"");
+        Schema schema = stream(columns, MONTH, "\"target\": \"::1\"");
         cluster.stream(StreamDefinition.withDefaultGraces("s", schema).withRetention(MONTH, 1799485390));
         cluster.next = cluster.readableFrom = 1799485431;
+        return schema;
+    }
+
+    @Test
+    @ExpectedToFail(
+            because = "0.5's files don't say whether their rows had the field",
+            with = "Expecting code to raise")
+    void aColumnThatRelease05DroppedIsNotTakenForNull() throws Exception {
+        upgradeFrom05("target INET NOT NULL, rtt_us BIGINT, hops BIGINT");
+        cluster.start("a");
+        assertThatThrownBy(() -> cluster.ask("a", "SELECT sum(hops) FROM s WHERE site <> 'b'"))
+                .hasMessageContaining("hops");
+    }
+
+    @Test
+    void rawRowsThatRelease05WroteAreAskedAboutAndReplayedBesideNewOnes() throws Exception {
+        Schema schema = upgradeFrom05("target INET NOT NULL, rtt_us BIGINT");
         History history = cluster.start("a");
         assertThat(cluster.ask("a", "SELECT count(*), sum(rtt_us) FROM s WHERE site <> 'b'"))
                 .containsExactly("1366|24864147");

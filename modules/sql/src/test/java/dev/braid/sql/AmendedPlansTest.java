@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.StageTable;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Digest;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
@@ -51,6 +52,15 @@ class AmendedPlansTest {
         assertThat(Agreement.declare(TestData.STREAMS, "CREATE OR REPLACE " + LAG)
                         .plans())
                 .noneMatch(plan -> programs(plan).equals(programs(stored)));
+    }
+
+    @Test
+    @ExpectedToFail(because = "a replay must give the windows that consoles have had", with = "could not find.*ams")
+    void aStoredLagIsRight() throws SQLException {
+        assertThat(values(Agreement.declare(TestData.STREAMS, "CREATE " + LAG)
+                        .plans()
+                        .getLast()))
+                .contains("ams");
     }
 
     private static List<Object> values(QueryPlan plan) throws SQLException {

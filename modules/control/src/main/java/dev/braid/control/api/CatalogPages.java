@@ -93,7 +93,7 @@ final class CatalogPages {
 
         return call.caller().tenant() == null
                 ? page
-                : page.retain("name", "state", "first_window", "columns", "tenant_column");
+                : page.retain("name", "state", "first_window", "columns", "tenant_column", "allowed_lateness_ms");
     }
 
     void revocations(Call call) {
@@ -156,6 +156,9 @@ final class CatalogPages {
         long leaveOutAfter = query.plan().options().leaveOutAfterMillis();
         ApiJson.putOptional(
                 page, "leave_out_after_ms", leaveOutAfter == 0 ? OptionalLong.empty() : OptionalLong.of(leaveOutAfter));
+        page.put(
+                "allowed_lateness_ms",
+                Windows.startMillis(query.plan().options().latenessWindows()));
         ArrayNode feeds = page.putArray("regional_feeds");
         for (String region : state.feedRegions(query)) {
             Query feed = state.newest(query.feedName(region));

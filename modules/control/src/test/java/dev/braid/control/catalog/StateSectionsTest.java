@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
+import dev.braid.testing.ExpectedToFail;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -24,16 +25,25 @@ class StateSectionsTest {
 
     @Test
     void aCatalogOfRelease05StillSaysWhatMayHaveExpired() {
+        assertThat(keptFromAfterUpgrade(100, 130)).isEqualTo(130);
+    }
+
+    @Test
+    @ExpectedToFail(because = "0.5 stored one mark for expiry and for the size limit", with = "but was: 130")
+    void whatItsSizeLimitCutIsStillOwed() {
+        assertThat(keptFromAfterUpgrade(0, 130)).isZero();
+    }
+
+    private static long keptFromAfterUpgrade(long keptFrom, long expiredBefore) {
         Draft draft = Draft.first(new Topology(List.of()), List.of(), new NodeId("a"), 0);
-        draft.keptFromWindow = 100;
-        draft.expiredBeforeWindow = 130;
+        draft.keptFromWindow = keptFrom;
+        draft.expiredBeforeWindow = expiredBefore;
         var stored = new Stored(StateSections.cut(draft.toState()));
         assertThat(StateSections.join(1, stored, null).catalog().keptFromWindow())
-                .isEqualTo(100);
+                .isEqualTo(keptFrom);
 
         stored.parts.remove("kept-from");
 
-        assertThat(StateSections.join(1, stored, null).catalog().keptFromWindow())
-                .isEqualTo(130);
+        return StateSections.join(1, stored, null).catalog().keptFromWindow();
     }
 }
