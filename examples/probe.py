@@ -34,6 +34,8 @@ SLOWEST_BYTES_PER_SECOND = 4000
 # A proxy has several nodes behind one address.
 REFUSALS_IN_A_ROW = 20
 PROXY_RETRIES = 5
+MOST_COPIES_AT_A_PROXY = 7
+QUICK_RECEIPT_SECONDS = 0.1
 
 
 def now_ms():
@@ -103,7 +105,7 @@ class Probe:
             self.headers["Braid-Nodes"] = ",".join(node.url.netloc for node in self.given)
         self.trio_check_at = self.complain_at = self.saved_asked_at = 0.0
         self.receipt_seconds, self.hedge_budget = FAILOVER_MS / 1000, MOST_IN_FLIGHT
-        self.failures = self.refusals_in_a_row = 0
+        self.failures = self.refusals_in_a_row = self.saved_bytes = 0
         self.lock, self.joined, self.stopping = threading.Lock(), threading.Event(), threading.Event()
         self.slow_upload = threading.Lock()
         self.rows, self.start, self.newest = [], now_ms() - 1, 0
@@ -169,7 +171,7 @@ class Probe:
         return outcome
 
     def deliver(self, body, patience):
-        """Asks one node, a second if that is slower than usual or fails, and never more than two at once.
+        """Asks one node, a second if that is slower than usual or fails, and more only at a proxy.
 
         Early hedges have a budget. The one that keeps the declared failover time needs none.
         Returns None if the body may need more patience.
@@ -186,6 +188,10 @@ class Probe:
                 self.hedge_budget = max(0, self.hedge_budget - len(asked))
                 asked[free[0]] = now
                 threading.Thread(target=self.ask, args=(free[0], body, patience, replies), daemon=True).start()
+            elif not tried and self.may_ask_proxy_again(asked, body, now):
+                spare = Node(self.given[0].url.geturl())
+                asked[spare] = now
+                threading.Thread(target=self.ask, args=(spare, body, patience, replies), daemon=True).start()
             try:
                 node, status, reply = replies.get(timeout=0.02)
             except queue.Empty:
@@ -195,6 +201,7 @@ class Probe:
             if status == 200:
                 self.refusals_in_a_row, self.saved_asked_at = 0, max(self.saved_asked_at, time.monotonic() - took)
                 self.receipt_seconds += (took - self.receipt_seconds) / 4
+                self.saved_bytes = len(body)
                 self.hedge_budget = min(MOST_IN_FLIGHT, self.hedge_budget + HEDGES_PER_RECEIPT)
                 self.nodes = sorted(self.nodes, key=lambda other: other is not node)
                 self.site = self.site or headers.get("Braid-Site")
@@ -228,6 +235,12 @@ class Probe:
             if status == 408 and patience < len(body) / SLOWEST_BYTES_PER_SECOND:
                 self.nodes = sorted(self.nodes, key=lambda other: other is node)
                 return None
+
+    def may_ask_proxy_again(self, asked, body, now):
+        """A proxy may pick a silent node many times in a row. Quick receipts for like batches show that the link has room for copies."""
+        return (len({node.url for node in self.nodes}) == 1 and 0 < len(asked) < MOST_COPIES_AT_A_PROXY
+                and self.receipt_seconds < QUICK_RECEIPT_SECONDS and len(body) <= 2 * self.saved_bytes + 600
+                and now - max(asked.values()) >= 2 * QUICK_RECEIPT_SECONDS)
 
     def hedge_seconds(self):
         latest = 0.8 * FAILOVER_MS / 1000

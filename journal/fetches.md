@@ -31,3 +31,19 @@ As first built, the rate took jitter for a queue, and stayed at its floor on a w
 | **The same, measured only while the fetch runs** | 6.6 | 6.6 | 9.2 | 24 | 1,380 |
 
 Live bursts mix small and large packets, whose times on a narrow link look like jitter. A fetch's own steady stream doesn't. At 0.6 Mbit/s it still can: there one live frame took 2.6 s.
+
+## A second try at jitter
+
+One seed on a short path had flattered that choice. These are the worst of ten seeds, or of six in the last two rows. The fetch is 3.6 MB from 100 ms away, which takes 2.4 s with no jitter.
+
+| Option | Seconds with 35 ms of jitter | 50 ms | 100 ms | Worst live frame at 1.5 Mbit/s, ms | At 0.8 | At 0.6, behind a queue of 1 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| **As it is** | 46 | 15 | 9 | 1,490 | 1,450 | 5,516 |
+| Weigh the first samples more | 37 | 14 | 14 | 1,490 | 1,876 | 5,122 |
+| Grow quickly again once jitter explains the last backoff | 18 | 15 | 17 | 3,257 | 1,789 | 5,401 |
+| Both | 10 | 14 | 15 | 1,490 | 1,903 | 5,137 |
+| Both, with still more weight | 15 | 14 | 13 | 3,687 | 1,824 | 6,084 |
+| Discount twice the mean delay from before the fetch | 4 | 14 | Over 100 | 10,672 | 10,031 | 11,261 |
+| The same with both, and only while delays reverse | 6 | 14 | Over 100 | 4,281 | 1,937 | 11,232 |
+
+None helps at 50 ms, and each costs live frames something. Packets keep their order, so a dense stream always meets nearly the whole jitter, as it would a standing queue. We changed nothing. `FetchTest` has both faults, expected to fail.

@@ -1,11 +1,14 @@
-# A far node can't read a large table through jitter (open)
+# A table's read was given up while its parts were coming
 
-**Found by** an independent tester (a model). 5 of 8 reads of 40,000 rows got 503, which 0.5 answered.
+**Found by** an independent tester (a model). With 50 ms of jitter, 8 of 11 reads of 3.6 MB at a far node got 503. On a busy machine, so did `customers/many-full-tenants-refuse-backups`.
 
-**Cause.** By reading: a read has 6 s even while parts keep coming, and [fetches](../fetches.md) now start slowly.
+**Cause.** Four places each gave a whole read a fixed time: 6 s in `TableSession`, 5 s in `TableCuts`, 20 s in `TablePages` and 8 s in the CLI. Our [new rate for fetches](../fetches.md) made far reads slower than that. The node's own computing counted too.
 
-**Fix.** None tried. The pacing stays, since an unpaced fetch made protected queries late.
+**Fix.** One class, `Patience`, gives a read up after 6 s with no progress, or when its client has left. Each arriving packet is progress, and so is computing. A member that is dividing a table tells the nodes that ask for a tenant's part.
+The CLI waits for rows as long as the node answers a simple question.
 
-**Test.** The script, which is expected to fail.
+A read can now hold its turn for minutes. So changes that read no rows pass it, and a request that waits behind it is refused at its own deadline.
 
-**Cost.** None.
+**Test.** `TenantNeighboursTest.aReadLastsAsLongAsItsPartsComeAndHoldsUpNoInsertion`, and the two scripts.
+
+**Cost.** A `DELETE` by a condition can get 503 at a node that is reading a whole table over a narrow link. A change still has 20 s in all. Jitter [still slows a fetch](../fetches.md#a-second-try-at-jitter).

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Three agents send through the manual's nginx settings, and one node freezes for 20 s.
+"""Three agents send through the manual's nginx settings, and one node freezes for 20 s. No row may be lost, and no window late.
 --control: no freeze. --direct: the same freeze, with agents that have the nodes' own addresses."""
 from rig import *
 
@@ -42,7 +42,8 @@ def scenario(c):
     time.sleep(3); need(c.flowing(), "no windows afterwards")
     for line in [l for l in open("ams-1.log") if "gave up" in l][:3]: print(line, end="")
     counted = sum(w["rows"][0]["n"] for w in windows)
-    verdict(int(counted != sent), f"the windows count {counted} of {sent} rows; the worst came {max(w['got'] - 1000 * w['window'] - 1000 for w in windows[3:])} ms after its end")
+    worst = max(w["got"] - 1000 * w["window"] - 1000 for w in windows[3:])
+    verdict(int(counted != sent or worst > 2000), f"the windows count {counted} of {sent} rows; the worst came {worst} ms after its end")
 
 
 Cluster({"ams": 3}, NUMBERS + SQL).run(scenario)

@@ -26,7 +26,12 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.IntConsumer;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +41,14 @@ final class ControlClient {
     static final ObjectMapper JSON = new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
     private static final String SELECT = "select?progress=true";
+    private static final Pattern TABLE_ROWS = Pattern.compile("tables/[^/]+/rows");
     private static final Duration CONNECT_TIME = Duration.ofSeconds(2);
 
     /** It includes the handshake, which takes a new JVM seconds on a busy machine. */
     private static final Duration TLS_CONNECT_TIME = Duration.ofSeconds(8);
 
     private static final Duration READ_TIME = Duration.ofSeconds(8);
+    private static final Duration SIGN_OF_LIFE_TIME = Duration.ofSeconds(2);
     private static final Duration DOWNLOAD_TIME = Duration.ofMinutes(5);
     private static final Duration CHANGE_TIME = Duration.ofSeconds(45);
 
@@ -152,8 +159,7 @@ final class ControlClient {
         for (int left = addresses.size(); left > 0; left--) {
             String address = addresses.element();
             try {
-                HttpResponse<InputStream> response =
-                        http.send(request(address, method, path, body), HttpResponse.BodyHandlers.ofInputStream());
+                HttpResponse<InputStream> response = await(address, method, path, body);
                 if (response.statusCode() == 200) return reader.read(address, response);
                 JsonNode answer = parse(address, response);
                 trouble = Screen.clean(answer.path("error").asText("status " + response.statusCode()));
@@ -179,10 +185,43 @@ final class ControlClient {
         throw new IOException(trouble);
     }
 
-    private HttpRequest request(String address, String method, String path, Object body) throws UnknownHostException {
+    private HttpResponse<InputStream> await(String address, String method, String path, Object body)
+            throws IOException, InterruptedException {
+        if (method.equals("GET") && TABLE_ROWS.matcher(path).lookingAt()) return awaitWhileAlive(address, path);
+        Duration time = method.equals("GET") ? READ_TIME : path.equals(SELECT) ? DOWNLOAD_TIME : CHANGE_TIME;
+        return http.send(request(address, method, path, body, time), HttpResponse.BodyHandlers.ofInputStream());
+    }
+
+    /** The node gives up a read that stands still. So only its own silence, to a simple question, ends the wait. */
+    private HttpResponse<InputStream> awaitWhileAlive(String address, String path)
+            throws IOException, InterruptedException {
+        CompletableFuture<HttpResponse<InputStream>> reply = http.sendAsync(
+                request(address, "GET", path, "", DOWNLOAD_TIME.multipliedBy(2)),
+                HttpResponse.BodyHandlers.ofInputStream());
+        try {
+            while (true) {
+                try {
+                    return reply.get(SIGN_OF_LIFE_TIME.toMillis(), TimeUnit.MILLISECONDS);
+                } catch (TimeoutException _) {
+                    try {
+                        await(address, "GET", "tables", "").body().close();
+                    } catch (IOException silence) {
+                        if (!reply.isDone()) throw silence;
+                    }
+                }
+            }
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+        } finally {
+            if (!reply.isDone()) reply.cancel(true);
+        }
+    }
+
+    private HttpRequest request(String address, String method, String path, Object body, Duration time)
+            throws UnknownHostException {
         return HttpRequest.newBuilder(HttpAddress.of(address + "/v1/" + path))
                 .header("Authorization", "Bearer " + token)
-                .timeout(method.equals("GET") ? READ_TIME : path.equals(SELECT) ? DOWNLOAD_TIME : CHANGE_TIME)
+                .timeout(time)
                 .method(method, HttpRequest.BodyPublishers.ofString(body.toString()))
                 .build();
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * second node too. Early hedges have a budget, and the one that keeps the declared {@link FailoverTime} needs none.
  * While the whole site is slow, a source spreads its batches over the nodes, so that each takes what it can. After a
  * timeout, the {@link Uplink} limits the bytes in flight, hedges included. A single address gets the hedge too, once a later batch has
- * passed, since it may be a proxy that picks another node.
+ * passed, since it may be a proxy that picks another node. That may be the silent one again, so the oldest batch gets further tries.
  *
  * @param <N> a node
  * @param <B> a batch
@@ -32,6 +32,11 @@ public final class SendSchedule<N, B> {
     private static final long MOST_BACKOFF_MILLIS = 400;
     private static final long HOME_RETRY_MILLIS = 10_000;
     private static final int PROXY_RETRIES = 5;
+
+    /** With one of three nodes silent, so many tries all reach it for one batch in 60,000. */
+    private static final int MOST_TRIES_AT_A_PROXY = 10;
+
+    private static final long PROXY_TRY_MILLIS = 100;
     private static final int HEADER_BYTES = 600;
 
     /** Four batches in flight carry four a second only while receipts take under a second. */
@@ -89,6 +94,7 @@ public final class SendSchedule<N, B> {
     private long homeRetryMillis;
     private long wakeMillis = NEVER;
     private int inFlightLimit;
+    private int savedBytes;
     private double hedgeBudget;
     private double meanReceiptMillis = -1;
     private double receiptDeviationMillis;
@@ -204,13 +210,14 @@ public final class SendSchedule<N, B> {
         for (Pending other : pending)
             if (!other.open.isEmpty()
                     && other.open.getLast().atMillis() < offer.atMillis()
-                    && other.bytes <= 2L * batch.bytes + HEADER_BYTES) other.overtaken = true;
+                    && isLike(other, batch.bytes)) other.overtaken = true;
         uplink.saved(batch.bytes, offer.bytesInFlight(), tookMillis, !pending.isEmpty());
         failover.saved(batch.order, offer.failoverMillis(), tookMillis);
         // A busy site needs all its nodes, also those that were the last to start.
         if (failover.isSiteBusy()) for (Target target : targets) target.failures /= 2;
         inFlightLimit = Math.min(mostInFlight, inFlightLimit + 1);
         hedgeBudget = Math.min(mostInFlight, hedgeBudget + HEDGES_PER_RECEIPT);
+        savedBytes = batch.bytes;
         learn(tookMillis);
     }
 
@@ -252,6 +259,8 @@ public final class SendSchedule<N, B> {
 
     private long dueMillis(Pending batch, boolean hasPlace) {
         long promised = batch.offers == 1 ? batch.firstOfferMillis + failover.latestHedgeMillis() : NEVER;
+        if (isOldestAtAProxy(batch) && !batch.open.isEmpty() && batch.open.size() < MOST_TRIES_AT_A_PROXY)
+            return batch.open.getLast().atMillis() + Math.max(PROXY_TRY_MILLIS, hedgeMillis());
         if (batch.open.size() > 1) return NEVER;
         if (!hasPlace) return promised;
         if (batch.open.isEmpty()) return Long.MIN_VALUE;
@@ -275,7 +284,7 @@ public final class SendSchedule<N, B> {
         int first = targets.indexOf(preferred);
         for (int i = 0; i < targets.size(); i++) {
             Target target = targets.get((first + i) % targets.size());
-            if (isAsked(batch, target) && (targets.size() > 1 || !batch.overtaken)) continue;
+            if (isAsked(batch, target) && !mayAskAgain(batch)) continue;
             int sooner = best == null
                     ? -1
                     : Long.compare(
@@ -283,6 +292,27 @@ public final class SendSchedule<N, B> {
             if (best == null || sooner < 0 || (sooner == 0 && isMorePromising(target, best))) best = target;
         }
         return best;
+    }
+
+    /** Only a single address, and only if the link is not what holds the batch up. */
+    private boolean mayAskAgain(Pending batch) {
+        if (targets.size() > 1) return false;
+        // Where senders take turns, a proxy can give all of one's batches to the silent node, so that none overtakes.
+        boolean hasRoomToSpare =
+                meanReceiptMillis >= 0 && meanReceiptMillis < PROXY_TRY_MILLIS && isLike(batch, savedBytes);
+        return batch.overtaken || (hasRoomToSpare && isOldestAtAProxy(batch));
+    }
+
+    /** Windows wait for that batch. An address that is failing or turning batches away gets no more than before. */
+    private boolean isOldestAtAProxy(Pending batch) {
+        return targets.size() == 1
+                && batch.equals(pending.getFirst())
+                && home.failures == 0
+                && inFlightLimit == mostInFlight;
+    }
+
+    private boolean isLike(Pending batch, int bytes) {
+        return batch.bytes <= 2L * bytes + HEADER_BYTES;
     }
 
     private boolean isMorePromising(Target one, Target other) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,6 +81,35 @@ class SendScheduleTest {
         proxy.add(2, 2, 2500);
         proxy.saved(proxy.next(750), 760);
         assertThat(proxy.next(760)).isNotNull().returns(0, Offer::batch);
+    }
+
+    @Test
+    void aProxyThatKeepsPickingAFrozenNodeHoldsNoBatchForLong() {
+        var proxy = new SendSchedule<String, Long>(List.of("proxy"), 4, 50, 500, new SplittableRandom(1));
+        var picks = new SplittableRandom(2);
+        var unsaved = new TreeSet<Long>();
+        for (; now < 300_000; now += 10) {
+            if (now % 250 == 0 && unsaved.add(now)) proxy.add(now, now, 300);
+            while (proxy.next(now) instanceof Offer<String, Long> offer)
+                if (now < 1000 || picks.nextInt(3) > 0) {
+                    proxy.saved(offer, now);
+                    unsaved.remove(offer.batch());
+                }
+            assertThat(unsaved.headSet(now - 1200)).as("held batches").isEmpty();
+        }
+    }
+
+    @Test
+    void aSilentProxyGetsFewCopies() {
+        var proxy = new SendSchedule<String, Long>(List.of("proxy"), 4, 50, 500, new SplittableRandom(1));
+        proxy.add(-1L, -1, 300);
+        proxy.saved(proxy.next(0), 0);
+        int requests = 0;
+        for (; now < 3000; now += 10) {
+            if (now % 250 == 0) proxy.add(now, now, 300);
+            while (proxy.next(now) != null) requests++;
+        }
+        assertThat(requests).as("a sound one gets 12").isLessThanOrEqualTo(13);
     }
 
     @Test

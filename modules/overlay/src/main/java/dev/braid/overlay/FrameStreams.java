@@ -63,6 +63,9 @@ public interface FrameStreams {
         /** Frames of so many more bytes, or fewer, have begun to arrive and are not yet whole. It must not close the subscription. */
         default void assembling(long bytes) {}
 
+        /** A piece of a frame has come. It must not close the subscription. */
+        default void progressed() {}
+
         /** Each window once, in order. */
         void frame(long window, byte[] frame);
 

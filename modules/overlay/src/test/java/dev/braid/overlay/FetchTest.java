@@ -5,6 +5,7 @@ import static dev.braid.overlay.Globe.EUROPE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.testing.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +63,44 @@ class FetchTest {
         Traffic.Reader fetch = traffic.fetch(PARTS, PART_BYTES, "ams-1", "nyc-1", "nyc-2");
         assertThat(globe.world.runUntil(() -> fetch.next == fetch.end, Duration.ofSeconds(30)))
                 .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            because = "A dense stream hides its jitter, which then passes for a queue",
+            with = "fetched in time")
+    void norDoesJitterSlowAFetchFromAfar() {
+        for (long seed = 1; seed <= 3; seed++) {
+            var globe = new Globe(seed, 2, 3);
+            var traffic = new Traffic(globe);
+            globe.changeWide(path -> {
+                path.delayNanos = 100_000_000;
+                path.jitterNanos = 50_000_000;
+            });
+            globe.run(20.4);
+
+            Traffic.Reader fetch = traffic.fetch(8, 450_000, "ams-1", "nyc-1", "nyc-2");
+            assertThat(globe.world.runUntil(() -> fetch.next == fetch.end, Duration.ofSeconds(6)))
+                    .as("fetched in time")
+                    .isTrue();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(because = "Packets that meet on so slow a link pass for jitter", with = "less than: 2000L")
+    void aFetchMakesNoFrameLateOnAVeryNarrowLinkWithADeepQueue() {
+        for (long seed = 1; seed <= 5; seed++) {
+            var globe = new Globe(seed, 2, 3);
+            var traffic = new Traffic(globe);
+            var live = liveStreams(traffic);
+            globe.cap(AMERICA, EUROPE, 0.6, 1000);
+            globe.run(20 + seed * 0.1);
+            long from = traffic.window();
+            for (String node : List.of("ams-1", "ams-3")) traffic.fetch(PARTS, PART_BYTES, node, "nyc-1", "nyc-2");
+            globe.run(60);
+
+            assertThat(Traffic.percentile(Traffic.delays(live, from), 100)).isLessThan(2000);
+        }
     }
 
     @Test

@@ -201,11 +201,12 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
-    public Runnable fetchTable(Table table, long window, Consumer<@Nullable List<byte[]>> reply) {
+    public Runnable fetchTable(Table table, long window, Runnable progress, Consumer<@Nullable List<byte[]>> reply) {
         Dataflow flow = Objects.requireNonNull(dataflow);
         List<NodeId> members = flow.nearestFirst(
                 flow.catalog().topology().trio(Topology.TABLES).members());
-        return new WholeFetch(streams, TableName.of(table, 0, Topology.TABLES), window, members, reply)::close;
+        return new WholeFetch(streams, TableName.of(table, 0, Topology.TABLES), window, members, progress, reply)
+                ::close;
     }
 
     @Override

@@ -66,9 +66,10 @@ public interface Replicas {
     /**
      * Fetches a table with a primary key as it stood when a window began, as frames. The reply is null if no member can give that.
      *
+     * @param progress runs whenever a piece of it has come
      * @return gives the fetch up
      */
-    default Runnable fetchTable(Table table, long window, Consumer<@Nullable List<byte[]>> reply) {
+    default Runnable fetchTable(Table table, long window, Runnable progress, Consumer<@Nullable List<byte[]>> reply) {
         throw new UnsupportedOperationException();
     }
 

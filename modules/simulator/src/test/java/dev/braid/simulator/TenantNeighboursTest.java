@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,16 +37,7 @@ class TenantNeighboursTest extends TableScenario {
         startScript(RULES, PLANNER, DrawnGeography.draw(4, world.forkRandom()));
         List<NodeId> members = cluster.catalog().topology().tableTrio().members();
         assertThat(send("POST sql", insert("big", 1990))).isEqualTo(200);
-        operatorsNode = cluster.topology.nodes().stream()
-                .map(Node::id)
-                .filter(node ->
-                        members.stream().map(cluster.topology::siteOf).noneMatch(cluster.topology.siteOf(node)::equals))
-                .findFirst()
-                .orElseThrow();
-        Machine door = cluster.machine(operatorsNode);
-        var link = new CappedLink(5, Duration.ofMillis(100));
-        world.network().change(_ -> true, door::equals, path -> path.bottleneck = link);
-        world.runFor(Duration.ofSeconds(15));
+        Machine door = askFromBehindALinkOf(5);
 
         long before = world.network().bytes(path -> path.to.equals(door));
         for (int turn = 0; turn < 5; turn++)
@@ -60,6 +52,32 @@ class TenantNeighboursTest extends TableScenario {
             cluster.machine(member).start();
             world.runFor(Duration.ofSeconds(15));
         }
+    }
+
+    @Test
+    void aReadLastsAsLongAsItsPartsComeAndHoldsUpNoInsertion() {
+        startScript(RULES, PLANNER, DrawnGeography.draw(4, world.forkRandom()));
+        var random = new SplittableRandom(1);
+        String rows = IntStream.range(0, 2000)
+                .mapToObj(_ ->
+                        random.longs(10).mapToObj(Long::toHexString).collect(Collectors.joining("", "('a', '", "')")))
+                .collect(Collectors.joining(","));
+        assertThat(send("POST sql", "INSERT INTO rules VALUES " + rows)).isEqualTo(200);
+        world.runFor(Duration.ofSeconds(15));
+        Machine door = askFromBehindALinkOf(0.2);
+
+        List<Control.Response> read = Requests.begin(cluster, operatorsNode, "GET tables/rules/rows", "");
+        world.runFor(Duration.ofSeconds(7));
+        assertThat(send("POST sql", insert("b", 1))).isEqualTo(200);
+        assertThat(read).isEmpty();
+        world.runUntil(() -> !read.isEmpty(), Duration.ofSeconds(120));
+        assertThat(Requests.json(read.getFirst()).path("rows")).hasSize(2000);
+
+        List<Control.Response> cutShort = Requests.begin(cluster, operatorsNode, "GET tables/rules/rows", "");
+        world.runFor(Duration.ofSeconds(7));
+        world.network().cut(door::equals, machine -> !machine.equals(door));
+        world.runFor(Duration.ofSeconds(7));
+        assertThat(cutShort.getFirst().status()).isEqualTo(503);
     }
 
     @Test
@@ -173,6 +191,21 @@ class TenantNeighboursTest extends TableScenario {
                         .path("inserted")
                         .asInt())
                 .isOne();
+    }
+
+    private Machine askFromBehindALinkOf(double megabits) {
+        List<NodeId> members = cluster.catalog().topology().tableTrio().members();
+        operatorsNode = cluster.topology.nodes().stream()
+                .map(Node::id)
+                .filter(node ->
+                        members.stream().map(cluster.topology::siteOf).noneMatch(cluster.topology.siteOf(node)::equals))
+                .findFirst()
+                .orElseThrow();
+        Machine door = cluster.machine(operatorsNode);
+        var link = new CappedLink(megabits, Duration.ofMillis(100));
+        world.network().change(_ -> true, door::equals, path -> path.bottleneck = link);
+        world.runFor(Duration.ofSeconds(15));
+        return door;
     }
 
     private void startWithSmallHeaps() {

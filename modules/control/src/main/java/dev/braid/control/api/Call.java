@@ -12,6 +12,7 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.table.Arrival;
 import dev.braid.operators.plan.SqlException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,10 @@ record Call(long id, Control.Request request, Consumer<Control.Response> reply, 
     /** Changes to rows are ordered by their arrival. Others are not, so one that its caller may have given up is refused. */
     boolean mayBeAbandoned() {
         return !request.method().equals("GET") && arrival.doubtMillis() > MOST_DOUBT_MILLIS;
+    }
+
+    boolean isAwaited() {
+        return !(request.abandoned() instanceof BooleanSupplier abandoned && abandoned.getAsBoolean());
     }
 
     JsonNode json() {

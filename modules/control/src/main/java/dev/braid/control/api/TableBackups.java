@@ -47,13 +47,14 @@ record TableBackups(ApiContext context, TableRequests.ToPlacer placer, PlanningQ
                     422,
                     "the tables' rows are too many for one answer; `braid catalog backup` reads them table by table");
         KeyedTable table = left.next();
-        access.read(table, call.caller(), context.loop().nanos() + TABLE_NANOS, whenDone(call, done -> {
-            byte[] rows = Objects.requireNonNull(done.rows());
-            backup.withArray("tables")
-                    .add(TableRequests.describe(table)
-                            .putRawValue("rows", new RawValue(new String(rows, StandardCharsets.UTF_8))));
-            backUp(call, backup, left, roomBytes - rows.length);
-        }));
+        access.read(
+                table, call.caller(), call::isAwaited, context.loop().nanos() + TABLE_NANOS, whenDone(call, done -> {
+                    byte[] rows = Objects.requireNonNull(done.rows());
+                    backup.withArray("tables")
+                            .add(TableRequests.describe(table)
+                                    .putRawValue("rows", new RawValue(new String(rows, StandardCharsets.UTF_8))));
+                    backUp(call, backup, left, roomBytes - rows.length);
+                }));
     }
 
     /** The placer restores all but the rows, and gives the ids of the tables that may take them. */

@@ -181,11 +181,12 @@ final class TableRequests {
                 call.answer(next == null ? json : json.put("next_page", next.toString()));
             };
             if (page != null && !isFirst)
-                access.pages.read(table, TablePages.Cursor.parse(page, table), answer, call::refuse);
+                access.pages.read(table, TablePages.Cursor.parse(page, table), call::isAwaited, answer, call::refuse);
             else
                 access.read(
                         table,
                         call.caller(),
+                        call::isAwaited,
                         call.deadlineNanos(),
                         outcome -> call.attempt(() -> {
                             switch (outcome) {
@@ -193,7 +194,10 @@ final class TableRequests {
                                 case TableAccess.Refused(Refusal refusal)
                                 when isFirst && !isTenants && refusal.status() == 422 ->
                                     access.pages.begin(
-                                            table, first -> answer.accept(new byte[] {'[', ']'}, first), call::refuse);
+                                            table,
+                                            call::isAwaited,
+                                            first -> answer.accept(new byte[] {'[', ']'}, first),
+                                            call::refuse);
                                 case TableAccess.Refused(Refusal refusal) -> throw refusal;
                             }
                         }));

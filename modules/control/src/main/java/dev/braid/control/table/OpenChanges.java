@@ -31,6 +31,7 @@ final class OpenChanges {
     private final KeyedTable table;
     private final LongUnaryOperator arrivalBy;
     private final Consumer<String> trouble;
+    private final Runnable progress;
     private final Consumer<Found> reply;
     private long readFrom;
     private long arrivedMillis;
@@ -44,10 +45,12 @@ final class OpenChanges {
             KeyedTable table,
             long arrivedNanos,
             Consumer<String> trouble,
+            Runnable progress,
             Consumer<Found> reply) {
         this.node = node;
         this.table = table;
         this.trouble = trouble;
+        this.progress = progress;
         this.reply = reply;
         arrivalBy = nowMillis -> arrival(table, nowMillis, node.loop().nanos() - arrivedNanos);
         arrivedMillis = arrivalBy.applyAsLong(node.loop().wallMillis());
@@ -114,6 +117,7 @@ final class OpenChanges {
                 page -> {
                     silence.cancel();
                     if (done) return;
+                    if (!page.isEmpty()) progress.run();
                     for (ExportOutcome.SavedBatch batch : page)
                         if (batch.lateWindows().isEmpty()) soFar.saved().add(batch.batch());
                     done = page.isEmpty();

@@ -13,6 +13,7 @@ import dev.braid.platform.HeapUse;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
 import dev.braid.sql.ChangeOrder;
+import dev.braid.sql.TableEdit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -71,6 +72,15 @@ public final class TableAccess {
             return changes.isEmpty();
         }
 
+        /** A tenant's rows are counted against its quota. */
+        boolean readsRows() {
+            return isRead() || caller.tenant() != null || changes.stream().anyMatch(TableEdit::readsRows);
+        }
+
+        private boolean isWholeRead() {
+            return isRead() && soleTenant() == null;
+        }
+
         /** The tenant whose part of the table is all that it needs, since no other's row can have one of its keys. */
         @Nullable
         String soleTenant() {
@@ -105,6 +115,9 @@ public final class TableAccess {
     /** The {@link Request#soleTenant} of each session that is under way, which may be null. */
     private final Set<@Nullable String> busy = new HashSet<>();
 
+    /** That can take minutes, so it is not among the busy ones, and changes that read no rows pass it. */
+    private boolean isReadingWhole;
+
     public TableAccess(Parts node) {
         this.node = node;
         tenantReads = new TenantReads(node);
@@ -135,7 +148,10 @@ public final class TableAccess {
                     429, "too many requests for tables are waiting here; nothing was changed, so try again shortly")));
             return;
         }
+        Loop.Timer lastCall =
+                node.loop().schedule(Math.max(0, deadlineNanos - node.loop().nanos()), this::refuseStale);
         waiting.add(new Request(table, changes, caller, allowed, bytes, arrival, deadlineNanos, outcome -> {
+            lastCall.cancel();
             room.add(-bytes);
             reply.accept(outcome);
         }));
@@ -143,8 +159,9 @@ public final class TableAccess {
     }
 
     /** It sees every change that was acknowledged before. */
-    public void read(KeyedTable table, Caller caller, long deadlineNanos, Consumer<Outcome> reply) {
-        change(table, List.of(), caller, () -> true, 0, Arrival.at(node.loop().nanos()), deadlineNanos, reply);
+    public void read(
+            KeyedTable table, Caller caller, BooleanSupplier isWanted, long deadlineNanos, Consumer<Outcome> reply) {
+        change(table, List.of(), caller, isWanted, 0, Arrival.at(node.loop().nanos()), deadlineNanos, reply);
     }
 
     /** Goes on once this node's catalog is as new as that of most of the table trio. */
@@ -171,7 +188,8 @@ public final class TableAccess {
     /** Sessions that may hold a whole table take turns. So do one tenant's, so that each counts the rows of the last. */
     private boolean mayBegin(Request request) {
         String tenant = request.soleTenant();
-        return !busy.contains(tenant) && (tenant == null || busy.size() < MOST_TENANTS_AT_ONCE);
+        if (busy.contains(tenant)) return false;
+        return tenant == null ? !(isReadingWhole && request.readsRows()) : busy.size() < MOST_TENANTS_AT_ONCE;
     }
 
     private void begin(Request first) {
@@ -182,19 +200,22 @@ public final class TableAccess {
         for (Iterator<Request> others = waiting.iterator(); others.hasNext(); ) {
             Request other = others.next();
             Arrival both = arrival.and(other.arrival());
-            if (!first.goesWith(other) || (!first.isRead() && both.doubtMillis() >= ChangeOrder.CONCURRENT_MILLIS))
-                continue;
+            if (!first.goesWith(other)
+                    || !mayBegin(other)
+                    || (!first.isRead() && both.doubtMillis() >= ChangeOrder.CONCURRENT_MILLIS)) continue;
             arrival = both;
             group.add(other);
             others.remove();
         }
 
-        busy.add(first.soleTenant());
+        if (first.isWholeRead()) isReadingWhole = true;
+        else busy.add(first.soleTenant());
 
         long deadlineNanos =
                 group.stream().mapToLong(Request::deadlineNanos).min().orElseThrow();
         new TableSession(node, tenantReads, checks, first.table(), group, deadlineNanos, outcomes -> {
-            busy.remove(first.soleTenant());
+            if (first.isWholeRead()) isReadingWhole = false;
+            else busy.remove(first.soleTenant());
             for (int i = 0; i < group.size(); i++) group.get(i).reply().accept(outcomes.get(i));
             node.loop().defer(this::next);
         });

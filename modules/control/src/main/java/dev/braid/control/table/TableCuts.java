@@ -12,13 +12,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Tables that have been cut up by tenant, each of which serves for a while. That takes a table whole into memory, so one is cut at a time. */
 final class TableCuts {
     /** One that is in use is renewed so long before it is too old, so that no request waits for that. */
     private static final long RENEW_AHEAD_WINDOWS = 2;
 
-    private static final long FETCH_NANOS = Seconds.nanos(5);
+    private static final long ADVANCING_NANOS = Seconds.nanos(1);
 
     sealed interface Outcome {}
 
@@ -33,7 +34,7 @@ final class TableCuts {
     private final long keepNanos;
     private final Map<String, Cut> byStream = new HashMap<>();
     private final List<Runnable> waiting = new ArrayList<>();
-    private boolean isCutting;
+    private @Nullable Cutting cutting;
 
     TableCuts(TableAccess.Parts node, long keepNanos) {
         this.node = node;
@@ -45,17 +46,21 @@ final class TableCuts {
         Cut known = byStream.getOrDefault(table.stream(), new Cut(table.table().firstWindow(), TenantParts.Parts.NONE));
         if (known.window() > newest) reply.accept(new Unavailable());
         else if (known.window() >= oldest && Collections.disjoint(known.parts().omitted(), tenants)) {
-            if (!isCutting && known.window() < Math.min(newest, oldest + RENEW_AHEAD_WINDOWS))
+            if (cutting == null && known.window() < Math.min(newest, oldest + RENEW_AHEAD_WINDOWS))
                 renew(table, tenants, newest, _ -> {});
             reply.accept(known);
-        } else if (isCutting) waiting.add(() -> find(table, tenants, oldest, newest, reply));
+        } else if (cutting != null) waiting.add(() -> find(table, tenants, oldest, newest, reply));
         else renew(table, tenants, newest, reply);
     }
 
+    /** Whether a table is being cut, and that is getting on. */
+    boolean isAdvancing() {
+        return cutting != null && cutting.patience.quietNanos() < ADVANCING_NANOS;
+    }
+
     private void renew(KeyedTable table, List<String> tenants, long window, Consumer<Outcome> reply) {
-        isCutting = true;
         Consumer<Outcome> end = outcome -> {
-            isCutting = false;
+            cutting = null;
             if (outcome instanceof Cut cut) {
                 byStream.put(table.stream(), cut);
                 node.loop().schedule(keepNanos, () -> byStream.remove(table.stream(), cut));
@@ -65,22 +70,30 @@ final class TableCuts {
             reply.accept(outcome);
             others.forEach(Runnable::run);
         };
-        new Fetch(table, tenants, window, end);
+        cutting = new Cutting(end);
+        cutting.start(table, tenants, window, end);
     }
 
-    private final class Fetch {
-        private final Loop.Timer timeout;
+    private final class Cutting {
+        private final Patience patience;
         private Runnable cancel = () -> {};
 
-        Fetch(KeyedTable table, List<String> tenants, long window, Consumer<Outcome> end) {
-            timeout = node.loop().schedule(FETCH_NANOS, () -> {
+        Cutting(Consumer<Outcome> end) {
+            patience = Patience.whileProgressing(node.loop(), Patience.LONGEST_READ_NANOS, () -> true, () -> {
                 cancel.run();
                 end.accept(new Unavailable());
             });
-            cancel = node.replicas().fetchTable(table.table(), window, parts -> {
-                timeout.cancel();
+        }
+
+        void start(KeyedTable table, List<String> tenants, long window, Consumer<Outcome> end) {
+            cancel = node.replicas().fetchTable(table.table(), window, patience::progressed, parts -> {
+                patience.cancel();
                 if (parts == null) end.accept(new Unavailable());
-                else node.loop().offload(Loop.Priority.PROTECTED_QUERY, () -> cut(table, tenants, window, parts), end);
+                else
+                    patience.compute(Loop.Priority.PROTECTED_QUERY, () -> {
+                        Outcome outcome = cut(table, tenants, window, parts);
+                        return () -> end.accept(outcome);
+                    });
             });
         }
     }

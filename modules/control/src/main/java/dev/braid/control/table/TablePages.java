@@ -13,6 +13,7 @@ import dev.braid.sql.TableRanges;
 import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -73,13 +74,14 @@ public final class TablePages {
     }
 
     /** Names the first page of the table as it is after every acknowledged change. */
-    public void begin(KeyedTable table, Consumer<Cursor> reply, Consumer<Refusal> refused) {
-        var reading = new Reading(table, refused);
+    public void begin(KeyedTable table, BooleanSupplier isWanted, Consumer<Cursor> reply, Consumer<Refusal> refused) {
+        var reading = new Reading(table, isWanted, refused);
         reading.cancel = new OpenChanges(
                 node,
                 table,
                 node.loop().nanos(),
                 _ -> {},
+                reading.patience::progressed,
                 changes -> reading.read(changes.window() + 1, ranges -> {
                     try (var room = new TableRoom(node.loop().heap(), ranges.parts())) {
                         var first = new Cursor(
@@ -91,8 +93,12 @@ public final class TablePages {
 
     /** Gives a JSON array of rows, and the next page unless that was the last. */
     public void read(
-            KeyedTable table, Cursor page, BiConsumer<byte[], @Nullable Cursor> reply, Consumer<Refusal> refused) {
-        new Reading(table, refused).read(page.window(), ranges -> {
+            KeyedTable table,
+            Cursor page,
+            BooleanSupplier isWanted,
+            BiConsumer<byte[], @Nullable Cursor> reply,
+            Consumer<Refusal> refused) {
+        new Reading(table, isWanted, refused).read(page.window(), ranges -> {
             try (var room = new TableRoom(node.loop().heap(), ranges.parts())) {
                 byte[] rows = JsonRows.array(ranges.rows(page.range(), room.bytes()));
                 return () -> reply.accept(rows, page.next());
@@ -116,15 +122,15 @@ public final class TablePages {
     private final class Reading {
         private final KeyedTable table;
         private final Consumer<Refusal> refused;
-        private final Loop.Timer timeout;
+        private final Patience patience;
         private Runnable cancel = () -> {};
 
-        Reading(KeyedTable table, Consumer<Refusal> refused) {
+        Reading(KeyedTable table, BooleanSupplier isWanted, Consumer<Refusal> refused) {
             if (isReading) throw new Refusal(429, "this node is reading another page of a table; try again shortly");
             isReading = true;
             this.table = table;
             this.refused = refused;
-            timeout = node.loop().schedule(TableSession.PATIENCE_NANOS, this::giveUp);
+            patience = Patience.whileProgressing(node.loop(), Patience.LONGEST_READ_NANOS, isWanted, this::giveUp);
         }
 
         /** The work gives the step to take on the loop. */
@@ -134,7 +140,7 @@ public final class TablePages {
                     && kept.ranges().window() == window) compute(kept, work);
             else {
                 keep(null);
-                cancel = node.replicas().fetchTable(table.table(), window, parts -> {
+                cancel = node.replicas().fetchTable(table.table(), window, patience::progressed, parts -> {
                     if (parts == null) giveUp();
                     else
                         compute(
@@ -145,8 +151,9 @@ public final class TablePages {
         }
 
         private void compute(Fetched fetched, Function<TableRanges, Runnable> work) {
-            timeout.cancel();
+            patience.cancel();
             keep(fetched);
+            expiry.cancel();
             node.loop()
                     .<Runnable>offload(
                             Loop.Priority.QUERY,
@@ -160,12 +167,13 @@ public final class TablePages {
                             },
                             step -> {
                                 isReading = false;
+                                keep(fetched);
                                 step.run();
                             });
         }
 
         private void giveUp() {
-            timeout.cancel();
+            patience.cancel();
             cancel.run();
             isReading = false;
             refused.accept(new Refusal(

@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableSession {
     static final long PATIENCE_NANOS = Seconds.nanos(20);
-    private static final long READ_PATIENCE_NANOS = Seconds.nanos(6);
 
     /** A trio takes no batch from over 10 s ahead. */
     private static final long MOST_LEAD_MILLIS = 7000;
@@ -62,7 +61,7 @@ final class TableSession {
     private final long arrivedNanos;
     private final long doubtMillis;
     private final Consumer<List<TableAccess.Outcome>> reply;
-    private final Loop.Timer timeout;
+    private final Patience patience;
     private final Runnable cancelCheck;
     private Runnable cancelRead = () -> {};
     private String trouble = "it does not answer";
@@ -97,6 +96,7 @@ final class TableSession {
     /** The earliest that the first request can have arrived by the trio's clock, and the latest. The reading's way here is not known. */
     private long arrivedFromMillis, arrivedByMillis;
 
+    private boolean hasRetried;
     private boolean mayBeSaved;
     private boolean done;
 
@@ -122,12 +122,19 @@ final class TableSession {
         writer = ChangeOrder.writer(node.loop().random().nextLong(), arrival.connection());
         arrivedNanos = arrival.earliestNanos();
         doubtMillis = arrival.doubtMillis();
-        timeout = node.loop()
-                .schedule(
-                        Math.min(deadlineNanos - node.loop().nanos(), wantsRows ? READ_PATIENCE_NANOS : PATIENCE_NANOS),
-                        this::giveUp);
+        patience = patience(deadlineNanos - node.loop().nanos());
         cancelCheck = checks.check(table, this::checked);
         read();
+    }
+
+    private Patience patience(long leftNanos) {
+        if (!wantsRows) return Patience.fixed(node.loop(), Math.min(leftNanos, PATIENCE_NANOS), this::giveUp);
+        // A tenant's part is small, and its progress is only a member's word.
+        return Patience.whileProgressing(
+                node.loop(),
+                requests.getFirst().soleTenant() == null ? Patience.LONGEST_READ_NANOS : leftNanos,
+                () -> requests.stream().anyMatch(request -> request.allowed().getAsBoolean()),
+                this::giveUp);
     }
 
     private void checked(TrioChecks.Verdict verdict) {
@@ -147,15 +154,22 @@ final class TableSession {
         if (done) return;
         readSinceNanos = node.loop().nanos();
         if (requests.getFirst().soleTenant() instanceof String tenant)
-            cancelRead =
-                    tenantReads.read(table, tenant, arrivedNanos, this::takeOwn, reason -> fail(refusal(422, reason)));
+            cancelRead = tenantReads.read(
+                    table,
+                    tenant,
+                    arrivedNanos,
+                    patience::progressed,
+                    this::takeOwn,
+                    reason -> fail(refusal(422, reason)));
         else readWholeTable();
     }
 
     private void readWholeTable() {
         long sinceNanos = claimedAtMillis.isPresent() ? arrivedNanos - CLAIMS_REACH_NANOS : arrivedNanos;
+        // Reading the same changes again gets no further.
+        Runnable progress = hasRetried ? () -> {} : patience::progressed;
         cancelRead = new OpenChanges(
-                node, table, sinceNanos, reason -> trouble = reason, changes -> take(changes, null))::cancel;
+                node, table, sinceNanos, reason -> trouble = reason, progress, changes -> take(changes, null))::cancel;
     }
 
     private void takeOwn(OpenChanges.Found changes, TenantParts.Part part) {
@@ -178,18 +192,13 @@ final class TableSession {
     }
 
     private void readEarlierRows(OpenChanges.Found changes) {
-        boolean needed = rechecked == null && (wantsRows || requests.stream().anyMatch(TableSession::readsRows));
+        boolean needed = rechecked == null && requests.stream().anyMatch(TableAccess.Request::readsRows);
         if (!needed || changes.readFrom() <= table.table().firstWindow()) compute(changes, List.of());
         else
-            cancelRead = node.replicas().fetchTable(table.table(), changes.readFrom(), parts -> {
+            cancelRead = node.replicas().fetchTable(table.table(), changes.readFrom(), patience::progressed, parts -> {
                 if (parts == null) retry("no member has the table", this::read);
                 else compute(changes, parts);
             });
-    }
-
-    /** A tenant's rows are counted against its quota. */
-    private static boolean readsRows(TableAccess.Request request) {
-        return request.caller().tenant() != null || request.changes().stream().anyMatch(TableEdit::readsRows);
     }
 
     private void compute(OpenChanges.Found changes, List<byte[]> parts) {
@@ -198,7 +207,7 @@ final class TableSession {
         revoked = requests.stream()
                 .filter(request -> !request.allowed().getAsBoolean())
                 .toList();
-        node.loop().offload(Loop.Priority.PROTECTED_QUERY, () -> edit(changes, parts), Runnable::run);
+        patience.compute(Loop.Priority.PROTECTED_QUERY, () -> edit(changes, parts));
     }
 
     /** Gives the step to take on the loop. */
@@ -359,6 +368,7 @@ final class TableSession {
 
     private void retry(String reason, Runnable step) {
         trouble = reason;
+        hasRetried = true;
         if (!done) node.loop().schedule(OpenChanges.RETRY_NANOS, step);
     }
 
@@ -392,7 +402,7 @@ final class TableSession {
     private void end(List<TableAccess.Outcome> answers) {
         if (done) return;
         done = true;
-        timeout.cancel();
+        patience.cancel();
         cancelRead.run();
         cancelCheck.run();
         reply.accept(answers);

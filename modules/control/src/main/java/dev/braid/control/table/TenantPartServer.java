@@ -72,6 +72,7 @@ final class TenantPartServer {
             node.channel().send(message.from(), begin(id, TenantReads.Answer.OFFER));
             return;
         }
+        if (cuts.isAdvancing()) node.channel().send(message.from(), begin(id, TenantReads.Answer.WORKING));
         if (waiting.size() == MOST_WAITING || !(node.catalog().get() instanceof Catalog catalog)) return;
         for (KeyedTable table : catalog.keyedTables())
             if (table.stream().equals(stream))
@@ -108,7 +109,7 @@ final class TenantPartServer {
             this.requests = new ArrayList<>(requests);
             long firstNanos =
                     requests.stream().mapToLong(Request::arrivedNanos).min().orElseThrow();
-            reading = new OpenChanges(node, table, firstNanos - REACH_NANOS, _ -> {}, this::findRows);
+            reading = new OpenChanges(node, table, firstNanos - REACH_NANOS, _ -> {}, () -> {}, this::findRows);
         }
 
         private void findRows(OpenChanges.Found changes) {

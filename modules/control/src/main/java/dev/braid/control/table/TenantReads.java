@@ -34,7 +34,9 @@ final class TenantReads {
     enum Answer {
         PART,
         OFFER,
-        REFUSAL
+        REFUSAL,
+        /** The member is cutting a table up. */
+        WORKING
     }
 
     /** A member's answer, with its clock as it left. */
@@ -57,6 +59,7 @@ final class TenantReads {
             KeyedTable table,
             long arrivedNanos,
             Sender sender,
+            Runnable progress,
             BiConsumer<OpenChanges.Found, TenantParts.Part> reply,
             Consumer<String> refused) {}
 
@@ -109,6 +112,7 @@ final class TenantReads {
             KeyedTable table,
             String tenant,
             long arrivedNanos,
+            Runnable progress,
             BiConsumer<OpenChanges.Found, TenantParts.Part> reply,
             Consumer<String> refused) {
         List<NodeId> members = Objects.requireNonNull(node.catalog().get())
@@ -127,7 +131,7 @@ final class TenantReads {
             }
         };
         open.start(
-                new Read(table, arrivedNanos, sender, reply, refused),
+                new Read(table, arrivedNanos, sender, progress, reply, refused),
                 Integer.MAX_VALUE,
                 ASK_AGAIN_NANOS,
                 ask,
@@ -141,7 +145,11 @@ final class TenantReads {
         if (!(open.peek(id) instanceof Read read)) return;
         switch (in.oneOf(Answer.values())) {
             case PART -> take(id, read, Part.read(in));
-            case OFFER -> read.sender().offeredBy(message.from());
+            case OFFER -> {
+                read.progress().run();
+                read.sender().offeredBy(message.from());
+            }
+            case WORKING -> read.progress().run();
             case REFUSAL -> read.refused().accept(in.text());
         }
     }

@@ -161,6 +161,7 @@ final class RacingSubscription implements FrameStreams.Subscription {
         if (entry.length != layout.frameBytes()) throw new MalformedException("one digest came with two lengths");
         entry.assembly.add(block, index, buffer, offset);
         symbolAt = loop.nanos();
+        sink.progressed();
         if (window == cursor && entry.assembly.complete()) settleSoon();
     }
 

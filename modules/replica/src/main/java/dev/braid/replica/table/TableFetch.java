@@ -17,6 +17,8 @@ public final class TableFetch implements FrameStreams.Sink {
     public interface Listener {
         void partArrived();
 
+        default void progressed() {}
+
         /** No member can give the table as of that window. */
         void gone(long window);
 
@@ -64,6 +66,11 @@ public final class TableFetch implements FrameStreams.Sink {
 
     public void close() {
         subscription.close();
+    }
+
+    @Override
+    public void progressed() {
+        listener.progressed();
     }
 
     @Override

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Gathers all the parts of a share, for a reader that is no stage. */
 public final class WholeFetch implements TableFetch.Listener {
     private final TableFetch fetch;
+    private final Runnable progress;
     private final Consumer<@Nullable List<byte[]>> reply;
     private final List<byte[]> frames = new ArrayList<>();
     private boolean closed;
@@ -21,7 +22,9 @@ public final class WholeFetch implements TableFetch.Listener {
             TableName name,
             long window,
             List<NodeId> members,
+            Runnable progress,
             Consumer<@Nullable List<byte[]>> reply) {
+        this.progress = progress;
         this.reply = reply;
         fetch = new TableFetch(streams, name, AsOf.startOf(window), members, this);
         fetch.urgent(true);
@@ -30,6 +33,11 @@ public final class WholeFetch implements TableFetch.Listener {
     public void close() {
         if (!closed) fetch.close();
         closed = true;
+    }
+
+    @Override
+    public void progressed() {
+        progress.run();
     }
 
     @Override
