@@ -19,7 +19,7 @@ The former member is guarded like any other holder, and `site trios` names it.
 
 A drain can't refuse, since it is also what one does to a slow node. It waits for what is on its way out, and says what else the disk is needed for.
 
-`checks/campaigns/disks.py` draws an operator's steps on real nodes, and destroys each disk that the commands release.
+`checks/campaigns/disks.py` draws an operator's steps on real nodes, and destroys each disk that the commands release. On 0.5, seed 31 loses kept results within 25 steps.
 
 ## Results wait for history
 

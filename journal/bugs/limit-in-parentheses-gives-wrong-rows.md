@@ -12,3 +12,5 @@ We also tried to demand that every printed question parses to the same tree. Of 
 **Test.** `RawRowsTest.aLimitInParenthesesIsNotMergedWithWhatFollows`.
 
 **Cost.** `(… OFFSET 5) LIMIT 2`, which happened to be right, is refused too.
+
+We later held 77 more questions with unusual syntax against one table, in case DuckDB printed those wrongly too. Only a second `ORDER BY` differed: it got a parser's error, and now gets this refusal.

@@ -49,6 +49,7 @@ final class ControlClient {
 
     private static final Duration READ_TIME = Duration.ofSeconds(8);
     private static final Duration SIGN_OF_LIFE_TIME = Duration.ofSeconds(2);
+    private static final Duration SILENCE_TIME = Duration.ofSeconds(15);
     private static final Duration DOWNLOAD_TIME = Duration.ofMinutes(5);
     private static final Duration CHANGE_TIME = Duration.ofSeconds(45);
 
@@ -97,7 +98,11 @@ final class ControlClient {
     /** Numbers keep all their digits. */
     JsonNode select(String sql, IntConsumer percentDone) throws IOException {
         if (addresses.size() > 1) send("GET", "streams", "");
-        return exchange("POST", SELECT, sql, (_, reply) -> readAnswer(reply.body(), percentDone));
+        return exchange(
+                "POST",
+                SELECT,
+                sql,
+                (_, reply) -> readAnswer(new WatchedBody(reply.body(), SILENCE_TIME), percentDone));
     }
 
     private static JsonNode readAnswer(InputStream events, IntConsumer percentDone) throws IOException {
@@ -130,23 +135,7 @@ final class ControlClient {
 
     /** If the reply breaks off, the reader is called again with another node's. */
     <T> T download(String path, BodyReader<T> reader) throws IOException {
-        return exchange("GET", path, "", (_, reply) -> {
-            // A request's timeout ends with the headers, and a node may freeze after them.
-            var watchdog = Thread.startVirtualThread(() -> closeAfter(DOWNLOAD_TIME, reply.body()));
-            try {
-                return reader.read(reply.body());
-            } finally {
-                watchdog.interrupt();
-            }
-        });
-    }
-
-    private static void closeAfter(Duration time, InputStream body) {
-        try (body) {
-            Thread.sleep(time);
-        } catch (InterruptedException | IOException _) {
-            // The download is over.
-        }
+        return exchange("GET", path, "", (_, reply) -> reader.read(new WatchedBody(reply.body(), DOWNLOAD_TIME)));
     }
 
     private interface ReplyReader<T> {
@@ -160,7 +149,10 @@ final class ControlClient {
             String address = addresses.element();
             try {
                 HttpResponse<InputStream> response = await(address, method, path, body);
-                if (response.statusCode() == 200) return reader.read(address, response);
+                if (response.statusCode() == 200)
+                    try (var _ = response.body()) {
+                        return reader.read(address, response);
+                    }
                 JsonNode answer = parse(address, response);
                 trouble = Screen.clean(answer.path("error").asText("status " + response.statusCode()));
                 boolean busy = response.statusCode() == 503 || response.statusCode() == 429;
@@ -188,7 +180,7 @@ final class ControlClient {
     private HttpResponse<InputStream> await(String address, String method, String path, Object body)
             throws IOException, InterruptedException {
         if (method.equals("GET") && TABLE_ROWS.matcher(path).lookingAt()) return awaitWhileAlive(address, path);
-        Duration time = method.equals("GET") ? READ_TIME : path.equals(SELECT) ? DOWNLOAD_TIME : CHANGE_TIME;
+        Duration time = method.equals("GET") ? READ_TIME : CHANGE_TIME;
         return http.send(request(address, method, path, body, time), HttpResponse.BodyHandlers.ofInputStream());
     }
 
@@ -228,7 +220,7 @@ final class ControlClient {
 
     private static JsonNode parse(String address, HttpResponse<InputStream> response) throws IOException {
         try {
-            return JSON.readTree(response.body());
+            return JSON.readTree(new WatchedBody(response.body(), SILENCE_TIME));
         } catch (JsonProcessingException _) {
             throw new MalformedException(address + " answered " + response.statusCode()
                     + " with something other than JSON; is it a Braid node?");

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class ConnectionTest {
@@ -70,6 +71,28 @@ class ConnectionTest {
         assertThat(cluster.get("status").path("version").asInt()).isEqualTo(4);
         assertThat(new Tokens(cluster.file().secrets()).verify(tokens.getLast()).role())
                 .isEqualTo(Role.ADMIN);
+    }
+
+    @Test
+    @Timeout(60)
+    void orPastOneThatFallsSilentWithinItsReply() throws IOException {
+        node(200, "{}");
+        node(200, "data: {\"rows\": [7]}\n");
+        servers.getFirst().createContext("/v1/select", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write("data: {\"percent\": 3}\n".getBytes(StandardCharsets.UTF_8));
+            exchange.getResponseBody().flush();
+        });
+        var percents = new ArrayList<Integer>();
+        var client = new ControlClient(
+                servers.stream()
+                        .map(each -> "http://127.0.0.1:" + each.getAddress().getPort())
+                        .toList(),
+                "t",
+                null);
+
+        assertThat(client.select("SELECT 7", percents::add).path("rows")).hasToString("[7]");
+        assertThat(percents).containsExactly(3);
     }
 
     @Test

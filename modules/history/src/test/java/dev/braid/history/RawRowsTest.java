@@ -273,6 +273,7 @@ class RawRowsTest {
 
             for (String sql : List.of(
                     five + " OFFSET 2",
+                    "(SELECT price FROM s ORDER BY price) ORDER BY price DESC",
                     five + " ORDER BY price DESC LIMIT 3",
                     "SELECT max(n) FROM s UNION ALL ((FROM range(9) OFFSET 7) LIMIT 2)"))
                 assertThatThrownBy(() -> cluster.ask("a", sql)).as(sql).hasMessageContaining("write SELECT * FROM");

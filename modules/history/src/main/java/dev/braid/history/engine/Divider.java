@@ -34,7 +34,7 @@ record Divider(Database database, Syntax syntax, Job.Divide job) {
         Selection.furnish(database, syntax, job.text(), job.relations());
         database.confineTo(job.directory());
         List<String> types = typesOf(job.text().sql());
-        refuseClausesAfterALimit();
+        refuseLostParentheses();
         var parts = new ArrayList<Split.Part>();
         for (Reading reading : Reading.allIn(syntax))
             for (Job.Relation stream : job.relations()) {
@@ -58,11 +58,19 @@ record Divider(Database database, Syntax syntax, Job.Divide job) {
     }
 
     /** DuckDB prints {@code (… LIMIT 5) OFFSET 2} without its parentheses, which means something else. */
-    private void refuseClausesAfterALimit() {
-        if (Clauses.has(syntax.tree, Divider::goesOnAfterALimit))
+    private void refuseLostParentheses() {
+        if (Clauses.has(syntax.tree, query -> goesOnAfterALimit(query) || ordersTwice(query)))
             throw new Unanswered(
                     Unanswered.Cause.UNSUPPORTED,
-                    "in a question about a stream, write SELECT * FROM before parentheses that end in a LIMIT or OFFSET");
+                    "in a question about a stream, write SELECT * FROM before parentheses that end in ORDER BY, LIMIT or OFFSET");
+    }
+
+    private static boolean ordersTwice(JsonNode query) {
+        return query.path("modifiers")
+                        .valueStream()
+                        .filter(modifier -> modifier.path("type").asText().startsWith("ORDER"))
+                        .count()
+                > 1;
     }
 
     private static boolean goesOnAfterALimit(JsonNode query) {
