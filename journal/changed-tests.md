@@ -362,3 +362,10 @@ These judgements are model-labelled, by a model that wrote none of the changes. 
 | `slice-faults` | No. It failed because the site was still behind when the surge came. | **No:** the surge is 40 s further from the restart. | The first form is back. It needs 51 machines, so **neither was run.** Later runs recovered in 35 s, well before its surge, though not in the 20 s that both forms ask. |
 | `one-disk.py third` | Not changed | | Three runs of three gave a verdict, and held. Why it sometimes gives none is still [a lead](../checks/leads.md). |
 | `flood` | In part. The first seconds of a new cap are a stated limit. Its second freeze was not wrong. | **No.** The laggard has longer, and no longer has to serve alone. The 25 ms are the same. | **The present form failed:** the p99 rose by 219 ms, and `worst_prefixes` took 3.4 s. Receipts' p99 tripled too, but the cause is not traced. In two more runs, side by side, this release failed, with a rise of 75 ms, and 0.5 held, with 24. No window was late in either. **So it may be a regression;** the earlier verdict on cuts (ff355ec6) is a suspect. The earlier form was **not run or put back.** |
+
+## With intents
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `ChangeOrderTest.pipelinedChangesFollowEachOtherButLoseToANewerOne` | All five requests arrive 3 s before the newer one, where each arrived 3 s before its own turn | The last counted as older only if the first four took under 2.25 s. The demands are the same. |
+| `DrawnChangesTest` | Always draws deletions by a condition | Stricter |

@@ -29,14 +29,32 @@ Requests that wait together are saved together only if they arrived within 750 m
 A `DELETE` of one whole key writes a tombstone with its own number, whether or not it finds the row. That needs no reading by the loser, and no planning.
 I first numbered it 750 ms earlier, so that its count could not miss a racing `INSERT`. `DrawnChangesTest` broke that in 2 of 10 seeds: on a busy table, an `INSERT`'s number is raised by as much.
 
-Any other `DELETE` leaves a trace. An `INSERT` that reads a later trace is refused, and a tenant's trace concerns only its own rows. A batch whose reading is a second old reads again before it is sent for another window.
-A `DELETE` whose own reading was slow has met a fault that may have held others too, so it saves its trace first, and reads once those windows are sealed.
+Any other `DELETE` leaves a trace. An `INSERT` that reads a later trace is refused, and a tenant's trace concerns only its own rows.
 
-**What is left.** An `INSERT` can still outlive a later `DELETE` by a condition if its last reading came before the trace, and it is saved after the `DELETE`'s reading. That takes a fault which ends within about a round trip of the `DELETE`,
-or a batch of over 256 KiB, which doesn't read again. Reading again before every late try made a tenant's change take 3.75 s through a cut, where `TenantChangeTest` allows 3 s. So a tenant's reading is old only after 2 s.
+A trace alone left a race: each could read before the other was saved. Timing rules narrowed it, such as reading again after a slow reading. Making every such `DELETE` wait for the open windows' seals closed it,
+but each took 2 to 3 s, and nine storms of `KeyedTableTest` then had too few acknowledged changes.
 
-I tried making every `DELETE` by a condition wait so. The test of that race then passed all 300 tries. But each such `DELETE` took 2 to 3 s, and a node's changes take turns, so the ones behind it got 503.
-Nine storms of `KeyedTableTest` then had too few acknowledged changes, some of them none, and a tenant's `PUT` was refused in `TenantQuotaTest`. That is worse than the race, and I undid it.
+## Intents
+
+The row above on announcing was wrong: an `INSERT` can save its announcement *during* its reading, so it takes no longer. The timing rules are gone, and these replace them.
+
+- A request that inserts, or deletes by a condition, saves an *intent* two windows ahead, and renews it each second. Its changes may go only into windows up to that one. So the intent of a dead node lapses with a seal, and nobody need look far back.
+- A `DELETE` reads after its intent is saved. It waits for each `INSERT` that arrived 750 ms or more before it, and whose intent stands.
+- An `INSERT` whose intent is saved within a second of its arrival need do no more. Every `DELETE` that must follow it arrives later than that, and sees it.
+- Any other `INSERT` reads after its intent is saved, and gives way to a later `DELETE`'s intent or trace. Each has written before it reads, so one of them sees the other.
+- If an intent lapses before its renewal, the request reads and computes again.
+
+An intent is dated by its node's clock, and saved again if the trio's shows that to be over 125 ms wrong.
+
+| Also tried, or weighed | Outcome |
+| --- | --- |
+| A `DELETE` saves, reads and then fetches the table | Built. One storm had too few changes, since its client waits only a second. The fetch now runs while the intent is saved. |
+| A `DELETE` waits before it computes | Built, and it collapsed in `TenantQuotaTest`, where nine nodes replace one tenant's rows 50 times a second. Requests that were bound to be refused waited for each other, and took 7 s. Now only one with something to save waits. |
+| A `DELETE` reads at once, and a slow `INSERT` waits 750 ms before it reads | Right, but every pipelined request counts as slow. |
+| Members refuse an `INSERT` that is a second old | No. A member that is cut off can hold it, and pass it on at the heal. |
+| The table voids an overtaken batch when it applies a window | No. A read may have shown its rows, and those that the condition doesn't meet would vanish. |
+
+`ChangeOrderTest` aims 300 heals at the race. It had been expected to fail, and passes.
 
 ## Dropped and lost tables
 
@@ -50,4 +68,4 @@ Nine storms of `KeyedTableTest` then had too few acknowledged changes, some of t
 ## The check
 
 In the simulator, 27 seeds of `DrawnChangesTest` made 10,912 changes through kills, pauses and cuts, of which 9,162 were acknowledged. No read or window was wrong.
-Twelve seeds with `-Dbraid.conditions=true` didn't meet the race above. A test in `ChangeOrderTest` aims at it, and is expected to fail.
+`checks/campaigns/drawn-faults.py` checks the same on real processes. It fails on 0.5: with seed 3, one acknowledged `DELETE` was undone, in 6,964 changes through 92 faults.

@@ -10,4 +10,4 @@
 
 **Test.** `AbandonedDropTest`.
 
-**Cost.** A change that crosses such another one takes a second longer. A query can still be hit if its client waited over 3 s, and it was made again within 5 s of the heal.
+**Cost.** A change that crosses such another one takes a second longer. A [general rule](short-cut-drops-new-stream.md) has since replaced this one.

@@ -10,4 +10,4 @@
 
 **Test.** `AbandonedChangeTest.afterAShortPauseOfThePlacerItRunsOnlyIfItsCallerStillWaits`.
 
-**Cost.** A change that meets a stall of over 0.2 s takes up to a second longer. The message has one more byte. A change that the placer has begun is finished, as before.
+**Cost.** A change that meets a stall of over 0.2 s takes up to a second longer. The message has one more byte. A change that the placer has begun is finished, as before. A [general rule](short-cut-drops-new-stream.md) has since replaced the passing over.

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.Caller;
 import dev.braid.control.Control;
-import dev.braid.testing.ExpectedToFail;
 import dev.braid.world.Machine;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -58,19 +57,20 @@ class ChangeOrderTest extends TableScenario {
     void pipelinedChangesFollowEachOtherButLoseToANewerOne() {
         world.runFor(Duration.ofSeconds(5));
         sql("INSERT INTO owners VALUES (1, 12)");
+        long sentMillis = world.millis() - 3000;
         List<Integer> statuses = Stream.of(
                         "INSERT INTO owners VALUES (2, 20)",
                         "INSERT INTO owners VALUES (2, 21)",
                         "DELETE FROM owners WHERE v = 21",
                         "INSERT INTO owners VALUES (2, 22)",
                         "INSERT INTO owners VALUES (1, 11)")
-                .map(this::afterWaitingThreeSeconds)
+                .map(script -> pipelinedAt(sentMillis, script))
                 .toList();
         assertThat(statuses).containsExactly(200, 200, 200, 200, 503);
         assertThat(rowsAfter(3)).isEqualTo("1=12 2=22");
     }
 
-    private int afterWaitingThreeSeconds(String script) {
+    private int pipelinedAt(long sentMillis, String script) {
         var request = new Control.Request(
                 "POST",
                 List.of("sql"),
@@ -78,7 +78,7 @@ class ChangeOrderTest extends TableScenario {
                 script.getBytes(StandardCharsets.UTF_8),
                 Caller.NODE,
                 () -> true,
-                new Control.Turn(7, 3_000_000_000L),
+                new Control.Turn(7, (world.millis() - sentMillis) * 1_000_000),
                 null);
         var answers = new ArrayList<Control.Response>();
         var node = cluster.running(troubled);
@@ -114,9 +114,6 @@ class ChangeOrderTest extends TableScenario {
 
     /** See journal/order-of-changes.md. */
     @Test
-    @ExpectedToFail(
-            because = "Each reads before the other is saved, and closing that costs every such DELETE a second",
-            with = "healed .* not to contain")
     void anInsertWhoseCutHealsDuringALaterDeleteByAConditionBringsNothingBack() {
         for (int tries = 0; tries < 300; tries++) {
             int millis = tries * 30 % 1010;

@@ -26,9 +26,6 @@ class DrawnChangesTest extends TableScenario {
     private static final int CLIENTS = 8;
     private static final int DELETED = 0;
 
-    /** These leave a known race. See journal/order-of-changes.md. */
-    private static final boolean DELETES_BY_CONDITION = Boolean.getBoolean("braid.conditions");
-
     /** Just over the second after which a change must not be undone. */
     private static final int LEAST_PATIENCE_MILLIS = 1100;
 
@@ -113,7 +110,7 @@ class DrawnChangesTest extends TableScenario {
             }
             String sql = value != DELETED
                     ? "INSERT INTO t VALUES (%1$d, %3$d), (%2$d, %3$d)"
-                    : kind == 0 && DELETES_BY_CONDITION
+                    : kind == 0
                             ? "DELETE FROM t WHERE k BETWEEN %d AND %d"
                             : "DELETE FROM t WHERE k = %d; DELETE FROM t WHERE k = %d";
             send(

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers a request's changes by when it arrived, so that one which was held up can't undo what its client did next. They still follow
@@ -55,9 +56,25 @@ public final class ChangeOrder {
         return connection == 0 ? random : (random << 32) | Integer.toUnsignedLong(connection);
     }
 
+    public static boolean shareAConnection(long writer, long other) {
+        return (int) writer == (int) other;
+    }
+
     private static long numberAt(long millis) {
         long window = Windows.of(millis), perMilli = TableDefinition.firstNumber(1) / Windows.LENGTH_MILLIS;
         return TableDefinition.firstNumber(window) + (millis - Windows.startMillis(window)) * perMilli;
+    }
+
+    /** A deletion with no key changes no row. */
+    static void addKeyless(
+            Rows changes, TableDefinition table, long window, long writer, long step, @Nullable String tenant) {
+        long[] head = {Windows.startMillis(window), TRACE_NUMBER, writer, step, 0};
+        for (int column = 0; column < head.length; column++)
+            changes.longs(column).add(head[column]);
+        for (int column = 0; column < table.columns().size(); column++)
+            if (tenant != null && column == table.plan().tenantIndex().orElseThrow())
+                changes.texts(TableDefinition.FIRST_COLUMN + column).add(tenant);
+            else changes.column(TableDefinition.FIRST_COLUMN + column).addNull();
     }
 
     static boolean isTrace(Rows changes, int row) {
@@ -71,15 +88,20 @@ public final class ChangeOrder {
     /** It must be given all saved changes from the window of the arrival on. */
     void follow(Batch batch, Rows saved) {
         Digest id = Objects.requireNonNull(batch.oneOff()).id();
-        boolean isEarlier = (int) id.high() == (int) writer;
+        boolean isEarlier = shareAConnection(id.high(), writer);
         for (int row = 0; row < saved.size() && id.high() != writer; row++) {
             long other = saved.longs(TableDefinition.NUMBER).get(row);
             if (isEarlier || other < laterFromNumber) number = Math.max(number, other + 1);
             if (isEarlier || Math.max(other, id.low()) < laterFromNumber) continue;
             if (concernsAllTenants(saved, row)) wasDeletedFromLater = true;
-            else if (isTrace(saved, row)) tenantsThatDeletedLater.add(tenantOf(saved, row));
+            else if (isTrace(saved, row)) tenantsThatDeletedLater.add(tenantOf(table, saved, row));
             else if (other > TRACE_NUMBER) laterKeys.add(SameRows.digestOf(saved, row, keyColumns));
         }
+    }
+
+    void giveWayTo(Intent deletion) {
+        if (deletion.tenant() instanceof String tenant) tenantsThatDeletedLater.add(tenant);
+        else wasDeletedFromLater = true;
     }
 
     long number() {
@@ -100,7 +122,7 @@ public final class ChangeOrder {
             if (isInsertion(changes, row)
                     && (wasDeletedFromLater
                             || (!tenantsThatDeletedLater.isEmpty()
-                                    && tenantsThatDeletedLater.contains(tenantOf(changes, row))))) return true;
+                                    && tenantsThatDeletedLater.contains(tenantOf(table, changes, row))))) return true;
         }
         return false;
     }
@@ -109,7 +131,7 @@ public final class ChangeOrder {
         return changes.longs(TableDefinition.LIVE).get(row) != 0;
     }
 
-    private String tenantOf(Rows changes, int row) {
+    static String tenantOf(TableDefinition table, Rows changes, int row) {
         return changes.texts(TableDefinition.FIRST_COLUMN
                         + table.plan().tenantIndex().orElseThrow())
                 .get(row);

@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableEdit implements TableView {
 
-    private static final String SOURCE = "sql";
+    static final String SOURCE = "sql";
+    static final long DATE_OF_CLAIMS = 0;
 
     /** A request that arrived later has changed one of the same rows already. */
     public static final class OvertakenException extends RuntimeException {
@@ -115,6 +116,11 @@ public final class TableEdit implements TableView {
         frames.add(frameOf(batch));
     }
 
+    /** Takes a later deletion that has yet to be saved, and may not see these changes. */
+    public void giveWayTo(Intent deletion) {
+        changeOrder.giveWayTo(deletion);
+    }
+
     /** Gives how many rows it inserts or deletes. Throws {@link QueryLimitException} if it must read a table that is too large. */
     public int apply(TableChange change) {
         int before = changes.size();
@@ -187,22 +193,7 @@ public final class TableEdit implements TableView {
 
     /** Null, or else what must be saved in place of the {@link #batch}. The same writer then makes the edit again. */
     public @Nullable Batch claims() {
-        return claims.wanted.size() == 0 ? null : batchOf(claims.wanted, 0);
-    }
-
-    /** Just the traces of its DELETEs by a condition. It may have no rows. */
-    public Batch traces() {
-        var traces = new Rows(table.changes());
-        for (int row = 0; row < changes.size(); row++)
-            if (ChangeOrder.isTrace(changes, row)) traces.addFrom(changes, row);
-        return batchOf(traces);
-    }
-
-    /** Of a batch that an earlier edit made for the same request. */
-    public boolean isOvertaken(Batch earlier) {
-        var rows = new Rows(table.changes());
-        earlier.appendTo(rows);
-        return changeOrder.isOvertaken(rows, 0);
+        return claims.wanted.size() == 0 ? null : batchOf(claims.wanted, DATE_OF_CLAIMS);
     }
 
     /** Whether the edit must be made again later, since a tenant has claimed one of its keys and not finished. */
@@ -279,16 +270,8 @@ public final class TableEdit implements TableView {
     /** A deletion takes the place of the very row that was seen, so it can't undo an insertion that raced with it. */
     int delete(Rows selected, @Nullable String tenant) {
         for (int row = 0; row < selected.size(); row++) repeat(selected, row, false, changes);
-        begin(
-                changes,
-                ChangeOrder.TRACE_NUMBER,
-                writer,
-                tenant == null ? ChangeOrder.OF_ANYONE : ChangeOrder.OF_ITS_TENANT,
-                false);
-        for (int column = 0; column < table.columns().size(); column++)
-            if (tenant != null && column == table.plan().tenantIndex().orElseThrow())
-                changes.texts(TableDefinition.FIRST_COLUMN + column).add(tenant);
-            else changes.column(TableDefinition.FIRST_COLUMN + column).addNull();
+        long whose = tenant == null ? ChangeOrder.OF_ANYONE : ChangeOrder.OF_ITS_TENANT;
+        ChangeOrder.addKeyless(changes, table, window, writer, whose, tenant);
         return selected.size();
     }
 

@@ -9,6 +9,7 @@ import dev.braid.control.messaging.Seconds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -63,6 +64,7 @@ public final class Api {
 
     private final ApiContext context;
     private final RpcForwarder forwarder;
+    private final ChangeLine line;
     private final Staleness staleness;
     private final ArrivalClock arrivals;
     private final TableRequests tables;
@@ -74,16 +76,15 @@ public final class Api {
         staleness = new Staleness(context.loop(), context.store());
         arrivals = new ArrivalClock(context.loop());
         tables = new TableRequests(context, this::dispatch, staleness);
-        forwarder = new RpcForwarder(context.loop(), context.channel(), context.store(), this::serveForwarded);
+        line = new ChangeLine(context.loop());
+        forwarder = new RpcForwarder(context.loop(), context.channel(), context.store(), line, this::serveForwarded);
     }
 
     /** A change that may have lain here through a stall is left to its next try, which shows that its client still waits. */
     private boolean serveForwarded(
-            long id, Control.Request request, long sendersVersion, boolean mayWait, Consumer<Control.Response> reply) {
-        Call call = call(id, request, reply);
-        boolean isInDoubt = staleness.mayBeStale(sendersVersion, mayWait)
-                || call.mayBeAbandoned()
-                || (mayWait && call.arrival().doubtMillis() > 0);
+            long id, Control.Request request, long sendersVersion, Consumer<Control.Response> reply) {
+        boolean isInDoubt =
+                staleness.mayBeStale(sendersVersion) || call(id, request, reply).mayBeAbandoned();
         return (isRead(request) || !isInDoubt) && serveHere(id, request, reply);
     }
 
@@ -127,9 +128,17 @@ public final class Api {
 
     private void dispatch(Control.Request request, Consumer<Control.Response> reply) {
         Call call = call(Call.LOCAL, request, reply);
-        call.attempt(() -> {
+        Runnable serve = () -> call.attempt(() -> {
             if (!serveHere(Call.LOCAL, request, reply)) forward(find(request), call);
         });
+        if (isRead(request)) serve.run();
+        else if (request.abandoned() instanceof BooleanSupplier abandoned && abandoned.getAsBoolean())
+            call.refuse(new Refusal(503, "the client left before its request was served"));
+        else
+            line.add(() -> {
+                if (request.allowed().getAsBoolean()) serve.run();
+                else call.refuse(new Refusal(401, "the token is no longer good"));
+            });
     }
 
     private boolean serveHere(long id, Control.Request request, Consumer<Control.Response> reply) {

@@ -34,32 +34,27 @@ final class RpcForwarder {
     private static final int MOST_ANSWER_BYTES = 24 << 20;
     private static final int REMEMBERED = 256;
 
-    /** So many tries may be passed over, so that a node which stalls all the time still takes changes. */
-    private static final long SPARE_TRIES = 3;
-
     /** Serves a request from another node, unless this one is not the right one just now. */
     interface Server {
-        /** @param mayWait whether it will come again only if its client is still there */
-        boolean serve(
-                long id,
-                Control.Request request,
-                long sendersVersion,
-                boolean mayWait,
-                Consumer<Control.Response> reply);
+        boolean serve(long id, Control.Request request, long sendersVersion, Consumer<Control.Response> reply);
     }
 
     /** @param version the catalog of the node that answered */
     private record Answered(Control.Response response, long version) {}
 
+    private record Open(Consumer<Answered> reply, BooleanSupplier isWanted) {}
+
     private final Loop loop;
+    private final ChangeLine line;
     private final CatalogStore store;
     private final ControlChannel channel;
-    private final Requests<Consumer<Answered>> open;
+    private final Requests<Open> open;
 
     /** The requests taken lately, with the answers to those that changed something. */
     private final LinkedHashMap<Long, Optional<Control.Response>> served = new LinkedHashMap<>();
 
-    RpcForwarder(Loop loop, ControlChannel channel, CatalogStore store, Server server) {
+    RpcForwarder(Loop loop, ControlChannel channel, CatalogStore store, ChangeLine line, Server server) {
+        this.line = line;
         this.store = store;
         open = new Requests<>(loop);
         this.loop = loop;
@@ -69,8 +64,19 @@ final class RpcForwarder {
             long id = received.body().i64();
             var response = new Control.Response(
                     Fields.readInt(received.body()), received.body().bytes());
-            Consumer<Answered> reply = open.finish(id);
-            if (reply != null) reply.accept(new Answered(response, received.version()));
+            if (open.finish(id) instanceof Open call) call.reply().accept(new Answered(response, received.version()));
+        });
+        channel.on(MessageKind.CALLER_CHECK, received -> {
+            long id = received.body().i64(), ticket = received.body().i64();
+            boolean isWanted =
+                    open.peek(id) instanceof Open call && call.isWanted().getAsBoolean();
+            channel.send(
+                    received.from(),
+                    channel.start(MessageKind.CALLER_STATE).i64(id).i64(ticket).bool(isWanted));
+        });
+        channel.on(MessageKind.CALLER_STATE, received -> {
+            WireReader in = received.body();
+            line.hear(in.i64(), in.i64(), in.bool());
         });
     }
 
@@ -86,11 +92,12 @@ final class RpcForwarder {
             throw new Refusal(429, "too many requests are waiting at this node; try again shortly");
         // Tries are counted, and a node that stood still has some left long after its caller has gone.
         long deadlineNanos = loop.nanos() + Seconds.nanos(seconds);
-        long spareUntilNanos = loop.nanos() + SPARE_TRIES * RESEND_NANOS;
         BooleanSupplier abandoned = request.abandoned();
+        BooleanSupplier isWanted =
+                () -> loop.nanos() - deadlineNanos < 0 && (abandoned == null || !abandoned.getAsBoolean());
         int looks = request.method().equals("GET") ? 0 : MOST_LOOKS;
         open.start(
-                answered -> onceLevel(answered, looks, reply),
+                new Open(answered -> onceLevel(answered, looks, reply), isWanted),
                 seconds,
                 RESEND_NANOS,
                 id -> {
@@ -101,10 +108,7 @@ final class RpcForwarder {
                         reply.accept(ApiJson.response(
                                 401,
                                 ApiJson.object().put("error", "the token is no longer good; the outcome is open")));
-                    } else if (loop.nanos() - deadlineNanos < 0 && (abandoned == null || !abandoned.getAsBoolean()))
-                        channel.send(
-                                to.get(),
-                                encode(id, request).bool(abandoned != null && loop.nanos() - spareUntilNanos < 0));
+                    } else if (isWanted.getAsBoolean()) channel.send(to.get(), encode(id, request));
                 },
                 unanswered);
     }
@@ -121,7 +125,7 @@ final class RpcForwarder {
         message.list(
                 new TreeMap<>(request.parameters()).entrySet(),
                 (out, entry) -> out.text(entry.getKey()).text(entry.getValue()));
-        return message.bytes(request.body()).bool(request.caller().isAdmin());
+        return message.bytes(request.body()).bool(request.caller().isAdmin()).bool(request.abandoned() != null);
     }
 
     private void serve(ControlChannel.Message received, Server server) {
@@ -139,10 +143,20 @@ final class RpcForwarder {
         byte[] body = in.bytes();
         var caller = new Caller(received.from().name(), in.bool(), null);
         var request = new Control.Request(method, path, parameters, body, caller, () -> true);
-        served.put(id, Optional.empty());
+        Runnable take = () -> take(received, id, request, server);
+        if (method.equals("GET")) take.run();
+        else if (!in.bool()) line.add(take);
+        else
+            channel.send(
+                    received.from(),
+                    channel.start(MessageKind.CALLER_CHECK).i64(id).i64(line.addInDoubt(id, take)));
+    }
+
+    private void take(ControlChannel.Message received, long id, Control.Request request, Server server) {
+        if (served.putIfAbsent(id, Optional.empty()) != null) return;
         if (served.size() > REMEMBERED) served.pollFirstEntry();
-        boolean taken = server.serve(id, request, received.version(), in.bool(), response -> {
-            if (method.equals("GET") || path.equals(List.of("explain"))) served.remove(id);
+        boolean taken = server.serve(id, request, received.version(), response -> {
+            if (request.method().equals("GET") || request.path().equals(List.of("explain"))) served.remove(id);
             else served.replace(id, Optional.of(response));
             answer(received.from(), id, response);
         });

@@ -1,7 +1,5 @@
 package dev.braid.control.api;
 
-import dev.braid.catalog.KeyedTable;
-import dev.braid.catalog.Table;
 import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
@@ -26,10 +24,6 @@ final class Staleness {
     private final ArrayDeque<Long> versions = new ArrayDeque<>();
     private List<String> revoked = List.of();
     private long revokedInVersion;
-    private List<Table> tables = List.of();
-    private long tablesInVersion;
-    private long nextQueryId;
-    private long queriesInVersion;
 
     Staleness(Loop loop, CatalogStore store) {
         this.store = store;
@@ -41,13 +35,6 @@ final class Staleness {
         List<String> now = store.state().catalog().revokedTokens();
         if (!now.equals(revoked)) revokedInVersion = store.version();
         revoked = now;
-        List<Table> keyed = store.state().catalog().keyedTables().stream()
-                .map(KeyedTable::table)
-                .toList();
-        if (!keyed.equals(tables)) tablesInVersion = store.version();
-        tables = keyed;
-        if (store.state().nextQueryId() != nextQueryId) queriesInVersion = store.version();
-        nextQueryId = store.state().nextQueryId();
     }
 
     /** Call every second. */
@@ -61,11 +48,10 @@ final class Staleness {
         return stalls.awakeNanos() < WAKING_NANOS;
     }
 
-    /** For a request from a node that had this version. One that still waits asks again, with its newest. Its names may mean other tables or queries by now. */
-    boolean mayBeStale(long sendersVersion, boolean mayWait) {
+    /** For a request from a node that had this version. One that still waits asks again, with its newest. */
+    boolean mayBeStale(long sendersVersion) {
         return hasJustWoken()
-                || sendersVersion < Math.max(revokedInVersion, tablesInVersion)
-                || (mayWait && sendersVersion < queriesInVersion)
+                || sendersVersion < revokedInVersion
                 || (!versions.isEmpty() && sendersVersion < versions.getFirst());
     }
 }

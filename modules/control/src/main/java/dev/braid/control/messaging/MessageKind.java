@@ -33,5 +33,7 @@ public enum MessageKind {
     TABLE_CHECK,
     TABLE_CUSTODY,
     TIME_REQUEST,
-    TIME_REPLY
+    TIME_REPLY,
+    CALLER_CHECK,
+    CALLER_STATE
 }

@@ -6,6 +6,7 @@ import dev.braid.control.messaging.Seconds;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.platform.Loop;
+import dev.braid.sql.Intent;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,9 @@ import java.util.function.LongUnaryOperator;
 final class OpenChanges {
     static final long RETRY_NANOS = Seconds.nanos(0.1);
 
+    /** A change that is saved at most so many windows before its intent shows by itself that the intent has ended. */
+    static final long INTENT_WINDOWS = 2;
+
     /** A guess of the first unsealed window may fall short by this much before it is worth asking again. */
     private static final long SLACK_WINDOWS = 2;
 
@@ -24,38 +28,47 @@ final class OpenChanges {
      * @param readFrom the first that is open, or nearly so
      * @param arrivedMillis when the request arrived, by the trio's clock
      * @param saved all since the earlier of those two
+     * @param underWay the intents of changes that are not among those
      */
-    record Found(long window, long readFrom, long arrivedMillis, List<Batch> saved) {}
+    record Found(long window, long readFrom, long arrivedMillis, List<Batch> saved, List<Intent> underWay) {}
 
     private final TableAccess.Parts node;
     private final KeyedTable table;
+    private final long earlierWindows;
     private final LongUnaryOperator arrivalBy;
     private final Consumer<String> trouble;
     private final Runnable progress;
     private final Consumer<Found> reply;
+    private long oldestKept;
     private long readFrom;
     private long arrivedMillis;
     private long trioAheadMillis;
     private long pagePatienceNanos = Seconds.nanos(0.5);
     private boolean done;
 
-    /** It tries until it is cancelled, and tells {@code trouble} why it has to try again. */
+    /**
+     * It tries until it is cancelled, and tells {@code trouble} why it has to try again.
+     *
+     * @param earlierWindows how many it reads before the open ones in any case
+     */
     OpenChanges(
             TableAccess.Parts node,
             KeyedTable table,
             long arrivedNanos,
+            long earlierWindows,
             Consumer<String> trouble,
             Runnable progress,
             Consumer<Found> reply) {
         this.node = node;
         this.table = table;
+        this.earlierWindows = earlierWindows;
         this.trouble = trouble;
         this.progress = progress;
         this.reply = reply;
         arrivalBy = nowMillis -> arrival(table, nowMillis, node.loop().nanos() - arrivedNanos);
         arrivedMillis = arrivalBy.applyAsLong(node.loop().wallMillis());
-        readAgainFrom(
-                Math.max(table.table().firstWindow(), Windows.of(node.loop().wallMillis()) - 1));
+        oldestKept = table.table().firstWindow();
+        readAgainFrom(Math.max(oldestKept, Windows.of(node.loop().wallMillis()) - 1));
     }
 
     static long arrival(KeyedTable table, long nowMillis, long agoNanos) {
@@ -79,11 +92,12 @@ final class OpenChanges {
 
     private void readOpenWindows() {
         if (done) return;
-        long first = Math.min(readFrom, Windows.of(arrivedMillis));
+        long first = Math.min(Math.max(oldestKept, readFrom - earlierWindows), Windows.of(arrivedMillis));
         node.ingest().export(Topology.TABLES, table.stream(), first, Long.MAX_VALUE, false, outcome -> {
             switch (outcome) {
                 case ExportOutcome.NotYet(String reason) -> retry(reason, this::readOpenWindows);
                 case ExportOutcome.Gone(long oldest) -> {
+                    oldestKept = oldest;
                     arrivedMillis = Windows.startMillis(oldest);
                     readAgainFrom(oldest);
                 }
@@ -94,7 +108,9 @@ final class OpenChanges {
                             Math.min(arrivalBy.applyAsLong(pages.siteMillis()), Windows.endMillis(present(pages)) - 1);
                     boolean hasAll = open >= readFrom && Windows.of(arrivedMillis) >= first;
                     if (hasAll && open <= readFrom + SLACK_WINDOWS)
-                        readPages(pages, new Found(present(pages), readFrom, arrivedMillis, new ArrayList<>()));
+                        readPages(
+                                pages,
+                                new Found(present(pages), readFrom, arrivedMillis, new ArrayList<>(), List.of()));
                     else readAgainFrom(open);
                 }
             }
@@ -121,18 +137,23 @@ final class OpenChanges {
                     for (ExportOutcome.SavedBatch batch : page)
                         if (batch.lateWindows().isEmpty()) soFar.saved().add(batch.batch());
                     done = page.isEmpty();
-                    if (done)
-                        reply.accept(new Found(
-                                windowAfter(soFar.window(), soFar.saved()),
-                                soFar.readFrom(),
-                                soFar.arrivedMillis(),
-                                soFar.saved()));
+                    if (done) reply.accept(sorted(soFar, pages.sealedBefore()));
                     else readPages(pages, soFar);
                 },
                 reason -> {
                     silence.cancel();
                     retry(reason, this::readOpenWindows);
                 });
+    }
+
+    private Found sorted(Found all, long sealedBefore) {
+        List<Batch> edits = all.saved().stream().filter(Intent::isEdit).toList();
+        return new Found(
+                windowAfter(all.window(), edits),
+                all.readFrom(),
+                all.arrivedMillis(),
+                edits,
+                Intent.underWay(table.definition(), all.saved(), sealedBefore));
     }
 
     /** The trio's clock only tells whether the first unsealed window has ended already. */

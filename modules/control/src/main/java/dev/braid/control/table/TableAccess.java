@@ -13,6 +13,7 @@ import dev.braid.platform.HeapUse;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
 import dev.braid.sql.ChangeOrder;
+import dev.braid.sql.Intent;
 import dev.braid.sql.TableEdit;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -100,7 +101,17 @@ public final class TableAccess {
                     && other.isSmall();
         }
 
-        private boolean isSmall() {
+        Intent intent(long writer, long arrivedMillis, long doubtMillis) {
+            String tenant = caller.tenant() instanceof Caller.Tenant own ? own.name() : null;
+            boolean inserts = changes.stream()
+                    .anyMatch(change -> change instanceof TableChange.Insert || change instanceof TableChange.Fill);
+            // A tenant's deletion by a key may be made as one by a condition.
+            boolean deletes = changes.stream()
+                    .anyMatch(change -> tenant == null ? change instanceof TableChange.Delete : change.deletes());
+            return new Intent(writer, arrivedMillis, doubtMillis, inserts, deletes, tenant);
+        }
+
+        boolean isSmall() {
             return isRead() ? caller.tenant() != null : bytes <= SMALL_BYTES;
         }
     }

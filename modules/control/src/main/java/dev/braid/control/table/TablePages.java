@@ -80,6 +80,7 @@ public final class TablePages {
                 node,
                 table,
                 node.loop().nanos(),
+                0,
                 _ -> {},
                 reading.patience::progressed,
                 changes -> reading.read(changes.window() + 1, ranges -> {

@@ -13,6 +13,7 @@ import dev.braid.operators.plan.TableDefinition;
 import dev.braid.platform.Loop;
 import dev.braid.sql.Amount;
 import dev.braid.sql.ChangeOrder;
+import dev.braid.sql.Intent;
 import dev.braid.sql.TableEdit;
 import dev.braid.sql.TableView;
 import dev.braid.sql.TenantParts;
@@ -30,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One read of a table with a primary key, and the changes that follow from it. It reads the batches since its first request arrived from the
  * table trio, which has every acknowledged one, and numbers its own by those and that time. A batch that turns out late counts nowhere, and is
- * sent again for a later window. It keeps its number, so it can't undo what was done since.
+ * sent again for a later window. It keeps its number, so it can't undo what was done since. A deletion by a condition has no number, and
+ * is ordered by an {@link Announcement}.
  */
 final class TableSession {
     static final long PATIENCE_NANOS = Seconds.nanos(20);
@@ -46,12 +48,6 @@ final class TableSession {
 
     private static final long CLAIMS_REACH_NANOS = Seconds.nanos(45);
 
-    /** A reading that took this long met a fault, which may have held up other requests too. */
-    private static final long SLOW_READ_NANOS = Seconds.nanos(1), TENANTS_SLOW_READ_NANOS = Seconds.nanos(2);
-
-    /** A reading fetches the batch's own late tries, so a larger one would never catch up. */
-    private static final int MOST_RECHECKED_BYTES = 256 << 10;
-
     private final TableAccess.Parts node;
     private final TenantReads tenantReads;
     private final KeyedTable table;
@@ -61,6 +57,7 @@ final class TableSession {
     private final long arrivedNanos;
     private final long doubtMillis;
     private final Consumer<List<TableAccess.Outcome>> reply;
+    private final Announcement announcement;
     private final Patience patience;
     private final Runnable cancelCheck;
     private Runnable cancelRead = () -> {};
@@ -78,17 +75,15 @@ final class TableSession {
     /** What waits for the trio's word that the table stands. Null once that has come. */
     private @Nullable Runnable awaitingCheck = () -> {};
 
-    /** A batch that was held up, and is saved once a new reading shows that nothing has overtaken it. */
-    private @Nullable Batch rechecked;
-
-    /** Once its DELETEs' traces are saved ahead of them, the last window that could gain a row from a request which missed those. */
-    private OptionalLong tracedThrough = OptionalLong.empty();
-
     /** The requests whose tokens were no longer good after the last reading. */
     private List<TableAccess.Request> revoked = List.of();
 
+    private @Nullable SealedRows sealedRows;
+    /** The earlier insertions that were under way at the last reading. */
+    private List<Intent> awaited = List.of();
+
+    private boolean hasWaited;
     private long readSinceNanos;
-    private boolean wasReadSlowly;
     private Amount deletedKeys = Amount.NONE;
     private long computedFor;
     private long leadMillis;
@@ -123,8 +118,14 @@ final class TableSession {
         arrivedNanos = arrival.earliestNanos();
         doubtMillis = arrival.doubtMillis();
         patience = patience(deadlineNanos - node.loop().nanos());
+        announcement = new Announcement(node, table, requests, arrival, writer, reason -> trouble = reason);
         cancelCheck = checks.check(table, this::checked);
-        read();
+        // The fetch takes the time in which the intent is saved.
+        if (announcement.deletes() && requests.getFirst().soleTenant() == null)
+            sealedRows = new SealedRows(node, table, Windows.of(node.loop().wallMillis()) - 1, patience::progressed);
+        if (announcement.mustPrecedeReading())
+            announcement.onceSaved(table.table().firstWindow(), this::read);
+        else read();
     }
 
     private Patience patience(long leftNanos) {
@@ -169,7 +170,17 @@ final class TableSession {
         // Reading the same changes again gets no further.
         Runnable progress = hasRetried ? () -> {} : patience::progressed;
         cancelRead = new OpenChanges(
-                node, table, sinceNanos, reason -> trouble = reason, progress, changes -> take(changes, null))::cancel;
+                node,
+                table,
+                sinceNanos,
+                earlierWindows(),
+                reason -> trouble = reason,
+                progress,
+                changes -> take(changes, null))::cancel;
+    }
+
+    private long earlierWindows() {
+        return announcement.deletes() ? OpenChanges.INTENT_WINDOWS : 0;
     }
 
     private void takeOwn(OpenChanges.Found changes, TenantParts.Part part) {
@@ -179,26 +190,40 @@ final class TableSession {
 
     /** @param parts null if the earlier rows have yet to be read */
     private void take(OpenChanges.Found changes, @Nullable List<byte[]> parts) {
-        wasReadSlowly |= isReadingOld();
-        if (changes.readFrom() <= tracedThrough.orElse(Long.MIN_VALUE)) retry("it seals no windows", this::read);
+        if (claimedAtMillis.isEmpty())
+            announcement.checkDate(changes.arrivedMillis(), changes.arrivedMillis() + elapsedMillis());
+        awaited = announcement.earlier(changes.underWay());
+        if (hasWaited && !awaited.isEmpty()) awaitInsertions();
         else if (parts != null) compute(changes, parts);
         else readEarlierRows(changes);
     }
 
-    private boolean isReadingOld() {
-        // A tenant's change must count within three seconds through a cut, which leaves no time for a second reading.
-        boolean isTenants = requests.getFirst().soleTenant() != null;
-        return node.loop().nanos() - readSinceNanos > (isTenants ? TENANTS_SLOW_READ_NANOS : SLOW_READ_NANOS);
+    /** Only once an edit has shown that there is something to save, so that refused requests form no queue. */
+    private void awaitInsertions() {
+        hasWaited = true;
+        if (awaited.stream().anyMatch(announcement::mayBeAwaitedBy))
+            fail(refusal(503, "this request was held up beside another that also inserts and deletes; try again"));
+        else retry("an earlier INSERT has not ended", this::read);
     }
 
     private void readEarlierRows(OpenChanges.Found changes) {
-        boolean needed = rechecked == null && requests.stream().anyMatch(TableAccess.Request::readsRows);
-        if (!needed || changes.readFrom() <= table.table().firstWindow()) compute(changes, List.of());
+        boolean needed = requests.stream().anyMatch(TableAccess.Request::readsRows);
+        if (!needed) compute(changes, List.of());
         else
-            cancelRead = node.replicas().fetchTable(table.table(), changes.readFrom(), patience::progressed, parts -> {
+            sealedRowsFor(changes.readFrom()).await(parts -> {
+                sealedRows = null;
                 if (parts == null) retry("no member has the table", this::read);
                 else compute(changes, parts);
             });
+    }
+
+    private SealedRows sealedRowsFor(long readFrom) {
+        if (sealedRows != null) {
+            if (sealedRows.window <= readFrom && sealedRows.window >= readFrom - earlierWindows()) return sealedRows;
+            sealedRows.cancel();
+        }
+        sealedRows = new SealedRows(node, table, readFrom, patience::progressed);
+        return sealedRows;
     }
 
     private void compute(OpenChanges.Found changes, List<byte[]> parts) {
@@ -207,11 +232,12 @@ final class TableSession {
         revoked = requests.stream()
                 .filter(request -> !request.allowed().getAsBoolean())
                 .toList();
-        patience.compute(Loop.Priority.PROTECTED_QUERY, () -> edit(changes, parts));
+        List<Intent> overtakers = announcement.overtakers(changes.underWay());
+        patience.compute(Loop.Priority.PROTECTED_QUERY, () -> edit(changes, parts, overtakers));
     }
 
     /** Gives the step to take on the loop. */
-    private Runnable edit(OpenChanges.Found changes, List<byte[]> parts) {
+    private Runnable edit(OpenChanges.Found changes, List<byte[]> parts, List<Intent> overtakers) {
         long window = changes.window();
         var room = new TableRoom(node.loop().heap(), parts);
         try (room) {
@@ -225,23 +251,10 @@ final class TableSession {
             parts.forEach(edit::addPart);
             edit.addDeletedKeys(deletedKeys);
             changes.saved().forEach(edit::addSaved);
-            if (rechecked instanceof Batch held) {
-                boolean isOvertaken = edit.isOvertaken(held);
-                return () -> {
-                    rechecked = null;
-                    // A new edit finds out which of the requests it is.
-                    if (isOvertaken) read();
-                    else saveFrom(Math.max(window, Windows.of(held.from())), held);
-                };
-            }
+            overtakers.forEach(edit::giveWayTo);
             List<TableAccess.Outcome> computed = requests.stream()
                     .map(request -> request.caller().payFor(node.loop(), () -> serve(request, edit, window)))
                     .toList();
-            if (wasReadSlowly && tracedThrough.isEmpty() && claimedAtMillis.isEmpty()) {
-                Batch traces = edit.traces();
-                if (traces.rowCount() > 0)
-                    return () -> saveAhead(traces, next -> tracedThrough = OptionalLong.of(next));
-            }
             if (edit.claims() instanceof Batch claims) return () -> claim(claims, changes.arrivedMillis());
             if (edit.awaitsTenant())
                 return () -> retry("a tenant's insertion of the same key has not ended", this::read);
@@ -306,17 +319,8 @@ final class TableSession {
         outcomes = computed;
         if (batch.rowCount() == 0) answer(outcomes);
         else if (node.hasJustWoken().getAsBoolean()) fail(Refusal.afterStall());
-        else recheck(computedFor, batch);
-    }
-
-    /** Its number makes it lose to later insertions and deletions by key, but only a reading shows a DELETE by a condition. */
-    private void recheck(long firstWindow, Batch batch) {
-        if (!isReadingOld() || outcomes.isEmpty() || batch.bytes().length > MOST_RECHECKED_BYTES)
-            saveFrom(firstWindow, batch);
-        else {
-            rechecked = batch.stampedAt(Windows.startMillis(firstWindow));
-            read();
-        }
+        else if (!awaited.isEmpty() && !computed.isEmpty()) awaitInsertions();
+        else saveFrom(computedFor, batch);
     }
 
     /** The same batch counts once, however often it is sent. */
@@ -349,17 +353,26 @@ final class TableSession {
     private void saveLater(Batch batch, long openWindow) {
         leadMillis = Math.min(2 * leadMillis + LEAD_STEP_MILLIS, MOST_LEAD_MILLIS);
         trouble = "it is too slow to save these changes in the present window";
-        node.loop().defer(() -> recheck(openWindow, batch));
+        node.loop().defer(() -> saveFrom(openWindow, batch));
     }
 
     /** Skips the windows that will be over when the batch gets there. See journal/rules-as-rows.md. */
-    private void saveFrom(long firstWindow, Batch batch) {
+    private long nextWindow() {
         long elapsed = elapsedMillis();
         long trioMillis = Math.clamp(node.loop().wallMillis(), arrivedFromMillis + elapsed, arrivedByMillis + elapsed);
-        long window = Math.max(firstWindow, Windows.of(trioMillis + leadMillis));
+        return Windows.of(trioMillis + leadMillis);
+    }
+
+    private void saveFrom(long firstWindow, Batch batch) {
+        long window = Math.max(firstWindow, nextWindow());
         // Only after a long pause. The table may have forgotten a deletion that these changes must lose to.
         if (window - computedFor > TableDefinition.MOST_DELAY_WINDOWS / 2) giveUp();
-        else save(window == Windows.of(batch.from()) ? batch : batch.stampedAt(Windows.startMillis(window)));
+        else
+            announcement.onceSaved(window, () -> {
+                if (!announcement.coversReading(readSinceNanos)) read();
+                else if (nextWindow() > window) saveFrom(window, batch);
+                else save(window == Windows.of(batch.from()) ? batch : batch.stampedAt(Windows.startMillis(window)));
+            });
     }
 
     private long elapsedMillis() {
@@ -381,6 +394,7 @@ final class TableSession {
     }
 
     private void confirm(long fromWindow) {
+        announcement.endWith(fromWindow - 1);
         answer(outcomes.stream()
                 .map(outcome -> outcome instanceof TableAccess.Done made
                         ? new TableAccess.Done(fromWindow, made.counts(), null)
@@ -404,7 +418,10 @@ final class TableSession {
         done = true;
         patience.cancel();
         cancelRead.run();
+        if (sealedRows != null) sealedRows.cancel();
         cancelCheck.run();
+        if (mayBeSaved) announcement.stop();
+        else announcement.endUnsaved();
         reply.accept(answers);
     }
 }

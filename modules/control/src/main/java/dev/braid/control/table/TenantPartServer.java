@@ -109,7 +109,7 @@ final class TenantPartServer {
             this.requests = new ArrayList<>(requests);
             long firstNanos =
                     requests.stream().mapToLong(Request::arrivedNanos).min().orElseThrow();
-            reading = new OpenChanges(node, table, firstNanos - REACH_NANOS, _ -> {}, () -> {}, this::findRows);
+            reading = new OpenChanges(node, table, firstNanos - REACH_NANOS, 0, _ -> {}, () -> {}, this::findRows);
         }
 
         private void findRows(OpenChanges.Found changes) {
@@ -165,7 +165,10 @@ final class TenantPartServer {
                         all.window(),
                         all.readFrom(),
                         all.arrivedMillis(),
-                        saved.getOrDefault(request.tenant(), List.of()));
+                        saved.getOrDefault(request.tenant(), List.of()),
+                        all.underWay().stream()
+                                .filter(intent -> intent.concerns(request.tenant()))
+                                .toList());
                 TenantParts.Part rows = cut.parts().byTenant().getOrDefault(request.tenant(), TenantParts.Part.EMPTY);
                 send(request, new TenantReads.Part(reading.trioMillis(), own, rows));
             }

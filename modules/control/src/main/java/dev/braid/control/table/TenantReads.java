@@ -9,6 +9,7 @@ import dev.braid.control.messaging.Seconds;
 import dev.braid.frame.Batch;
 import dev.braid.platform.Requests;
 import dev.braid.sql.Amount;
+import dev.braid.sql.Intent;
 import dev.braid.sql.TenantParts;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
@@ -43,14 +44,20 @@ final class TenantReads {
     record Part(long trioMillis, OpenChanges.Found changes, TenantParts.Part rows) {
         void write(WireWriter out) {
             out.i64(trioMillis).i64(changes.window()).i64(changes.readFrom()).i64(changes.arrivedMillis());
-            out.list(changes.saved(), (_, batch) -> out.bytes(batch.bytes())).list(rows.frames(), WireWriter::bytes);
+            out.list(changes.saved(), (_, batch) -> out.bytes(batch.bytes()));
+            out.list(changes.underWay(), (_, intent) -> intent.write(out)).list(rows.frames(), WireWriter::bytes);
             out.varint(rows.deletedKeys().rows()).varint(rows.deletedKeys().characters());
         }
 
         static Part read(WireReader in) {
             return new Part(
                     in.i64(),
-                    new OpenChanges.Found(in.i64(), in.i64(), in.i64(), in.list(_ -> Batch.decode(in.bytes()))),
+                    new OpenChanges.Found(
+                            in.i64(),
+                            in.i64(),
+                            in.i64(),
+                            in.list(_ -> Batch.decode(in.bytes())),
+                            in.list(Intent::read)),
                     new TenantParts.Part(in.list(WireReader::bytes), new Amount(in.varint(), in.varint())));
         }
     }
@@ -166,7 +173,12 @@ final class TenantReads {
 
         read.reply()
                 .accept(
-                        new OpenChanges.Found(changes.window(), changes.readFrom(), arrivedMillis, changes.saved()),
+                        new OpenChanges.Found(
+                                changes.window(),
+                                changes.readFrom(),
+                                arrivedMillis,
+                                changes.saved(),
+                                changes.underWay()),
                         part.rows());
     }
 }

@@ -111,7 +111,7 @@ record Argument(int oid, @Nullable String text) {
         return switch (type) {
             case BOOL -> value;
             // The blank keeps a minus from making a comment with one before it.
-            case INT2, INT4, INT8, NUMERIC -> " " + value;
+            case INT2, INT4, INT8, OID, NUMERIC -> " " + value;
             case FLOAT4, FLOAT8 -> " " + value + (value.contains("E") ? "" : "E0");
             case DATE -> "TIMESTAMP '" + value + " 00:00:00'";
             case TIMESTAMP, TIMESTAMPTZ -> "TIMESTAMP '" + value + "'";
@@ -139,7 +139,7 @@ record Argument(int oid, @Nullable String text) {
                     };
                 case INT2 -> Short.toString(Short.parseShort(bare));
                 case INT4 -> Integer.toString(Integer.parseInt(bare));
-                case INT8 -> Long.toString(Long.parseLong(bare));
+                case INT8, OID -> Long.toString(Long.parseLong(bare));
                 case FLOAT4, FLOAT8 ->
                     bare.matches("(?i)nan|[+-]?inf(inity)?")
                             ? bare

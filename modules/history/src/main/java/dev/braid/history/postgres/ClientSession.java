@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -209,6 +210,10 @@ final class ClientSession {
             prepared.settleTypes(new ChangeStatement(statement, visit::columnsOf).parameterTypes());
             return;
         }
+        if (TypeLookUp.is(statement)) {
+            prepared.settleTypes(Map.of(1, ClientType.OID.arrayOid));
+            return;
+        }
         List<String> parameters = IntStream.rangeClosed(1, types.size())
                 .mapToObj(n -> types.get(n - 1) == Argument.UNTYPED
                         ? "$" + n
@@ -330,6 +335,8 @@ final class ClientSession {
                     : new Bound.Commanding(command);
         }
         transaction.requireUnfailed();
+        if (TypeLookUp.is(written) && arguments.size() == 1)
+            return new Bound.Answered(source, new Portal(TypeLookUp.answer(arguments.getFirst()), formats));
         ClientStatement statement = written.withEscapes(arguments);
         if (isChange(statement))
             return new Bound.Changing(new ChangeStatement(statement, visit::columnsOf).with(arguments));

@@ -12,6 +12,7 @@ enum ClientType {
     INT2(21, 1005, "smallint", "int2"),
     INT4(23, 1007, "integer", "int", "int4"),
     INT8(20, 1016, "bigint", "int8"),
+    OID(26, 1028, "oid"),
     FLOAT4(700, 1021, "real", "float4"),
     FLOAT8(701, 1022, "double precision", "double", "float", "float8"),
     NUMERIC(1700, 1231, "numeric", "decimal"),

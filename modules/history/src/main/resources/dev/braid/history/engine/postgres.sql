@@ -51,6 +51,8 @@ CREATE TEMP MACRO pg_is_other_temp_schema(oid) AS false;
 CREATE TEMP MACRO pg_advisory_unlock_all() AS NULL::TEXT;
 CREATE TEMP MACRO pg_get_userbyid(oid) AS 'braid';
 CREATE TEMP MACRO pg_get_expr(tree, relation) AS tree, (tree, relation, pretty) AS tree;
+CREATE TEMP MACRO set_config(setting, new_value, is_local) AS
+    if(setting = 'jit' AND new_value = 'off', 'off', error('write SET in place of set_config'));
 CREATE TEMP MACRO current_database() AS 'braid';
 CREATE TEMP MACRO version() AS 'PostgreSQL 14.0 (Braid)';
 CREATE TEMP MACRO date_bin(stride, source, origin) AS time_bucket(stride::INTERVAL, source, origin);
