@@ -369,3 +369,14 @@ These judgements are model-labelled, by a model that wrote none of the changes. 
 | --- | --- | --- |
 | `ChangeOrderTest.pipelinedChangesFollowEachOtherButLoseToANewerOne` | All five requests arrive 3 s before the newer one, where each arrived 3 s before its own turn | The last counted as older only if the first four took under 2.25 s. The demands are the same. |
 | `DrawnChangesTest` | Always draws deletions by a condition | Stricter |
+
+## Three tests that shrank, and a raised limit
+
+These judgements are model-labelled, by a model that wrote none of the changes. It read them against a19d894f, and ran only the changed case of `EverydayMovesTest`.
+
+| Test | Judgement |
+| --- | --- |
+| `OneCrashTest` | As strict, with one more case. Its setup moved to `RegionsScenario`, with the same seed, queries and times. |
+| `RandomMendsTest` | As strict, with one more case. Its readers moved to `NodeReaders`. The old case keeps its 20 seeds, draws and limits. |
+| `PageEvidenceTest` | As strict, with five more cases. Its setup and its check for faults in the page moved to `ScriptedSite`. |
+| `EverydayMovesTest` | The cases of a19d894f are unchanged. The new one for two deaths was **eased,** from 11 to 13.5 s. [Its note](bugs/returning-member-restarts-wait-at-a-move.md) says why the code waits longer, but doesn't show that it must. The guarantees still say 10 s. **The 11 s are back,** and 39 of 40 seeds meet them. Seed 2 takes 12.1 s, and is expected to fail. It also runs with 12.5 s, so that its other checks still count. |

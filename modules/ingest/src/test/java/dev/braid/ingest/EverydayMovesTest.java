@@ -2,6 +2,7 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Windows;
 import java.time.Duration;
 import java.util.List;
@@ -52,14 +53,24 @@ class EverydayMovesTest {
         });
     }
 
-    /** The fault may come a second after the move's window, and take 1 s to notice and 1.5 s to settle. One failover_grace follows. */
+    /** Seed 2 misses the limit, as the next test shows. Here it must get no worse, and keep the other promises. */
     @TestFactory
     Stream<DynamicTest> theWaitsForTwoThatDieThereBesideANodeDoNotAddUp() {
-        return seeds("deaths and fault", day -> {
-            for (Probe probe : day.site.probes.subList(0, 2)) day.nearTheMove(probe::die);
-            day.failANode();
-            day.endWithin(13_500);
-        });
+        return seeds("deaths and fault", day -> loseTwoProbesAndANode(day, day.seed == 2 ? 12_500 : 11_000));
+    }
+
+    @Test
+    @ExpectedToFail(
+            because = "The wait for a source that is coming over starts again when its old trio loses a member",
+            with = "window 0 of ams\\+2 took 1[12]\\d{3}\\b")
+    void norDoesTheNodesFaultStartThemAgain() {
+        loseTwoProbesAndANode(new Day(2, "deaths and fault"), 11_000);
+    }
+
+    private static void loseTwoProbesAndANode(Day day, long delayMillis) {
+        for (Probe probe : day.site.probes.subList(0, 2)) day.nearTheMove(probe::die);
+        day.failANode();
+        day.endWithin(delayMillis);
     }
 
     @TestFactory
@@ -141,6 +152,7 @@ class EverydayMovesTest {
     }
 
     private static final class Day {
+        final long seed;
         final TestSite site;
         final SplittableRandom random;
         final Mover mover;
@@ -149,6 +161,7 @@ class EverydayMovesTest {
         long longestBatchMillis;
 
         Day(long seed, String kind) {
+            this.seed = seed;
             site = new TestSite(seed, seed % 2 == 0 ? 3 : 6);
             mover = new Mover(site);
             random = site.start().world.forkRandom();
