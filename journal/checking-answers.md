@@ -11,3 +11,5 @@
 Refusing everything would pass that. So after each step every console node must answer every kind of question, and then none may refuse until the next step.
 
 At a19d894f it fails in its first step, on an added column. On 0.6 it found [that a wrong clock moved `now()`](bugs/wrong-clock-moves-now.md). `DrawnFaultsTest` is its short relative in CI.
+
+At d4c1b238, seed 31 gave 6,489 answers that equalled the receipts, and 238 refusals, through 56 faults and changes. 1,240 of them were the monthly report.

@@ -13,3 +13,5 @@ Its journal named that as a cost, but a wrong answer is worse than the wait that
 **Cost.** An operator who switched a console site off without first setting `consoles: false` needs one more command before a new site in its region opens. The script `sites/retired-region-keeps-new-site-shut` shows that wait again.
 
 **Rerun.** The tester's script passed once on real processes. The new site stayed shut during the cut.
+
+**A drop during the cut** was suspected of the same. It doesn't happen: the query can be made again, but its new feed begins after the windows that the old one gave. `RetiredSiteTest.aQueryThatIsMadeAgainDuringItsCut…` shows that, also past the retention time.

@@ -27,7 +27,9 @@ public final class CatalogCommand extends CommandGroup {
         // Bytes, so that the SQL survives whatever the terminal's encoding is.
         System.out.writeBytes((backup.toPrettyString() + "\n").getBytes(StandardCharsets.UTF_8));
         System.out.flush();
-        return status;
+        if (status != 0 || !backup.has("may_be_old")) return status;
+        System.err.println("Most of the catalog's members did not answer, so this may lack the newest changes.");
+        return 1;
     }
 
     @Command(description = "Adds what a backup has and the cluster lacks. It removes and replaces nothing.")

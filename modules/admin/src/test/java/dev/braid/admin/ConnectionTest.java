@@ -115,5 +115,8 @@ class ConnectionTest {
         assertThat(new CatalogCommand().backup(cluster, false)).isZero();
         assertThat(cluster.get("catalog").path("version").asInt()).isEqualTo(4);
         assertThat(new CatalogCommand().backup(to(node(200, cutOff)), false)).isOne();
+        String justCutOff = "{\"from_placer\": true, \"may_be_old\": true}";
+        assertThat(new CatalogCommand().backup(to(node(200, justCutOff)), false))
+                .isOne();
     }
 }

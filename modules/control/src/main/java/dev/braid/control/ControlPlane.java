@@ -110,12 +110,14 @@ public final class ControlPlane implements Control {
         reportBuilder = new ReportBuilder(platform, self, routes, ingest, replicas, results, witness, this::warnings);
         reporter = new Reporter(loop, channel, reportBuilder);
         placer = new Placer(loop, self, store, view, catalogAcceptor, proposer, election, planner, platform.metrics());
+        quorumRead = new QuorumRead(loop, channel, store, catalogAcceptor, this::isCurrent);
         api = new Api(new ApiContext(
                 loop,
                 channel,
                 store,
                 distributor,
                 catalogAcceptor,
+                quorumRead,
                 view,
                 reporter,
                 placer,
@@ -138,7 +140,6 @@ public final class ControlPlane implements Control {
                         () -> store.encoded() == null
                                 ? 0
                                 : store.state().moves().size());
-        quorumRead = new QuorumRead(loop, channel, store, catalogAcceptor, this::isCurrent);
         clockCheck = new ClockCheck(loop, channel, store);
         loop.defer(this::tick);
     }

@@ -7,8 +7,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.Control;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** A restore undoes no later change, goes on when it is run again, and names all that it leaves out. */
@@ -57,6 +59,28 @@ class RestoreTest extends TableScenario {
         assertThat(restore(backup).get("problems")).isEmpty();
         world.runFor(Duration.ofSeconds(10));
         assertThat(newest("sums").isOpen()).isTrue();
+    }
+
+    @Test
+    void aNodeThatHasMissedATableBacksItUpOrSaysThatItsCopyMayBeOld() {
+        startScript(QUERY, PLANNER);
+        NodeId away = cluster.catalog().topology().sites().getLast().nodes().stream()
+                .map(node -> node.id())
+                .filter(node ->
+                        !node.equals(operatorsNode) && !cluster.placers().contains(node))
+                .findFirst()
+                .orElseThrow();
+        Predicate<Machine> isAway = cluster.machine(away)::equals;
+        Runnable heal = world.network().cut(isAway, isAway.negate());
+        world.runFor(Duration.ofSeconds(15));
+        ok("POST sql", NOTES + "; INSERT INTO notes VALUES ('a', 1)");
+        JsonNode whileAway = Requests.ok(cluster, away, "GET catalog", "");
+        heal.run();
+
+        JsonNode onceBack = Requests.ok(cluster, away, "GET catalog?rows=false", "");
+
+        assertThat(onceBack.toString()).contains("CREATE TABLE notes").doesNotContain("may_be_old");
+        assertThat(whileAway.path("may_be_old").asBoolean()).isTrue();
     }
 
     @Test

@@ -137,6 +137,36 @@ class RetiredSiteTest extends TableScenario {
         await(() -> newest().trios().contains("s3"), 60);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {20, 130})
+    void aQueryThatIsMadeAgainDuringItsCutGivesNoWindowOfItsFeedTwice(int cutSeconds) {
+        String withFeeds = " q WITH (regional_feeds = 'always') AS";
+        form(3, COUNT.replace(" q AS", withFeeds));
+        Requests.ok(cluster, ASKED, "PUT retention", "{\"retention_s\": 60}");
+        keysAfter(15);
+        Requests.ok(cluster, ASKED, "POST sites/s2/suspend", "");
+        keysAfter(8);
+        Predicate<Machine> inside = machine -> machine.name().startsWith("s2");
+        Runnable heal = world.network().cut(inside, inside.negate());
+        var beyond = new Console(cluster, site("s2"), 0, "q.r2", Windows.of(world.millis()), deliveries);
+        keysAfter(cutSeconds);
+
+        Requests.ok(cluster, ASKED, "DELETE queries/q", "");
+        world.runFor(Duration.ofSeconds(30));
+        String other = query("m", "measurements").replace(" q AS", withFeeds);
+        Requests.ok(cluster, ASKED, "POST queries", other);
+        world.runFor(Duration.ofSeconds(20));
+        long givenBefore = beyond.nextWindow();
+        assertThat(givenBefore).isGreaterThan(Windows.of(world.millis()) - 3);
+        heal.run();
+        Requests.ok(cluster, ASKED, "POST sites/s2/resume", "");
+
+        Predicate<Query> isNewFeed = feed -> feed.name().equals("q.r2") && feed.id() > newest().id() && feed.isOpen();
+        await(() -> cluster.catalog().queries().stream().anyMatch(isNewFeed), 60);
+        assertThat(cluster.catalog().queries().stream().filter(isNewFeed).map(Query::firstWindow))
+                .allSatisfy(first -> assertThat(first).isGreaterThanOrEqualTo(givenBefore));
+    }
+
     @Test
     void itsRegionsFeedKeepsANewSiteShutUntilItsConsolesAreGivenUp() {
         retire(3, COUNT.replace(" q AS", " q WITH (regional_feeds = 'always') AS"));

@@ -1,5 +1,6 @@
 package dev.braid.control.api;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.Caller;
 import dev.braid.control.Control;
@@ -193,6 +194,14 @@ public final class Api {
                         + matching.stream().map(Route::method).collect(Collectors.joining(", ")));
     }
 
+    /** An old copy is still given, since it may be all that is left of a cluster. */
+    private void backUp(Call call, CatalogPages pages, boolean isNewest) {
+        ObjectNode backup = pages.backup();
+        if (!isNewest) backup.put("may_be_old", true);
+        if ("false".equals(call.parameter("rows"))) call.answer(backup);
+        else tables.backups().backUp(call, backup);
+    }
+
     /** On first use, since most nodes never get a request. */
     private void addRoutes() {
         var pages = new CatalogPages(context);
@@ -201,10 +210,10 @@ public final class Api {
         add("GET queries", Where.HERE, pages::queries);
         add("GET queries/*", Where.HERE, pages::query);
         add("GET revocations", Where.HERE, pages::revocations);
-        add("GET catalog?rows", Where.HERE, call -> {
-            if ("false".equals(call.parameter("rows"))) call.answer(pages.backup());
-            else tables.backups().backUp(call, pages.backup());
-        });
+        add(
+                "GET catalog?rows",
+                Where.HERE,
+                call -> context.quorumRead().confirm(isNewest -> call.attempt(() -> backUp(call, pages, isNewest))));
         add("GET tables", Where.HERE, tables::list);
         add("GET tables/*", Where.HERE, tables::show);
         add("GET tables/*/rows?page", Where.HERE, tables::rows);

@@ -8,6 +8,7 @@ import dev.braid.control.catalog.Refusal;
 import dev.braid.control.catalog.ServedRequest;
 import dev.braid.control.consensus.CatalogAcceptor;
 import dev.braid.control.consensus.CatalogDistributor;
+import dev.braid.control.consensus.QuorumRead;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Reporter;
 import dev.braid.control.lifecycle.ScriptEditor;
@@ -40,6 +41,7 @@ public record ApiContext(
         CatalogStore store,
         CatalogDistributor distributor,
         CatalogAcceptor acceptor,
+        QuorumRead quorumRead,
         ClusterView view,
         Reporter reporter,
         Placer placer,
