@@ -41,7 +41,35 @@ One run each, on a busy machine. In all that finished, every window of the sound
 
 While the queries held 44% of the heap or more, every batch of 29 MiB got 429, and a fifth to two fifths of those of 1 MB did under the full load.
 
+## Loans
+
+A large parse could not get its room beside large queries. Letting it borrow unused shares cured the first case that was found, and `full-heap.py` then lost a node in two runs of three.
+
+We blamed the borrowing, and 75 MiB that every node was thought to hold. Heap dumps showed other causes:
+
+| Found | Change |
+| --- | --- |
+| The parse that ended the node took 126 MiB, and counted for 77, since its estimate was cut off at a third of the heap. | It counts for up to half, column by column. |
+| 68 MiB of that were columns which a finished task still referred to, while the trio stamped a copy of the batch. | They are let go first, and the copy counts. |
+| A query that read one column of that batch asked for 100 MiB, and stayed paused. | Unread columns take no room, so it asks for 30. |
+| What every node holds is under 20 MiB. Another 20 were [texts in idle buffers](bugs/idle-buffers-keep-long-texts.md). | Those are let go. |
+
+Reading the code showed three more. A share that had been lent could still be claimed by its owner. A loan counted twice against the queries, so reading a table could pause one.
+And a paused query's room was given away at once, though its state went only after the task that had taken the room.
+
+Parses, exports and readings of tables are now the rank `LOAN`. They go by what is really held, up to 75% of the heap. While one lasts, no share takes that sum past 80%.
+
+| If a parse still has no room | Verdict |
+| --- | --- |
+| Refuse it | Its site waits five minutes, and the batch is never saved. |
+| Keep room for the largest parse | It would be half of the smallest heap, idle on nearly every node. Not built. |
+| Let it wait with a claim that lowers every limit | Small batches would get 429 for a large one that may never fit. Not built. |
+| **Pause queries, if that is enough** | Chosen. It first waits half a second, in case another loan ends. |
+
+The bodies' assured share now holds one body of 16 MiB, which could otherwise be refused before it came to the parse.
+
 ## What is left
 
 - Fetched tables, frames that wait to be rendered, half-received messages, the catalog and the planner are seen only by a full collection. A sudden great deal of them could come before the others have given way.
+- A parse counts for half of the heap at most, and an export's line for a third, so that an idle node refuses neither. The worst shapes take more than that of 256 MiB, and rely on the last quarter.
 - An empty buffer of replies, parcels or table changes takes one item of any size, and each peer's messages get a MiB or two whatever the sum.

@@ -8,7 +8,7 @@
 
 I first let one parse through whenever the other buffers held little. The script passed, but `full-heap.py` then ran two nodes out of memory.
 
-**What is left.** If the queries really leave no room for the batch, it is still refused for as long as they stay. They should give way to it, which is not built.
+That left [two faults](queries-shut-out-large-batch.md), and loans have replaced it.
 
 **Test.** `LargeParsesTest.unusedSharesShutNoLargeBatchOut…`, written with the fix. The script failed before.
 

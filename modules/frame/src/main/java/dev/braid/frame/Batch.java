@@ -347,7 +347,7 @@ public final class Batch {
         appendTo(rows, NONE);
     }
 
-    /** The same, but the columns to skip get rows of no particular value. */
+    /** The same, but the columns to skip stay empty. The first, which counts the rows, then has no particular values. */
     public void appendTo(Rows rows, BitSet skipped) {
         if (relay) parts().forEach(part -> part.appendTo(rows, skipped));
         else BatchColumns.read(columns(), rowCount, rows, skipped);
@@ -382,18 +382,20 @@ public final class Batch {
 
     /** About how much heap it takes together with its decoded rows. */
     public long decodedBytes(Schema schema) {
-        long rowBytes = 0;
-        boolean hasTexts = false;
-        for (Field field : schema.fields()) {
-            hasTexts |= field.type().kind() == Type.Kind.VARCHAR;
-            rowBytes += switch (field.type().kind()) {
-                case BOOLEAN, BIGINT, DOUBLE, DECIMAL, TIMESTAMP -> 9;
-                case INET, CIDR -> 19;
-                case VARCHAR -> 45;
-            };
+        return decodedBytes(schema, NONE);
+    }
+
+    /** The same without the columns to skip. */
+    public long decodedBytes(Schema schema, BitSet skipped) {
+        long columnBytes = 0, texts = 0;
+        for (int c = 0; c < schema.size(); c++) {
+            if (c > 0 && skipped.get(c)) continue;
+            Type type = schema.field(c).type();
+            columnBytes += Column.heapBytes(type, rowCount);
+            if (type.kind() == Type.Kind.VARCHAR) texts += rowCount;
         }
-        int copies = 1 + (hasTexts ? 1 : 0) + (relay ? 1 : 0);
-        return (long) copies * size + rowBytes * rowCount + schema.size() * Column.wastedBytes(rowCount);
+        int copies = 1 + (texts > 0 ? 1 : 0) + (relay ? 1 : 0);
+        return (long) copies * size + columnBytes + texts * Column.TEXT_BYTES;
     }
 
     /** The length of its {@link #bytes()}. */

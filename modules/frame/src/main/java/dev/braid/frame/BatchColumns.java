@@ -73,21 +73,22 @@ final class BatchColumns {
         int lacked = 0;
         for (int c = 0; c < rows.schema().size(); c++) {
             Column column = rows.column(c);
-            if (in.remaining() == 0) {
-                if (extras == null && extraBytes != null && !skipped.get(c))
-                    extras = ExtraFields.read(extraBytes, count);
+            boolean isLacked = in.remaining() == 0;
+            if (isLacked) lacked++;
+            if (skipped.get(c)) {
+                if (c == 0) column.extend(count);
+                if (!isLacked) skip(in, column, count);
+                continue;
+            }
+            if (isLacked) {
+                if (extras == null && extraBytes != null) extras = ExtraFields.read(extraBytes, count);
                 if (extras != null) extras.appendTo(column, rows.schema().field(c), count);
                 else for (int row = 0; row < count; row++) column.addNull();
-                lacked++;
                 continue;
             }
             int first = column.extend(count);
             int nullBytes = in.bool() ? (count + 7) / 8 : 0;
             int nullsAt = in.skip(nullBytes);
-            if (skipped.get(c)) {
-                skip(in, column, count);
-                continue;
-            }
             if (column instanceof LongColumn longs) readLongs(in, longs.values(), first, count);
             else if (column instanceof NetColumn nets) readNets(in, nets, first, count);
             else for (int row = first; row < first + count; row++) ((TextColumn) column).values()[row] = in.text();
@@ -98,10 +99,8 @@ final class BatchColumns {
 
     static boolean endsWithin(WireReader in, int count, Schema schema) {
         skipExtras(in);
-        for (int c = 0; c < schema.size() && in.remaining() > 0; c++) {
-            in.skip(in.bool() ? (count + 7) / 8 : 0);
+        for (int c = 0; c < schema.size() && in.remaining() > 0; c++)
             skip(in, Column.of(schema.field(c).type()), count);
-        }
         return in.remaining() == 0;
     }
 
@@ -117,6 +116,7 @@ final class BatchColumns {
     }
 
     private static void skip(WireReader in, Column column, int count) {
+        in.skip(in.bool() ? (count + 7) / 8 : 0);
         if (column instanceof LongColumn) {
             in.varint();
             in.skip(count * in.u8());

@@ -54,6 +54,20 @@ public final class BatchParser {
         rowReader = new JsonRowReader(rows);
     }
 
+    /** About the most heap that a request's columns and its batch take, beside its body. */
+    public static long heapBytes(Schema schema, int bodyBytes, long claimedRows) {
+        long rows = Math.min(claimedRows, Math.min(MAX_ROWS, MAX_VALUES / schema.size()));
+        int capacity = Column.grownCapacity(rows);
+        long columnBytes = 0, texts = 0;
+        for (Field field : schema.fields()) {
+            columnBytes += Column.heapBytes(field.type(), capacity);
+            if (field.type().kind() == Type.Kind.VARCHAR) texts += rows;
+        }
+        // Texts, and fields that are no columns, are copied out of the body.
+        long rowBytes = columnBytes + bodyBytes;
+        return rowBytes + Math.min(texts, bodyBytes / 2) * Column.TEXT_BYTES + Math.min(rowBytes, Batch.MAX_BYTES);
+    }
+
     /** Reads the JSON form from a file. Without {@code from} and {@code until}, a row with no time gets {@code nowMillis}. */
     public ParsedBatch json(byte[] body, int offset, int length, long nowMillis) {
         // An export's line has the columns that its stream has gained since, and spells out each in over four bytes.

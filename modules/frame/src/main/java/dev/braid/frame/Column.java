@@ -7,6 +7,11 @@ public abstract sealed class Column permits LongColumn, TextColumn, NetColumn {
     /** A longer column grows in small steps, since the spare room of a wide batch would take tens of megabytes. */
     private static final int DOUBLING_ROWS = 8192;
 
+    private static final long REGION_BYTES = 1 << 20;
+
+    /** What a text takes beyond its characters. */
+    static final int TEXT_BYTES = 40;
+
     int size;
     boolean[] nulls = new boolean[0];
     boolean hasNulls;
@@ -19,9 +24,30 @@ public abstract sealed class Column permits LongColumn, TextColumn, NetColumn {
         };
     }
 
-    /** The collector gives whole regions of 1 MiB to an array that is over half of one. */
-    public static long wastedBytes(long rows) {
-        return rows > 48_000 ? 640 << 10 : 0;
+    /** About how much heap a column with room for so many rows takes, without its texts. */
+    static long heapBytes(Type type, long rows) {
+        return arrayBytes(rows)
+                + switch (type.kind()) {
+                    case BOOLEAN, BIGINT, DOUBLE, DECIMAL, TIMESTAMP -> arrayBytes(8 * rows);
+                    case VARCHAR -> arrayBytes(4 * rows);
+                    case INET, CIDR -> 2 * arrayBytes(8 * rows) + arrayBytes(2 * rows);
+                };
+    }
+
+    /** The collector gives whole regions to an array that is over half of one. */
+    private static long arrayBytes(long bytes) {
+        return bytes < REGION_BYTES / 2 ? bytes : (bytes / REGION_BYTES + 1) * REGION_BYTES;
+    }
+
+    /** The room that it has after so many rows were added one at a time. */
+    static int grownCapacity(long rows) {
+        int capacity = 0;
+        while (capacity < rows) capacity = nextCapacity(capacity);
+        return capacity;
+    }
+
+    private static int nextCapacity(int size) {
+        return Math.max(16, size + Math.min(size, Math.max(DOUBLING_ROWS, size / 8)));
     }
 
     public final int size() {
@@ -79,7 +105,7 @@ public abstract sealed class Column permits LongColumn, TextColumn, NetColumn {
     }
 
     private void grow(int rows) {
-        int capacity = Math.max(size + rows, Math.max(16, size + Math.min(size, Math.max(DOUBLING_ROWS, size / 8))));
+        int capacity = Math.max(size + rows, nextCapacity(size));
         nulls = Arrays.copyOf(nulls, capacity);
         resize(capacity);
     }

@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -55,11 +56,19 @@ final class BatchDecoder {
         var nonce = new Digest(startNonce, ++requests);
         Deque<BatchParser> idle = idleParsers.computeIfAbsent(stream, _ -> new ArrayDeque<>());
         BatchParser parser = idle.isEmpty() ? new BatchParser(stream.schema()) : idle.pop();
+        boolean isSmallBody = body.length <= BatchQueue.LARGE_BYTES;
+        // The finished task is still referred to while the batch is saved, which may copy it. Large columns must be
+        // gone by then.
+        var held = new AtomicReference<>(parser);
         Consumer<Outcome> finish = outcome -> {
-            if (idle.size() < MOST_IDLE_PARSERS && isSmall(outcome)) idle.push(parser);
+            if (idle.size() < MOST_IDLE_PARSERS && isSmallBody && isSmall(outcome)) idle.push(held.get());
+            held.set(null);
             done.accept(outcome);
         };
-        Supplier<ParsedBatch> read = () -> binary ? parser.binary(body) : parser.request(body, key, nonce);
+        Supplier<ParsedBatch> read = () -> {
+            BatchParser its = Objects.requireNonNull(held.get());
+            return binary ? its.binary(body) : its.request(body, key, nonce);
+        };
         if (offLoop) loop.offload(Loop.Priority.INGEST, () -> parse(read), finish);
         else finish.accept(parse(read));
     }

@@ -1,6 +1,7 @@
 package dev.braid.gateway;
 
 import dev.braid.frame.Batch;
+import dev.braid.frame.BatchParser;
 import dev.braid.frame.ParsedBatch;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
@@ -206,17 +207,16 @@ final class BatchIntake {
 
         private void startLarge(Runnable done) {
             long rows = binary ? BodyPreview.binaryRows(body.head(), bodyBytes) : body.count((byte) '{');
-            Runnable giveBack = largeParses.haveExpandedTooFar()
-                    ? null
-                    : largeParses.reserve(bodyBytes, rows, stream.schema().size());
-            if (giveBack == null) {
-                refuse();
-                done.run();
-            } else
-                start(inlet.condition(), true, () -> {
-                    giveBack.run();
+            largeParses.reserve(loop, BatchParser.heapBytes(stream.schema(), bodyBytes, rows), giveBack -> {
+                if (giveBack == null) {
+                    refuse();
                     done.run();
-                });
+                } else
+                    start(inlet.condition(), true, () -> {
+                        giveBack.run();
+                        done.run();
+                    });
+            });
         }
 
         private void start(IngestCondition condition, boolean offLoop, Runnable done) {
@@ -339,10 +339,9 @@ final class BatchIntake {
     /** Made outside the upload, so that the wait for a receipt doesn't keep the body. */
     private Consumer<SaveOutcome> answerer(
             Exchange exchange, ParsedBatch parsed, int bodyBytes, List<String> ownTrio, long startNanos) {
-        long expansion = Math.max(0, parsed.storedBytes() - bodyBytes);
-        largeParses.addExpansion(expansion);
+        Runnable letGo = largeParses.hold(parsed, bodyBytes);
         return outcome -> {
-            largeParses.addExpansion(-expansion);
+            letGo.run();
             answer(exchange, parsed, ownTrio, outcome, startNanos);
         };
     }

@@ -195,7 +195,7 @@ final class ExportEndpoint {
 
         /** The exports' own turns bound their sum, so a line waits here only while the heap is short. */
         private boolean takeRoomOrRetry(long bytes) {
-            if (room.briefLimitBytes() >= Math.min(room.heldBytes() + bytes, room.mostBytes())) {
+            if (room.limitBytes() >= Math.min(room.heldBytes() + bytes, room.mostBytes())) {
                 room.add(bytes);
                 roomRetries = 0;
                 return true;

@@ -1,21 +1,24 @@
 package dev.braid.gateway;
 
-import dev.braid.frame.BatchParser;
-import dev.braid.frame.Column;
+import dev.braid.frame.Batch;
+import dev.braid.frame.ParsedBatch;
 import dev.braid.platform.Heap;
 import dev.braid.platform.HeapUse;
 import dev.braid.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds the memory that large bodies take as they are parsed and saved, over all of a node's loops. Any thread may call it. */
 final class LargeParses {
     private static final long MOST_EXPANDED_BYTES = 8 << 20;
 
-    /** In its column, and in the batch. */
-    private static final long BYTES_PER_VALUE = 18;
+    /** Other brief tasks get half a second to end, before queries are paused. */
+    private static final int RETRIES = 10;
+
+    private static final long RETRY_NANOS = 50_000_000;
 
     /** By how much the batches that await a receipt are larger than their bodies, which is all that the bodies' budget counts. */
     private final AtomicLong expandedBytes = new AtomicLong();
@@ -32,16 +35,17 @@ final class LargeParses {
         room = heap.room(HeapUse.LARGE_PARSES);
     }
 
-    /** Takes the room for a parse. It gives what returns that, or null if the heap has none. */
-    @Nullable
-    Runnable reserve(int bodyBytes, long claimedRows, int columns) {
-        long rows = Math.min(claimedRows, BatchParser.MAX_VALUES / columns);
-        long needed = 2L * bodyBytes + columns * (rows * BYTES_PER_VALUE + Column.wastedBytes(rows));
-        long bytes = Math.min(needed, room.mostBytes() - MOST_EXPANDED_BYTES);
-        room.add(bytes);
-        if (room.heldBytes() <= room.briefLimitBytes()) return () -> room.add(-bytes);
-        room.add(-bytes);
-        return null;
+    /** Takes the room for a parse, from the queries if need be. It gives what returns that, or null if other buffers fill the heap. */
+    void reserve(Loop loop, long neededBytes, Consumer<@Nullable Runnable> then) {
+        reserve(loop, Math.min(neededBytes, room.mostBytes() - MOST_EXPANDED_BYTES), RETRIES, then);
+    }
+
+    private void reserve(Loop loop, long bytes, int retries, Consumer<@Nullable Runnable> then) {
+        Runnable giveBack = () -> room.add(-bytes);
+        if (expandedBytes.get() > MOST_EXPANDED_BYTES || !room.fitsWithoutQueries(bytes)) then.accept(null);
+        else if (room.heldBytes() + bytes <= room.limitBytes() && room.tryTake(bytes)) then.accept(giveBack);
+        else if (retries > 0) loop.schedule(RETRY_NANOS, () -> reserve(loop, bytes, retries - 1, then));
+        else room.takeFromQueries(bytes, isTaken -> loop.execute(() -> then.accept(isTaken ? giveBack : null)));
     }
 
     /** Runs a task on its loop once there is a place, which the task must {@link #leave}. */
@@ -58,13 +62,17 @@ final class LargeParses {
         else waiting.remove().run();
     }
 
-    void addExpansion(long bytes) {
-        if (bytes == 0) return;
-        expandedBytes.addAndGet(bytes);
+    /** Counts a request's batches until the result is run. A trio stamps a copy of the rows that have no time. */
+    Runnable hold(ParsedBatch parsed, int bodyBytes) {
+        long expansion = Math.max(0, parsed.storedBytes() - bodyBytes);
+        Batch last = parsed.untimed() instanceof Batch untimed ? untimed : parsed.batch();
+        long bytes = expansion + (last.isStamped() ? last.size() : 0);
+        if (bytes == 0) return () -> {};
+        expandedBytes.addAndGet(expansion);
         room.add(bytes);
-    }
-
-    boolean haveExpandedTooFar() {
-        return expandedBytes.get() > MOST_EXPANDED_BYTES;
+        return () -> {
+            expandedBytes.addAndGet(-expansion);
+            room.add(-bytes);
+        };
     }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.platform.Heap;
 import dev.braid.platform.HeapUse;
+import dev.braid.platform.Loop;
+import dev.braid.world.Machine;
 import dev.braid.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,10 +13,17 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LargeParsesTest {
+    private static final long MIB = 1 << 20;
+
+    private final World world = new World(1);
+    private Machine machine;
+    private Loop loop;
+    private LargeParses parses;
+    private Heap.Room queries;
+
     @Test
     void loopsShareThePlacesInTurn() {
-        var world = new World(1);
-        var parses = new LargeParses(new Heap(1 << 30));
+        parses = new LargeParses(new Heap(1 << 30));
         var begun = new ArrayList<String>();
         for (String name : List.of("a", "b", "c", "d"))
             world.add(name, name + ":1", platform -> parses.enter(platform.loop(), () -> begun.add(name)))
@@ -28,14 +37,64 @@ class LargeParsesTest {
 
     @Test
     void unusedSharesShutNoLargeBatchOutButFullBuffersDelayIt() {
-        var heap = new Heap(384 << 20);
-        var parses = new LargeParses(heap);
-        heap.room(HeapUse.QUERIES).add(170 << 20);
-        Heap.Room replies = heap.room(HeapUse.UNREAD_REPLIES);
-        replies.set(96 << 20);
-        assertThat(parses.reserve(10 << 20, 190_000, 14)).isNull();
+        start(170);
+        Heap.Room replies = loop.heap().room(HeapUse.UNREAD_REPLIES);
+        replies.set(96 * MIB);
+        assertThat(reserve(77)).isNull();
         replies.set(0);
-        assertThat(parses.reserve(10 << 20, 190_000, 14)).isNotNull();
-        assertThat(parses.reserve(10 << 20, 190_000, 14)).as("a second at once").isNull();
+        assertThat(reserve(77)).isNotNull();
+        assertThat(reserve(77)).as("a second at once").isNull();
+    }
+
+    @Test
+    void queriesGiveUpWhatABatchLacks() {
+        start(190);
+        letQueriesGiveWay();
+        Runnable giveBack = reserve(120);
+        assertThat(queries.heldBytes()).isBetween(167 * MIB, 168 * MIB);
+        giveBack.run();
+        assertThat(loop.heap().heldBytes(HeapUse.LARGE_PARSES)).isZero();
+    }
+
+    @Test
+    void theyStayIfThatWouldNotBeEnough() {
+        start(60);
+        letQueriesGiveWay();
+        loop.heap().room(HeapUse.INGEST_INDEX).set(200 * MIB);
+        assertThat(reserve(120)).isNull();
+        assertThat(queries.heldBytes()).isEqualTo(60 * MIB);
+    }
+
+    @Test
+    void orIfAnotherBriefTaskSoonEnds() {
+        start(150);
+        letQueriesGiveWay();
+        Heap.Room reading = loop.heap().room(HeapUse.TABLE_READS);
+        reading.set(100 * MIB);
+        machine.run(() -> loop.schedule(200_000_000, () -> reading.set(0)));
+        assertThat(reserve(120)).isNotNull();
+        assertThat(queries.heldBytes()).isEqualTo(150 * MIB);
+    }
+
+    private void start(long queryMebibytes) {
+        machine = world.add("a", "a:1", platform -> loop = platform.loop());
+        machine.heapBytes = () -> 384 * MIB;
+        machine.start();
+        world.runFor(Duration.ofSeconds(1));
+        parses = new LargeParses(loop.heap());
+        queries = loop.heap().room(HeapUse.QUERIES);
+        queries.set(queryMebibytes * MIB);
+    }
+
+    private void letQueriesGiveWay() {
+        loop.heap().takeFromQueriesWith(loop, bytes -> queries.add(-bytes));
+    }
+
+    private Runnable reserve(long mebibytes) {
+        var answers = new ArrayList<Runnable>();
+        machine.run(() -> parses.reserve(loop, mebibytes * MIB, answers::add));
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(answers).hasSize(1);
+        return answers.getFirst();
     }
 }

@@ -7,6 +7,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Counts what a node's buffers hold, and gives each its bound from {@link HeapUse}, so that their sum fits. Any thread may call it. */
 public final class Heap {
@@ -16,7 +19,16 @@ public final class Heap {
     /** Smaller changes are not worth the lock. */
     private static final long STEP_BYTES = 32 << 10;
 
+    /** A loan leaves this much to the collector and to what nobody counts. Above a small heap's line there is less. */
+    private static final long LEAST_UNLENT_BYTES = 88 << 20;
+
+    /** Readers borrow none of this, so that queries get their assured share even as the live path takes its own. */
+    private static final int QUERIES_PERCENT_BESIDE_READERS = 25;
+
+    private record Queries(Loop loop, LongConsumer giveUp) {}
+
     private final long bytes;
+    private final long leastUncountedBytes;
     private final long onePercent;
     private final Map<HeapUse, AtomicLong> heldByUse = new EnumMap<>(HeapUse.class);
     private final List<Runnable> trims = new ArrayList<>();
@@ -24,11 +36,17 @@ public final class Heap {
     /** What all but the caches hold, or are assured of if that is more. */
     private volatile long claimedBytes;
 
+    /** What all but the caches hold. */
+    private volatile long takenBytes;
+
+    private volatile long lentBytes;
     private volatile long cachedBytes;
+    private volatile @Nullable Queries queries;
 
     public Heap(long bytes) {
         this.bytes = bytes;
         onePercent = Math.max(bytes, LEAST_BYTES) / 100;
+        leastUncountedBytes = Math.clamp(LEAST_UNLENT_BYTES - bytes / 4, 0, bytes / 10);
         for (HeapUse use : HeapUse.values()) heldByUse.put(use, new AtomicLong());
         claimedBytes = heldByUse.keySet().stream().mapToLong(this::assuredBytes).sum();
     }
@@ -76,16 +94,38 @@ public final class Heap {
         });
     }
 
+    /** Names what makes the queries let go of so many bytes at once, on its loop. */
+    public void takeFromQueriesWith(Loop loop, LongConsumer giveUp) {
+        queries = new Queries(loop, giveUp);
+    }
+
     private AtomicLong counterOf(HeapUse use) {
         return Objects.requireNonNull(heldByUse.get(use));
     }
 
     private long assuredBytes(HeapUse use) {
-        return use.assuredPercent * onePercent;
+        return use.assuredBytes(bytes, onePercent);
     }
 
     private long freeBytes(HeapUse.Rank rank) {
-        return rank.linePercent * onePercent - claimedBytes - (rank == HeapUse.Rank.CACHE ? cachedBytes : 0);
+        long free = rank.linePercent * onePercent - claimedBytes;
+        return switch (rank) {
+            case CACHE -> free - cachedBytes;
+            // A loan may lie in shares that are claimed already, and must pause no query while there is room.
+            case STATE -> free + lentBytes;
+            case LIVE, PATIENT, LOAN -> free;
+        };
+    }
+
+    /** What nobody holds below a rank's line, whoever may be assured of it. */
+    private long untakenBytes(HeapUse.Rank rank) {
+        return rank.linePercent * onePercent - takenBytes;
+    }
+
+    private long lendableBytes(HeapUse use) {
+        long unmeasured = Math.max(0, leastUncountedBytes - heldBytes(HeapUse.UNCOUNTED));
+        long forQueries = use == HeapUse.LARGE_PARSES ? 0 : QUERIES_PERCENT_BESIDE_READERS * onePercent;
+        return untakenBytes(use.rank) - unmeasured - Math.max(0, forQueries - heldBytes(HeapUse.QUERIES));
     }
 
     private synchronized void count(Room room) {
@@ -93,7 +133,11 @@ public final class Heap {
         room.counted += change;
         long after = room.ofUse.addAndGet(change), assured = assuredBytes(room.use);
         if (room.use.rank == HeapUse.Rank.CACHE) cachedBytes += change;
-        else claimedBytes += Math.max(after, assured) - Math.max(after - change, assured);
+        else {
+            claimedBytes += Math.max(after, assured) - Math.max(after - change, assured);
+            takenBytes += change;
+        }
+        if (room.use.rank == HeapUse.Rank.LOAN) lentBytes += change;
         if (change > 0 && cachedBytes > 0 && freeBytes(HeapUse.Rank.CACHE) < 0) trims.forEach(Runnable::run);
     }
 
@@ -121,16 +165,17 @@ public final class Heap {
 
         /** What it may hold now, which can be less than it does. */
         public long limitBytes() {
-            long unused = assuredBytes(use) - ofUse.get();
-            long spare = Math.max(unused, Math.max(0, unused) + freeBytes(use.rank));
             // So a buffer that has filled its use's share leaves a trickle for the others of that use.
-            return Math.min(Math.max(counted + spare, STEP_BYTES), mostBytes);
+            return Math.min(Math.max(counted + spareBytes(), STEP_BYTES), mostBytes);
         }
 
-        /** The limit for a brief, large task, which borrows the shares that others are assured of and don't use. Queries would otherwise shut it out for good. */
-        public long briefLimitBytes() {
-            long used = heldByUse.values().stream().mapToLong(AtomicLong::get).sum() - cachedBytes;
-            return Math.clamp(counted + HeapUse.Rank.STATE.linePercent * onePercent - used, limitBytes(), mostBytes);
+        private long spareBytes() {
+            if (use.rank == HeapUse.Rank.LOAN) return lendableBytes(use);
+            long unused = assuredBytes(use) - ofUse.get();
+            long spare = Math.max(unused, Math.max(0, unused) + freeBytes(use.rank));
+            if (lentBytes == 0) return spare;
+            // What has been lent of a share is not there to be had.
+            return Math.min(spare, Math.max(unused - lentBytes, untakenBytes(HeapUse.Rank.STATE)));
         }
 
         /** Whether other buffers have taken some of its most. */
@@ -158,6 +203,31 @@ public final class Heap {
             if (more <= 0 || !isOver()) return true;
             add(-more);
             return false;
+        }
+
+        /** Whether a loan could have so much more if the queries held nothing. */
+        public boolean fitsWithoutQueries(long more) {
+            return heldBytes() + more <= mostBytes && lackingBytes(more) <= Heap.this.heldBytes(HeapUse.QUERIES);
+        }
+
+        /** Pauses queries to make room for a loan, unless that would not be enough. The answer comes on any thread. */
+        public void takeFromQueries(long more, Consumer<Boolean> isTaken) {
+            if (!(queries instanceof Queries(Loop loop, LongConsumer giveUp))) {
+                isTaken.accept(false);
+                return;
+            }
+            loop.execute(() -> {
+                boolean fits = fitsWithoutQueries(more);
+                if (fits) {
+                    giveUp.accept(lackingBytes(more));
+                    add(more);
+                }
+                isTaken.accept(fits);
+            });
+        }
+
+        private long lackingBytes(long more) {
+            return heldBytes() + more - counted - spareBytes();
         }
 
         /** An empty buffer takes anything. That suits what has been allocated already, or must never be shut out by its size. */

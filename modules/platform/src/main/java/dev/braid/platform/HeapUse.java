@@ -21,7 +21,7 @@ public enum HeapUse {
     BODIES(Rank.LIVE, 3, heap -> Math.max(24 << 20, heap / 8)),
     /** Half-read heads, and pipelined requests that await their turn. */
     UNREAD_REQUESTS(Rank.PATIENT, 1, heap -> heap / 4),
-    LARGE_PARSES(Rank.LIVE, 0, heap -> heap / 3),
+    LARGE_PARSES(Rank.LOAN, 0, heap -> heap / 2),
     RECEIPTS(Rank.LIVE, 1, _ -> 40 << 20),
     FORWARDING(Rank.LIVE, 1, _ -> 40 << 20),
     PARCELS(Rank.LIVE, 0, _ -> 16 << 20),
@@ -35,8 +35,8 @@ public enum HeapUse {
 
     UNREAD_REPLIES(Rank.PATIENT, 1, heap -> Math.max(24 << 20, heap / 8)),
     TABLE_CHANGES(Rank.LIVE, 0, _ -> 48 << 20),
-    TABLE_READS(Rank.PATIENT, 1, heap -> heap / 8 * 3),
-    EXPORTS(Rank.PATIENT, 0, heap -> heap / 4),
+    TABLE_READS(Rank.LOAN, 0, heap -> heap / 8 * 3),
+    EXPORTS(Rank.LOAN, 0, heap -> heap / 3),
     POSTGRES_SESSIONS(Rank.PATIENT, 0, _ -> 32 << 20),
     /** No cache, since only its own thread can trim it. */
     REPLAYED_HISTORY(Rank.PATIENT, 0, _ -> 32 << 20),
@@ -50,6 +50,8 @@ public enum HeapUse {
         STATE(80),
         LIVE(75),
         PATIENT(70),
+        /** Brief, large tasks. They also take the shares that others are assured of and don't use, or queries would shut them out for good. */
+        LOAN(75),
         /** The other ranks take its room as free, and it is then trimmed. */
         CACHE(75);
 
@@ -61,7 +63,7 @@ public enum HeapUse {
     }
 
     final Rank rank;
-    final int assuredPercent;
+    private final int assuredPercent;
 
     @SuppressWarnings("ImmutableEnumChecker") // Pure functions.
     private final LongUnaryOperator most;
@@ -70,6 +72,11 @@ public enum HeapUse {
         this.rank = rank;
         this.assuredPercent = assuredPercent;
         this.most = most;
+    }
+
+    /** In any heap that a node may have, the bodies' share holds one of the largest size, which queries would otherwise shut out. */
+    long assuredBytes(long heapBytes, long onePercent) {
+        return Math.max(assuredPercent * onePercent, this == BODIES && heapBytes >= 240 << 20 ? 22 << 20 : 0);
     }
 
     /** For one buffer of this use, such as one shard's or one peer's. */

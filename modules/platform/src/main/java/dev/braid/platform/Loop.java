@@ -91,6 +91,11 @@ public interface Loop {
      */
     default void yieldCpu() {}
 
+    /** Offloaded work calls this, holding no lock, to wait a moment for the loop to run a task. */
+    default void executeAndWait(Runnable task) {
+        execute(task);
+    }
+
     /** Unpredictable on a real node, and different at every start. */
     RandomGenerator random();
 

@@ -80,6 +80,33 @@ class HeapTest {
         assertThat(queries.limitBytes()).isEqualTo(128 * MIB);
     }
 
+    @Test
+    void aShareThatHasBeenLentIsNotGivenTwice() {
+        heap = new Heap(384 * MIB);
+        fill(HeapUse.QUERIES);
+        assertThat(fill(HeapUse.LARGE_PARSES).heldBytes()).isGreaterThan(90 * MIB);
+        assertThat(fill(HeapUse.BODIES).heldBytes()).isGreaterThan(16 * MIB);
+        for (HeapUse use : EnumSet.complementOf(EnumSet.copyOf(CACHES))) fill(use);
+        assertThat(heap.countedBytes() + heap.heldBytes(HeapUse.UNCOUNTED)).isLessThanOrEqualTo(heap.bytes() * 4 / 5);
+    }
+
+    @Test
+    void aReaderThatBorrowsPausesNoQuery() {
+        heap = new Heap(384 * MIB);
+        Heap.Room queries = fill(HeapUse.QUERIES);
+        assertThat(fill(HeapUse.TABLE_READS).heldBytes()).isGreaterThan(90 * MIB);
+        assertThat(queries.isOver()).isFalse();
+        assertThat(heap.isFull()).isFalse();
+    }
+
+    @Test
+    void queriesLeaveRoomForTheLargestBody() {
+        heap = new Heap(256 * MIB);
+        heap.room(HeapUse.INGEST_INDEX).set(48 * MIB);
+        fill(HeapUse.QUERIES);
+        assertThat(heap.room(HeapUse.BODIES).limitBytes() * 3 / 4).isGreaterThan(16 * MIB);
+    }
+
     private Heap.Room fill(HeapUse use) {
         Heap.Room room = heap.room(use);
         while (room.tryTake(STEP)) assertThat(room.isOver()).isFalse();

@@ -20,7 +20,7 @@ public final class TableRoom implements AutoCloseable {
 
     TableRoom(Heap heap, List<byte[]> frames) {
         room = heap.room(HeapUse.TABLE_READS);
-        bytes = Math.max(room.briefLimitBytes(), room.mostBytes() / LEAST_SHARE) / COPIES;
+        bytes = Math.max(room.limitBytes(), room.mostBytes() / LEAST_SHARE) / COPIES;
         long frameBytes = frames.stream().mapToLong(frame -> frame.length).sum();
         room.add(COPIES * Math.min(bytes, UNPACKING * frameBytes));
     }

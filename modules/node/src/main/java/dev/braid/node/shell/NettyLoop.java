@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -202,6 +203,20 @@ public final class NettyLoop implements Loop, AutoCloseable {
     /** For work that waits, for a disk or a name server, and so needs no core. */
     <T> void offload(WorkerPool pool, Supplier<T> work, Consumer<T> done) {
         pool.execute(reporting(work, done));
+    }
+
+    @Override
+    public void executeAndWait(Runnable task) {
+        var done = new CountDownLatch(1);
+        execute(() -> {
+            task.run();
+            done.countDown();
+        });
+        try {
+            if (!io.inEventLoop()) done.await(1, TimeUnit.SECONDS);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     @Override

@@ -81,7 +81,7 @@ public final class ScanNode extends OperatorNode {
 
     /** A window's large batches are in memory one at a time, and only if the node's budget for queries has room. */
     private void scanFromDisk(Batch batch, boolean checkTimes) {
-        long bytes = batch.decodedBytes(schema);
+        long bytes = batch.decodedBytes(schema, unread);
         context.holdInput(bytes);
         for (Batch part : batch.parts()) decode(part, checkTimes);
         flush(checkTimes);

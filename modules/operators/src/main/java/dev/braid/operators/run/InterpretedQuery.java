@@ -279,10 +279,14 @@ public final class InterpretedQuery implements CompiledQuery {
     }
 
     private final class AtSite implements SiteRunner {
+        private static final int LONG_ROW_BYTES = 256;
+        private static final int MOST_KEPT_BYTES = 256 << 10;
+
         private final int stage;
         private final WindowContext context;
         private @Nullable Pipeline idle;
         private @Nullable LongConsumer meter;
+        private long longRowBytes;
 
         AtSite(int stage, WindowContext context) {
             this.stage = stage;
@@ -307,7 +311,23 @@ public final class InterpretedQuery implements CompiledQuery {
             pipeline.advance();
             context.batches = List.of();
             idle = pipeline;
+            noteLongRows(batches);
+            letGoOfLongTexts();
             return frame;
+        }
+
+        private void noteLongRows(List<Batch> batches) {
+            for (Batch batch : batches)
+                longRowBytes += Math.max(0, batch.size() - (long) LONG_ROW_BYTES * batch.rowCount());
+        }
+
+        /** Each operator's scratch columns refer to the texts of its last chunk, which no meter counts. */
+        private void letGoOfLongTexts() {
+            if (longRowBytes > MOST_KEPT_BYTES) {
+                idle = null;
+                idle();
+            }
+            longRowBytes = 0;
         }
 
         @Override
@@ -348,12 +368,16 @@ public final class InterpretedQuery implements CompiledQuery {
             context.window = window;
             context.batches = share;
             idle().scan();
+            noteLongRows(share);
             context.batches = List.of();
         }
 
         @Override
         public void absorb(SiteRunner other) {
-            idle().absorb(((AtSite) other).idle());
+            var share = (AtSite) other;
+            idle().absorb(share.idle());
+            longRowBytes += share.longRowBytes;
+            share.letGoOfLongTexts();
         }
 
         @Override

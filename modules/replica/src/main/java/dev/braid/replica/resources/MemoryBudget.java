@@ -52,6 +52,7 @@ public final class MemoryBudget {
         this.evictor = evictor;
         held = loop.heap().room(HeapUse.QUERIES);
         lent = loop.heap().room(HeapUse.SNAPSHOTS);
+        loop.heap().takeFromQueriesWith(loop, this::giveUp);
     }
 
     public synchronized Account open(Partition partition, QueryCode code) {
@@ -97,17 +98,37 @@ public final class MemoryBudget {
     }
 
     /** Call on the loop after a runner's work, however that ended. It may have condemned partitions that are idle. */
-    public synchronized void enforce() {
-        if (dueEvictions.isEmpty()) return;
-        dueEvictions.forEach(loop::defer);
-        dueEvictions.clear();
+    public void enforce() {
+        takeEvictions().forEach(loop::defer);
     }
 
-    private synchronized void charge(Account account, long bytes) {
-        if (account.ended) return;
+    /** A batch can't be computed again, and a query's state can. */
+    private void giveUp(long bytes) {
+        synchronized (this) {
+            long left = Math.max(0, held.heldBytes() - bytes);
+            while (held.heldBytes() > left) evict(victim(), 0, left, " beside a large batch");
+        }
+        evictNow();
+    }
+
+    private void evictNow() {
+        takeEvictions().forEach(Runnable::run);
+    }
+
+    private synchronized List<Runnable> takeEvictions() {
+        List<Runnable> due = List.copyOf(dueEvictions);
+        dueEvictions.clear();
+        return due;
+    }
+
+    /** True if it has grown into room that others have yet to leave. */
+    private synchronized boolean charge(Account account, long bytes) {
+        if (account.ended) return false;
+        boolean grows = bytes > account.bytes;
         held.add(bytes - account.bytes);
         account.bytes = bytes;
-        while (held.isOver()) evict(victim(), 0);
+        while (held.isOver()) evict(victim(), 0, held.limitBytes(), "");
+        return grows && !account.ended && !dueEvictions.isEmpty();
     }
 
     private synchronized void close(Account account) {
@@ -161,10 +182,10 @@ public final class MemoryBudget {
         return held;
     }
 
-    private void evict(Account chosen, long inputBytes) {
+    private void evict(Account chosen, long inputBytes, long roomBytes, String beside) {
         long bytes = heldBy(chosen.partition) + inputBytes;
-        String reason = "one of its stages needs over " + (bytes >> 20) + " MiB, and the node has "
-                + (held.limitBytes() >> 20) + " MiB for all its queries";
+        String reason = "one of its stages needs over " + (bytes >> 20) + " MiB, and the node has " + (roomBytes >> 20)
+                + " MiB for all its queries" + beside;
         for (Account account : List.copyOf(accounts)) if (account.partition.equals(chosen.partition)) close(account);
         dueEvictions.add(() -> evictor.evict(chosen.partition, bytes, reason));
     }
@@ -223,7 +244,8 @@ public final class MemoryBudget {
 
         @Override
         public void accept(long nowHeld) {
-            if (Math.abs(nowHeld - bytes) >= STEP_BYTES) charge(this, nowHeld);
+            if (Math.abs(nowHeld - bytes) >= STEP_BYTES && charge(this, nowHeld))
+                loop.executeAndWait(MemoryBudget.this::evictNow);
             if (ended) throw new Abandoned();
             loop.yieldCpu();
         }
@@ -231,7 +253,7 @@ public final class MemoryBudget {
         /** Call on the loop, when the heap is full and the runner's input is still growing. */
         public void pauseIfLarge(long inputBytes) {
             synchronized (MemoryBudget.this) {
-                if (!ended && inputBytes > limitBytes() / 8) evict(this, inputBytes);
+                if (!ended && inputBytes > limitBytes() / 8) evict(this, inputBytes, held.limitBytes(), "");
                 enforce();
             }
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Priority;
+import dev.braid.platform.HeapUse;
 import dev.braid.replica.flow.QueryCode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,9 +18,9 @@ class MemoryBudgetTest {
 
     private final List<String> evicted = new ArrayList<>();
     private final Map<Long, QueryCode> queries = new HashMap<>();
+    private final TestLoop loop = new TestLoop();
     private final MemoryBudget budget = new MemoryBudget(
-            new TestLoop(),
-            (partition, bytes, _) -> evicted.add(partition.query() + partition.zone() + " " + bytes / MIB));
+            loop, (partition, bytes, _) -> evicted.add(partition.query() + partition.zone() + " " + bytes / MIB));
 
     @Test
     void aQueryIsJudgedByAllItsRunnersTogetherAndItsLargestPartitionGivesWay() {
@@ -81,6 +82,22 @@ class MemoryBudgetTest {
         snapshot.close();
         hold(1, Priority.NORMAL, "a", 30);
         assertEvicted("1a 30");
+    }
+
+    @Test
+    void evenProtectedQueriesGiveWayToABatchAfterTheOthers() {
+        hold(1, Priority.PROTECTED, "a", 25).reached(10);
+        hold(2, Priority.PROTECTED, "a", 40).reached(20);
+        hold(3, Priority.NORMAL, "a", 30);
+        loop.heap().room(HeapUse.LARGE_PARSES).takeFromQueries(90 * MIB, isTaken -> evicted.add("taken: " + isTaken));
+        assertThat(evicted).containsExactly("3a 30", "2a 40", "taken: true");
+    }
+
+    @Test
+    void aRunnerGoesOnOnlyOnceThoseThatItHasCrowdedOutHaveLeft() {
+        hold(1, Priority.NORMAL, "a", 90);
+        hold(2, Priority.PROTECTED, "a", 90);
+        assertThat(evicted).containsExactly("1a 90");
     }
 
     private MemoryBudget.Account hold(long query, Priority priority, String zone, long mebibytes) {

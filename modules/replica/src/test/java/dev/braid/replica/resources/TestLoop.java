@@ -50,6 +50,11 @@ public final class TestLoop implements Loop {
     }
 
     @Override
+    public void execute(Runnable task) {
+        task.run();
+    }
+
+    @Override
     public void defer(Runnable task) {
         task.run();
     }
