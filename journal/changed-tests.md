@@ -380,3 +380,13 @@ These judgements are model-labelled, by a model that wrote none of the changes. 
 | `RandomMendsTest` | As strict, with one more case. Its readers moved to `NodeReaders`. The old case keeps its 20 seeds, draws and limits. |
 | `PageEvidenceTest` | As strict, with five more cases. Its setup and its check for faults in the page moved to `ScriptedSite`. |
 | `EverydayMovesTest` | The cases of a19d894f are unchanged. The new one for two deaths was **eased,** from 11 to 13.5 s. [Its note](bugs/returning-member-restarts-wait-at-a-move.md) says why the code waits longer, but doesn't show that it must. The guarantees still say 10 s. **The 11 s are back,** and 39 of 40 seeds meet them. Seed 2 takes 12.1 s, and is expected to fail. It also runs with 12.5 s, so that its other checks still count. |
+
+## Changed with the heap's loans and the guard on exits
+
+These have had no second reader yet.
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `results/mend-changes-given-windows` | Its first case no longer waits for a node to exit, or restarts any. | `System.exit` ends none now. The trigger and the checks are the same, and its other cases still restart every node. |
+| `MendTest.consolesAgreeAfterAFunction…` | It is no longer expected to fail. | It writes the same note, in another way. |
+| `LargeParsesTest.unusedShares…` | It asks for 77 MiB, where it named a batch of that estimate. | The estimate has moved to `BatchParser`. The assertions are the same. |

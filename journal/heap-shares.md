@@ -49,7 +49,7 @@ We blamed the borrowing, and 75 MiB that every node was thought to hold. Heap du
 
 | Found | Change |
 | --- | --- |
-| The parse that ended the node took 126 MiB, and counted for 77, since its estimate was cut off at a third of the heap. | It counts for up to half, column by column. |
+| The parse that ended the node took 126 MiB, and counted for 77, since its estimate was cut off at a third of the heap. | It is counted column by column. |
 | 68 MiB of that were columns which a finished task still referred to, while the trio stamped a copy of the batch. | They are let go first, and the copy counts. |
 | A query that read one column of that batch asked for 100 MiB, and stayed paused. | Unread columns take no room, so it asks for 30. |
 | What every node holds is under 20 MiB. Another 20 were [texts in idle buffers](bugs/idle-buffers-keep-long-texts.md). | Those are let go. |
@@ -70,6 +70,6 @@ The bodies' assured share now holds one body of 16 MiB, which could otherwise be
 
 ## What is left
 
-- Fetched tables, frames that wait to be rendered, half-received messages, the catalog and the planner are seen only by a full collection. A sudden great deal of them could come before the others have given way.
-- A parse counts for half of the heap at most, and an export's line for a third, so that an idle node refuses neither. The worst shapes take more than that of 256 MiB, and rely on the last quarter.
+- Frames that wait to be rendered, half-received messages, the catalog and the planner are seen only by a full collection. A sudden great deal of them could come before the others have given way.
+- A parse counts for no more than the queries can give up, and an export's line for a third of the heap, so that an idle node refuses neither. The worst shapes take more than that of 256 MiB, and rely on the last quarter.
 - An empty buffer of replies, parcels or table changes takes one item of any size, and each peer's messages get a MiB or two whatever the sum.

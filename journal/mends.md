@@ -54,7 +54,7 @@ The mend adds a *rerun*: a copy of the failed version, with the same plan, sites
 The new text begins where the doubt ends. That window is in the catalog, and no unforced suspension or replacement cuts before it.
 
 A rerun usually succeeds, since a heap that filled over hours holds a few more windows. If it fails through a window's own input, nobody had that window, and the new text takes over there.
-A function that calls `System.exit` notes its window as it dies, so that is known at the stop, and no node dies twice.
+A function that called `System.exit` noted its window as it died, so that no node died twice. [Now none dies](bugs/function-exits.md).
 
 `RandomMendsTest` reads every node in every life through random stops, mends, suspensions, restarts and cuts. With the doubt switched off, consoles disagreed in 12 of its first 60 seeds.
 Of its first 1,000 seeds with the doubt on, one failed, through an older fault that suspensions shared. Reports that a cut had held up set the placer's time 1.8 s back, so nodes seemed to have started before a window that they had forgotten.
@@ -110,7 +110,7 @@ A second reading found more ways round the fence:
 | A demand was forgotten if its peer died and the other had an old catalog too | The highest is now kept and passed on after all. It names its cluster, so a stranger's is ignored. The test that was written for this passed before the change too. |
 | A member that is not storing was not in doubt | With a full disk it learned no seal either, so it gave nothing. The doubt now goes by when its last session with a peer ended, which a new placer hears too. |
 | A limit on size doesn't bind a node that takes the query for protected | A version whose protection has changed blames no window's input. This has no test. |
-| `System.exit` and endless recursion are trusted to strike every node | They stay so: a function must be deterministic. |
+| `System.exit` and endless recursion are trusted to strike every node | Endless recursion stays so: a function must be deterministic. [An exit no longer is](bugs/function-exits.md). |
 
 The simulator's storms now cut datagrams alone, or TCP alone, one way or both.
 

@@ -45,10 +45,6 @@ c = Cluster({"ams": 3}, NUMBERS).form()
 c.probe("ams")
 console = create("exits")
 spawn(c.call, "ams-1", "/v1/streams/measurements/batches", {"source": "hand", "rows": [{"k": 1, "x": -1}]})
-need(eventually(c.exited), "no node exited")
-while c.call("ams-1", "/v1/queries/exits", timeout=2)[0] != 200 or c.exited() or c.must("queries/exits")["state"] != "stopped":
-    time.sleep(2)
-    c.start(*c.exited())
 await_stop("exits")
 mend("exits", console, gap=False)
 

@@ -55,7 +55,7 @@ public final class BatchParser {
     }
 
     /** About the most heap that a request's columns and its batch take, beside its body. */
-    public static long heapBytes(Schema schema, int bodyBytes, long claimedRows) {
+    public static long heapBytes(Schema schema, int bodyBytes, boolean isBinary, long claimedRows) {
         long rows = Math.min(claimedRows, Math.min(MAX_ROWS, MAX_VALUES / schema.size()));
         int capacity = Column.grownCapacity(rows);
         long columnBytes = 0, texts = 0;
@@ -65,7 +65,8 @@ public final class BatchParser {
         }
         // Texts, and fields that are no columns, are copied out of the body.
         long rowBytes = columnBytes + bodyBytes;
-        return rowBytes + Math.min(texts, bodyBytes / 2) * Column.TEXT_BYTES + Math.min(rowBytes, Batch.MAX_BYTES);
+        long mostTexts = bodyBytes / (isBinary ? 2 : "'a':'b',".length());
+        return rowBytes + Math.min(texts, mostTexts) * Column.TEXT_BYTES + Math.min(rowBytes, Batch.MAX_BYTES);
     }
 
     /** Reads the JSON form from a file. Without {@code from} and {@code until}, a row with no time gets {@code nowMillis}. */

@@ -61,7 +61,8 @@ final class BatchDecoder {
         // gone by then.
         var held = new AtomicReference<>(parser);
         Consumer<Outcome> finish = outcome -> {
-            if (idle.size() < MOST_IDLE_PARSERS && isSmallBody && isSmall(outcome)) idle.push(held.get());
+            if (idle.size() < MOST_IDLE_PARSERS && isSmallBody && isSmall(outcome))
+                idle.push(Objects.requireNonNull(held.get()));
             held.set(null);
             done.accept(outcome);
         };

@@ -207,7 +207,7 @@ final class BatchIntake {
 
         private void startLarge(Runnable done) {
             long rows = binary ? BodyPreview.binaryRows(body.head(), bodyBytes) : body.count((byte) '{');
-            largeParses.reserve(loop, BatchParser.heapBytes(stream.schema(), bodyBytes, rows), giveBack -> {
+            largeParses.reserve(loop, BatchParser.heapBytes(stream.schema(), bodyBytes, binary, rows), giveBack -> {
                 if (giveBack == null) {
                     refuse();
                     done.run();

@@ -37,12 +37,16 @@ final class LargeParses {
 
     /** Takes the room for a parse, from the queries if need be. It gives what returns that, or null if other buffers fill the heap. */
     void reserve(Loop loop, long neededBytes, Consumer<@Nullable Runnable> then) {
-        reserve(loop, Math.min(neededBytes, room.mostBytes() - MOST_EXPANDED_BYTES), RETRIES, then);
+        reserve(loop, neededBytes, RETRIES, then);
     }
 
-    private void reserve(Loop loop, long bytes, int retries, Consumer<@Nullable Runnable> then) {
+    private void reserve(Loop loop, long neededBytes, int retries, Consumer<@Nullable Runnable> then) {
+        // The need is an upper bound, and may be more than an idle node has. Such a parse gets nearly all that there
+        // is.
+        long free = room.freeWithoutQueries();
+        long bytes = Math.min(neededBytes, Math.max(free, loop.heap().bytes() / 2) - MOST_EXPANDED_BYTES);
         Runnable giveBack = () -> room.add(-bytes);
-        if (expandedBytes.get() > MOST_EXPANDED_BYTES || !room.fitsWithoutQueries(bytes)) then.accept(null);
+        if (expandedBytes.get() > MOST_EXPANDED_BYTES || bytes > free) then.accept(null);
         else if (room.heldBytes() + bytes <= room.limitBytes() && room.tryTake(bytes)) then.accept(giveBack);
         else if (retries > 0) loop.schedule(RETRY_NANOS, () -> reserve(loop, bytes, retries - 1, then));
         else room.takeFromQueries(bytes, isTaken -> loop.execute(() -> then.accept(isTaken ? giveBack : null)));

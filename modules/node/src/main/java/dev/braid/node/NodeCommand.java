@@ -3,6 +3,7 @@ package dev.braid.node;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.node.shell.EscapingLog;
+import dev.braid.node.shell.ExitGuard;
 import dev.braid.node.shell.LastWords;
 import dev.braid.platform.Tool;
 import dev.braid.sql.SqlPlanner;
@@ -31,6 +32,7 @@ public final class NodeCommand implements Tool {
         if (!cluster.topology().contains(self))
             throw new MalformedException(clusterFile + " has no node named " + name);
         System.setErr(new EscapingLog(System.err));
+        ExitGuard.install();
         var lastWords = new LastWords(data);
         Thread.setDefaultUncaughtExceptionHandler((_, cause) -> lastWords.halt(cause));
         Runtime.getRuntime().addShutdownHook(new Thread(lastWords::exiting));

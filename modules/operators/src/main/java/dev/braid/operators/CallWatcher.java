@@ -17,6 +17,11 @@ public interface CallWatcher {
 
     default void leave() {}
 
+    /** The call is about to end the process. True if its query is stopped instead, so that the thread must go no further. */
+    default boolean refusesExit() {
+        return false;
+    }
+
     default <T> T watch(Supplier<T> work) {
         return ScopedValue.where(CURRENT, this).call(work::get);
     }

@@ -205,9 +205,9 @@ public final class Heap {
             return false;
         }
 
-        /** Whether a loan could have so much more if the queries held nothing. */
-        public boolean fitsWithoutQueries(long more) {
-            return heldBytes() + more <= mostBytes && lackingBytes(more) <= Heap.this.heldBytes(HeapUse.QUERIES);
+        /** How much more a loan could have if the queries held nothing. */
+        public long freeWithoutQueries() {
+            return Math.min(mostBytes - heldBytes(), Heap.this.heldBytes(HeapUse.QUERIES) - lackingBytes(0));
         }
 
         /** Pauses queries to make room for a loan, unless that would not be enough. The answer comes on any thread. */
@@ -217,7 +217,7 @@ public final class Heap {
                 return;
             }
             loop.execute(() -> {
-                boolean fits = fitsWithoutQueries(more);
+                boolean fits = more <= freeWithoutQueries();
                 if (fits) {
                     giveUp.accept(lackingBytes(more));
                     add(more);

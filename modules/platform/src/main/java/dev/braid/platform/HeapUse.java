@@ -21,7 +21,7 @@ public enum HeapUse {
     BODIES(Rank.LIVE, 3, heap -> Math.max(24 << 20, heap / 8)),
     /** Half-read heads, and pipelined requests that await their turn. */
     UNREAD_REQUESTS(Rank.PATIENT, 1, heap -> heap / 4),
-    LARGE_PARSES(Rank.LOAN, 0, heap -> heap / 2),
+    LARGE_PARSES(Rank.LOAN, 0, heap -> heap / 8 * 5),
     RECEIPTS(Rank.LIVE, 1, _ -> 40 << 20),
     FORWARDING(Rank.LIVE, 1, _ -> 40 << 20),
     PARCELS(Rank.LIVE, 0, _ -> 16 << 20),
@@ -36,6 +36,8 @@ public enum HeapUse {
     UNREAD_REPLIES(Rank.PATIENT, 1, heap -> Math.max(24 << 20, heap / 8)),
     TABLE_CHANGES(Rank.LIVE, 0, _ -> 48 << 20),
     TABLE_READS(Rank.LOAN, 0, heap -> heap / 8 * 3),
+    /** Their frames. */
+    FETCHED_TABLES(Rank.LOAN, 0, heap -> heap / 5 * 2),
     EXPORTS(Rank.LOAN, 0, heap -> heap / 3),
     POSTGRES_SESSIONS(Rank.PATIENT, 0, _ -> 32 << 20),
     /** No cache, since only its own thread can trim it. */

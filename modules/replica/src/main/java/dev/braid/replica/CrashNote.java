@@ -1,36 +1,22 @@
 package dev.braid.replica;
 
-import dev.braid.catalog.Query;
 import dev.braid.cluster.NodeId;
 import dev.braid.platform.Disk;
 import dev.braid.platform.DiskFile;
 import dev.braid.platform.Heap;
 import dev.braid.replica.flow.Dataflow;
-import dev.braid.replica.flow.Horizons;
 import dev.braid.replica.flow.QueryCode;
-import dev.braid.replica.resources.WorkMeter;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Names the query that is about to end this process, so that the next start stops it instead of running it again.
- *
- * @param causeWindow as in {@link Failure}, for that stage
- */
-public record CrashNote(String version, String reason, int stage, long causeWindow) {
+/** Names the query that is about to end this process, so that the next start stops it instead of running it again. */
+public record CrashNote(String version, String reason) {
     /** In the data directory. The dying process adds a line to it, since its loop may be past working. */
     public static final String FILE = "crash-note";
 
     private static final int MOST_BYTES = 1 << 20;
-    private static final Pattern WITH_CAUSE = Pattern.compile("(.+)@([0-9]{1,4})@([0-9]{1,15})");
-
-    public CrashNote(String version, String reason) {
-        this(version, reason, 0, Query.OPEN);
-    }
 
     /**
      * What a query holds between its tasks is within the budget, so only one at work can have outgrown that. But a function
@@ -45,26 +31,15 @@ public record CrashNote(String version, String reason, int stage, long causeWind
         return suspect == null ? null : of(suspect, "it ran a node out of memory");
     }
 
-    static CrashNote ofExit(WorkMeter.Task task) {
-        return new CrashNote(
-                Dataflow.fileName(task.code().query()),
-                "a Java function of it ended a node's process",
-                task.stage(),
-                task.window());
+    static CrashNote ofExit(QueryCode code) {
+        return of(code, "a Java function of it ended a node's process");
     }
 
+    /** Release 0.5 added a stage and a window to the version, which other nodes may have got past. */
     static List<CrashNote> read(Disk disk) {
         return pairsIn(disk, FILE).stream()
-                .map(pair -> parse(pair.get(0), pair.get(1)))
+                .map(pair -> new CrashNote(pair.get(0).replaceFirst("@[0-9]+@[0-9]+$", ""), pair.get(1)))
                 .toList();
-    }
-
-    private static CrashNote parse(String work, String reason) {
-        Matcher cause = WITH_CAUSE.matcher(work);
-        return cause.matches()
-                ? new CrashNote(
-                        cause.group(1), reason, Integer.parseInt(cause.group(2)), Long.parseLong(cause.group(3)))
-                : new CrashNote(work, reason);
     }
 
     /** The first word and the rest of each line. */
@@ -80,17 +55,13 @@ public record CrashNote(String version, String reason, int stage, long causeWind
                 .toList();
     }
 
-    Failure failureOfFinalStage(Query query, NodeId node) {
-        long result = causeWindow == Query.OPEN || stage > query.finalStage()
-                ? Query.OPEN
-                : Horizons.firstResultNeeding(query.plan(), stage, causeWindow);
-        return new Failure(Failure.Kind.BROKEN, reason + ": " + node, result);
+    Failure failureAt(NodeId node) {
+        return Failure.broken(reason + ": " + node);
     }
 
     /** It begins with the line break, since the line before may be torn. */
     public byte[] encode() {
-        String work = causeWindow == Query.OPEN ? version : version + "@" + stage + "@" + causeWindow;
-        return ("\n" + work + " " + reason).getBytes(StandardCharsets.UTF_8);
+        return ("\n" + version + " " + reason).getBytes(StandardCharsets.UTF_8);
     }
 
     private static @Nullable QueryCode leastImportantCaller(Collection<QueryCode> queries) {

@@ -201,12 +201,24 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
-    public Runnable fetchTable(Table table, long window, Runnable progress, Consumer<@Nullable List<byte[]>> reply) {
+    public Runnable fetchTable(
+            Table table,
+            long window,
+            Runnable progress,
+            Consumer<String> noRoom,
+            Consumer<@Nullable List<byte[]>> reply) {
         Dataflow flow = Objects.requireNonNull(dataflow);
         List<NodeId> members = flow.nearestFirst(
                 flow.catalog().topology().trio(Topology.TABLES).members());
-        return new WholeFetch(streams, TableName.of(table, 0, Topology.TABLES), window, members, progress, reply)
-                ::close;
+        return new WholeFetch(
+                platform.loop().heap(),
+                streams,
+                TableName.of(table, 0, Topology.TABLES),
+                window,
+                members,
+                progress,
+                noRoom,
+                reply)::close;
     }
 
     @Override
@@ -263,7 +275,7 @@ public final class ReplicaHost implements Replicas {
 
     @Override
     public @Nullable CrashNote blameForExit(long threadId) {
-        return context.meter().taskOf(threadId) instanceof WorkMeter.Task task ? CrashNote.ofExit(task) : null;
+        return context.meter().queryOf(threadId) instanceof QueryCode culprit ? CrashNote.ofExit(culprit) : null;
     }
 
     @Override
@@ -289,7 +301,7 @@ public final class ReplicaHost implements Replicas {
                 if (!Dataflow.fileName(query).equals(note.version())) continue;
                 needed = true;
                 if (failures.of(query.finalPartition()) == null)
-                    failures.add(query, query.finalPartition(), note.failureOfFinalStage(query, self), 0);
+                    failures.add(query, query.finalPartition(), note.failureAt(self), 0);
             }
         if (needed) return;
         platform.disk().delete(CrashNote.FILE);

@@ -67,9 +67,15 @@ public interface Replicas {
      * Fetches a table with a primary key as it stood when a window began, as frames. The reply is null if no member can give that.
      *
      * @param progress runs whenever a piece of it has come
+     * @param noRoom gets a reason in place of the reply, if the frames don't fit in the heap. After a reply, the caller counts them.
      * @return gives the fetch up
      */
-    default Runnable fetchTable(Table table, long window, Runnable progress, Consumer<@Nullable List<byte[]>> reply) {
+    default Runnable fetchTable(
+            Table table,
+            long window,
+            Runnable progress,
+            Consumer<String> noRoom,
+            Consumer<@Nullable List<byte[]>> reply) {
         throw new UnsupportedOperationException();
     }
 

@@ -225,9 +225,6 @@ public class MendTest extends TableScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            because = "A function that has ended one node in a window is trusted to have ended all that tried it",
-            with = "consoles-disagree")
     void consolesAgreeAfterAFunctionHasEndedOnlyOneNode() {
         start("measurements");
         feed("s0");
@@ -237,7 +234,10 @@ public class MendTest extends TableScenario {
         world.machines().forEach(Machine::losePower);
         Machine ended = cluster.machine(new NodeId("s2-1"));
         Map<String, byte[]> files = ended.disk().copy();
-        files.put(CrashNote.FILE, new CrashNote(Dataflow.fileName(newest()), "its function exited", 0, shown).encode());
+        // As 0.5 wrote it, with a stage and a window.
+        files.put(
+                CrashNote.FILE,
+                new CrashNote(Dataflow.fileName(newest()) + "@0@" + shown, "its function exited").encode());
         ended.disk().restore(files);
         world.machines().forEach(Machine::start);
         await(() -> newest().stoppedBecause() != null, 60);

@@ -13,10 +13,10 @@ final class SealedRows {
     private @Nullable List<byte[]> parts;
     private boolean hasEnded;
 
-    SealedRows(TableAccess.Parts node, KeyedTable table, long window, Runnable progress) {
+    SealedRows(TableAccess.Parts node, KeyedTable table, long window, Runnable progress, Consumer<String> noRoom) {
         this.window = window;
         if (window > table.table().firstWindow())
-            cancel = node.replicas().fetchTable(table.table(), window, progress, this::take);
+            cancel = node.replicas().fetchTable(table.table(), window, progress, noRoom, this::take);
         else {
             cancel = () -> {};
             take(List.of());

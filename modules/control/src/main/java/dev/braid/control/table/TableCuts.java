@@ -86,20 +86,29 @@ final class TableCuts {
         }
 
         void start(KeyedTable table, List<String> tenants, long window, Consumer<Outcome> end) {
-            cancel = node.replicas().fetchTable(table.table(), window, patience::progressed, parts -> {
-                patience.cancel();
-                if (parts == null) end.accept(new Unavailable());
-                else
-                    patience.compute(Loop.Priority.PROTECTED_QUERY, () -> {
-                        Outcome outcome = cut(table, tenants, window, parts);
-                        return () -> end.accept(outcome);
-                    });
-            });
+            cancel = node.replicas()
+                    .fetchTable(
+                            table.table(),
+                            window,
+                            patience::progressed,
+                            _ -> {
+                                patience.cancel();
+                                end.accept(new Unavailable());
+                            },
+                            parts -> {
+                                patience.cancel();
+                                if (parts == null) end.accept(new Unavailable());
+                                else
+                                    patience.compute(Loop.Priority.PROTECTED_QUERY, () -> {
+                                        Outcome outcome = cut(table, tenants, window, parts);
+                                        return () -> end.accept(outcome);
+                                    });
+                            });
         }
     }
 
     private Outcome cut(KeyedTable table, List<String> tenants, long window, List<byte[]> parts) {
-        try (var room = new TableRoom(node.loop().heap(), parts)) {
+        try (var room = TableRoom.withFrames(node.loop().heap(), parts)) {
             return new Cut(window, TenantParts.ofRows(table.definition(), window, parts, tenants, room.bytes()));
         } catch (QueryLimitException | MalformedException e) {
             return new Refused(String.valueOf(e.getMessage()));

@@ -70,7 +70,7 @@ public final class TablePages {
 
     TablePages(TableAccess.Parts node) {
         this.node = node;
-        keptRoom = node.loop().heap().room(HeapUse.TABLE_READS);
+        keptRoom = node.loop().heap().room(HeapUse.FETCHED_TABLES);
     }
 
     /** Names the first page of the table as it is after every acknowledged change. */
@@ -141,13 +141,21 @@ public final class TablePages {
                     && kept.ranges().window() == window) compute(kept, work);
             else {
                 keep(null);
-                cancel = node.replicas().fetchTable(table.table(), window, patience::progressed, parts -> {
-                    if (parts == null) giveUp();
-                    else
-                        compute(
-                                new Fetched(Cursor.idOf(table), new TableRanges(table.definition(), window, parts)),
-                                work);
-                });
+                cancel = node.replicas()
+                        .fetchTable(
+                                table.table(),
+                                window,
+                                patience::progressed,
+                                reason -> refuse(table.name() + " can't be read: " + reason),
+                                parts -> {
+                                    if (parts == null) giveUp();
+                                    else
+                                        compute(
+                                                new Fetched(
+                                                        Cursor.idOf(table),
+                                                        new TableRanges(table.definition(), window, parts)),
+                                                work);
+                                });
             }
         }
 
@@ -174,13 +182,15 @@ public final class TablePages {
         }
 
         private void giveUp() {
+            refuse("no member of its trio gives " + table.name()
+                    + " as of that page's window. See `braid status`, and begin again");
+        }
+
+        private void refuse(String reason) {
             patience.cancel();
             cancel.run();
             isReading = false;
-            refused.accept(new Refusal(
-                    503,
-                    "no member of its trio gives " + table.name()
-                            + " as of that page's window. See `braid status`, and begin again"));
+            refused.accept(new Refusal(503, reason));
         }
     }
 }

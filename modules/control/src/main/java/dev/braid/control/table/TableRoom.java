@@ -16,13 +16,28 @@ public final class TableRoom implements AutoCloseable {
     private static final int LEAST_SHARE = 12;
 
     private final Heap.Room room;
+    private final Heap.Room fetched;
     private final long bytes;
 
     TableRoom(Heap heap, List<byte[]> frames) {
+        this(heap, frames, 0);
+    }
+
+    private TableRoom(Heap heap, List<byte[]> frames, long uncountedBytes) {
+        fetched = heap.room(HeapUse.FETCHED_TABLES);
+        fetched.set(uncountedBytes);
         room = heap.room(HeapUse.TABLE_READS);
         bytes = Math.max(room.limitBytes(), room.mostBytes() / LEAST_SHARE) / COPIES;
-        long frameBytes = frames.stream().mapToLong(frame -> frame.length).sum();
-        room.add(COPIES * Math.min(bytes, UNPACKING * frameBytes));
+        room.add(COPIES * Math.min(bytes, UNPACKING * bytesOf(frames)));
+    }
+
+    /** For frames that nothing else counts. */
+    static TableRoom withFrames(Heap heap, List<byte[]> frames) {
+        return new TableRoom(heap, frames, bytesOf(frames));
+    }
+
+    private static long bytesOf(List<byte[]> frames) {
+        return frames.stream().mapToLong(frame -> frame.length).sum();
     }
 
     public static long mostBytes(Heap heap) {
@@ -36,5 +51,6 @@ public final class TableRoom implements AutoCloseable {
     @Override
     public void close() {
         room.set(0);
+        fetched.set(0);
     }
 }

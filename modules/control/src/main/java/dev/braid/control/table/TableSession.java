@@ -122,7 +122,8 @@ final class TableSession {
         cancelCheck = checks.check(table, this::checked);
         // The fetch takes the time in which the intent is saved.
         if (announcement.deletes() && requests.getFirst().soleTenant() == null)
-            sealedRows = new SealedRows(node, table, Windows.of(node.loop().wallMillis()) - 1, patience::progressed);
+            sealedRows = new SealedRows(
+                    node, table, Windows.of(node.loop().wallMillis()) - 1, patience::progressed, this::lackRoom);
         if (announcement.mustPrecedeReading())
             announcement.onceSaved(table.table().firstWindow(), this::read);
         else read();
@@ -222,8 +223,14 @@ final class TableSession {
             if (sealedRows.window <= readFrom && sealedRows.window >= readFrom - earlierWindows()) return sealedRows;
             sealedRows.cancel();
         }
-        sealedRows = new SealedRows(node, table, readFrom, patience::progressed);
+        sealedRows = new SealedRows(node, table, readFrom, patience::progressed, this::lackRoom);
         return sealedRows;
+    }
+
+    private void lackRoom(String reason) {
+        trouble = reason;
+        if (mayBeSaved) giveUp();
+        else fail(refusal(503, reason));
     }
 
     private void compute(OpenChanges.Found changes, List<byte[]> parts) {
@@ -239,7 +246,7 @@ final class TableSession {
     /** Gives the step to take on the loop. */
     private Runnable edit(OpenChanges.Found changes, List<byte[]> parts, List<Intent> overtakers) {
         long window = changes.window();
-        var room = new TableRoom(node.loop().heap(), parts);
+        var room = TableRoom.withFrames(node.loop().heap(), parts);
         try (room) {
             var edit = new TableEdit(
                     table.definition(),

@@ -64,7 +64,7 @@ public final class LastWords {
         }
     }
 
-    /** A shutdown hook. */
+    /** A shutdown hook. A function gets here only if its libraries have reset the logging that {@link ExitGuard} relies on. */
     public void exiting() {
         if (marks instanceof CallMarks open) open.close();
         if (!(replicas instanceof Replicas running)) return;

@@ -24,7 +24,7 @@ public final class FunctionWatch {
         announce();
     }
 
-    /** Call on the loop once a second. {@code hung} hears of each query whose call doesn't return, and why it must stop. */
+    /** Call on the loop once a second. {@code hung} hears of each query whose call doesn't return or tries to exit, and why it must stop. */
     public void review(BiConsumer<QueryCode, String> hung) {
         for (Task task : overdue()) hung.accept(task.code, task.reason());
     }
@@ -38,7 +38,7 @@ public final class FunctionWatch {
         for (Task task : calling) {
             task.idleReviews = task.progressed ? 1 : task.idleReviews + 1;
             task.progressed = false;
-            if (task.idleReviews != PATIENCE_REVIEWS) continue;
+            if (task.givenUp || (task.idleReviews < PATIENCE_REVIEWS && !task.isExiting)) continue;
             task.givenUp = true;
             task.interrupt.run();
             overdue.add(task);
@@ -62,6 +62,7 @@ public final class FunctionWatch {
         private volatile Runnable interrupt = () -> {};
         private volatile boolean progressed;
         private volatile boolean givenUp;
+        private volatile boolean isExiting;
         private int idleReviews;
 
         Task(QueryCode code) {
@@ -97,12 +98,19 @@ public final class FunctionWatch {
             throwIfGivenUp();
         }
 
+        @Override
+        public boolean refusesExit() {
+            isExiting = true;
+            return true;
+        }
+
         private void throwIfGivenUp() {
             if (givenUp) throw new QueryLimitException(reason());
         }
 
         private String reason() {
-            return "a call of the Java function " + function + " did not return within a minute";
+            return "a call of the Java function " + function
+                    + (isExiting ? " tried to end its node's process" : " did not return within a minute");
         }
     }
 }

@@ -1,6 +1,5 @@
 package dev.braid.replica.resources;
 
-import dev.braid.catalog.Query;
 import dev.braid.platform.Loop;
 import dev.braid.replica.flow.QueryCode;
 import java.util.HashMap;
@@ -18,15 +17,12 @@ public final class WorkMeter {
      */
     public record Sample(Map<Long, Long> nanosByQuery, long slowestNanos) {}
 
-    /** @param window the one for whose frame every replica of the stage must do this work, or {@link Query#OPEN} */
-    public record Task(QueryCode code, int stage, long window) {}
-
     public final FunctionWatch functions = new FunctionWatch();
 
     final Loop loop;
     final Runnable afterWork;
 
-    private final Map<Long, Task> underWay = new LinkedHashMap<>();
+    private final Map<Long, QueryCode> underWay = new LinkedHashMap<>();
     private Map<Long, Long> nanosByQuery = new HashMap<>();
     private long slowestNanos;
 
@@ -38,10 +34,10 @@ public final class WorkMeter {
 
     /** The query of each task that is running, the oldest first. Any thread may ask. */
     public synchronized List<QueryCode> underWay() {
-        return underWay.values().stream().map(Task::code).toList();
+        return List.copyOf(underWay.values());
     }
 
-    public synchronized @Nullable Task taskOf(long threadId) {
+    public synchronized @Nullable QueryCode queryOf(long threadId) {
         return underWay.get(threadId);
     }
 
@@ -52,8 +48,8 @@ public final class WorkMeter {
         return sample;
     }
 
-    synchronized void began(Task task) {
-        underWay.put(loop.threadId(), task);
+    synchronized void began(QueryCode code) {
+        underWay.put(loop.threadId(), code);
     }
 
     synchronized void ended() {

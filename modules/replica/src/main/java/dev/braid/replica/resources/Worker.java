@@ -33,7 +33,6 @@ public final class Worker {
     private final WorkMeter meter;
     private final Loop loop;
     private final QueryCode code;
-    private final int stage;
     private final Consumer<Failure> failed;
     private long windowNanos;
     private long meanNanos;
@@ -42,13 +41,7 @@ public final class Worker {
     private boolean measured;
     private volatile boolean stopped;
 
-    /** For work that is part of no stage's frames. */
     public Worker(WorkMeter meter, QueryCode code, Consumer<Failure> failed) {
-        this(meter, code, code.query().finalStage(), failed);
-    }
-
-    public Worker(WorkMeter meter, QueryCode code, int stage, Consumer<Failure> failed) {
-        this.stage = stage;
         this.meter = meter;
         this.code = code;
         this.failed = failed;
@@ -69,7 +62,7 @@ public final class Worker {
     public <T> void run(boolean awaited, long window, Supplier<T> work, Consumer<T> done) {
         boolean live = awaited && (code.isProtected() || (measured && meanNanos < CHEAP_NANOS));
         long askedNanos = loop.nanos();
-        loop.offload(priority(awaited), () -> attempt(work, window), outcome -> {
+        loop.offload(priority(awaited), () -> attempt(work), outcome -> {
             if (awaited && !stopped)
                 meter.noteAwaited(code.query().id(), outcome.nanos(), live ? loop.nanos() - askedNanos : 0);
             meter.afterWork.run();
@@ -89,7 +82,7 @@ public final class Worker {
 
     /** Runs work that is too small to be worth a hand-off on the loop itself. */
     public <T> void runHere(Supplier<T> work, Consumer<T> done) {
-        conclude(attempt(work, Query.OPEN), Query.OPEN, done);
+        conclude(attempt(work), Query.OPEN, done);
     }
 
     /** Charges the work since the last call to one window. */
@@ -132,10 +125,10 @@ public final class Worker {
 
     // An operator's bug or appetite would strike every replica alike, so stopping the node would take all queries with
     // it.
-    private <T> Outcome<T> attempt(Supplier<T> work, long window) {
+    private <T> Outcome<T> attempt(Supplier<T> work) {
         if (stopped) return new Outcome<>(null, null, 0);
         long start = loop.threadCpuNanos();
-        meter.began(new WorkMeter.Task(code, stage, window));
+        meter.began(code);
         try {
             Supplier<T> watched = code.callsJava() ? () -> meter.functions.watch(code, work) : work;
             T value = code.isProtected() ? Limits.lifted(watched) : watched.get();

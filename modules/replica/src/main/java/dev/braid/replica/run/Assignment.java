@@ -65,7 +65,7 @@ public final class Assignment {
                 .filter(table -> table.stage() == partition.stage())
                 .toList();
         baselines = new StageBaselines(this);
-        worker = new Worker(context.meter(), code, partition.stage(), failed);
+        worker = new Worker(context.meter(), code, failed);
         outlets = new Outlets(code, partition.stage(), worker, new FrameCache(context.frames(), 0), wanted);
     }
 

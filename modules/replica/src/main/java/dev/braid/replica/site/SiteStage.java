@@ -84,7 +84,7 @@ final class SiteStage {
         feedsTable = code.latePaths().leave(partition.stage())
                 && query.plan().stages().get(partition.stage()).keyedTable() == null;
         limit = Horizons.limit(query, partition.stage());
-        worker = new Worker(context.meter(), code, partition.stage(), failed);
+        worker = new Worker(context.meter(), code, failed);
         outlets = new Outlets(
                 code,
                 partition.stage(),

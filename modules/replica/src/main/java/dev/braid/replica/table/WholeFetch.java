@@ -2,6 +2,8 @@ package dev.braid.replica.table;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.FrameStreams;
+import dev.braid.platform.Heap;
+import dev.braid.platform.HeapUse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -10,21 +12,30 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers all the parts of a share, for a reader that is no stage. */
 public final class WholeFetch implements TableFetch.Listener {
+    /** So much is fetched however full the heap is. Few fetches run at once. */
+    private static final long SMALL_BYTES = 4 << 20;
+
     private final TableFetch fetch;
+    private final Heap.Room room;
     private final Runnable progress;
+    private final Consumer<String> noRoom;
     private final Consumer<@Nullable List<byte[]>> reply;
     private final List<byte[]> frames = new ArrayList<>();
     private boolean closed;
 
     /** The reply is null if the share can't be had. */
     public WholeFetch(
+            Heap heap,
             FrameStreams streams,
             TableName name,
             long window,
             List<NodeId> members,
             Runnable progress,
+            Consumer<String> noRoom,
             Consumer<@Nullable List<byte[]>> reply) {
+        room = heap.room(HeapUse.FETCHED_TABLES);
         this.progress = progress;
+        this.noRoom = noRoom;
         this.reply = reply;
         fetch = new TableFetch(streams, name, AsOf.startOf(window), members, this);
         fetch.urgent(true);
@@ -33,6 +44,8 @@ public final class WholeFetch implements TableFetch.Listener {
     public void close() {
         if (!closed) fetch.close();
         closed = true;
+        frames.clear();
+        room.set(0);
     }
 
     @Override
@@ -42,8 +55,16 @@ public final class WholeFetch implements TableFetch.Listener {
 
     @Override
     public void partArrived() {
-        frames.add(Objects.requireNonNull(fetch.poll()).rows());
-        if (fetch.isDone()) end(frames);
+        if (closed) return;
+        byte[] rows = Objects.requireNonNull(fetch.poll()).rows();
+        frames.add(rows);
+        room.add(rows.length);
+        if (room.heldBytes() > SMALL_BYTES && room.isOver()) {
+            String reason = "this node's heap has room for only " + (room.limitBytes() >> 20)
+                    + " MiB of its rows; ask a node with more";
+            close();
+            noRoom.accept(reason);
+        } else if (fetch.isDone()) end(List.copyOf(frames));
     }
 
     @Override
