@@ -37,6 +37,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [whole-nodes](whole-nodes.md) | Where a whole node's CPU goes under the main job, and what the JVM can be made to save |
 | [wakings](wakings.md) | What wakes a node, and the fewest packets that it needs |
 | [busy-site](busy-site.md) | Where a restarted core goes, and why a busy site is given longer and refuses later |
+| [copied-logs](copied-logs.md) | Telling a moved log from a backup |
 | [open-in-ingest](open-in-ingest.md) | The losses, late rows and waits that ingest can't tell from sound runs |
 | [saturated-closing](saturated-closing.md) | Telling a saturated site's probes from dead ones and from slow clocks |
 | [hedging-storm](hedging-storm.md) | What a storm of hedges costs, and what ends it |

@@ -10,12 +10,12 @@ Each of these stays open, with a test that is expected to fail. In most, two run
 | --- | --- |
 | A directory's inode number | Not built. ext4 gives a deleted one's number to the next, and some file systems change it at a mount. |
 | A marker file's creation time | Not built. `rsync` leaves an unchanged file alone. |
-| **That of the segment which is being written** | Built. A restore replaces that file, unless it writes in place. |
+| **That of the segment which is being written** | Built. A restore replaces that file, unless it [writes in place](copied-logs.md). |
 | The catalog's mark, moved with every window | Not built. It is a version a second on every node, and in a cluster of one site it goes back with the disks. |
 
 My first version kept the old time after the merge, so a member that had been moved stayed a copy for good. Moving one member after another showed it.
 
-A volume's snapshot keeps creation times, so the proof stands for it. Three copies could be noticed, but they are also how a stopped cluster moves to new machines, which must need no override.
+A volume's snapshot keeps creation times, so the proof stands for it, unless [the placer has outlasted it](copied-logs.md#snapshots). Three copies could be noticed, but they are also how a stopped cluster moves to new machines, which must need no override.
 
 **Going on from one disk.** The two lost disks may have sealed any window after the survivor's last, and a console may have had it. No disk has its rows, so no node can give it again. Its new seal now names a missing source, which every result carries.
 That reports the loss, and the window may still change (`LastResortsTest`). Never to change it, every console of every query that reads the site would have to skip the whole outage, for all sites. An operator who wants a gap can ask for one with `accept-loss`. Exports have no such mark.

@@ -1,11 +1,11 @@
-# A site that moves whole stops the trios in which it has two seats (open)
+# A site that moved whole stopped the trios in which it had two seats
 
 **Found by** an independent tester (a model). After all three nodes were copied to new volumes, a small neighbour and the tables waited for `stop-waiting`. 0.5 went on.
 
-**Cause.** A copied log now counts as old, and two of three look like two restored backups.
+**Cause.** [Our fix for two old disks](known-n1-two-old-disks.md) took every copied log for old, unless all three were copies.
 
-**Fix.** None tried. The rule stays, since the silent loss that it prevents is worse than this wait.
+**Fix.** A copy [is current](../copied-logs.md#a-copy-that-is-current) if its node was stopped, and no peer has met a later run of it.
 
-**Test.** The script, which is expected to fail.
+**Test.** `RestoredFilesTest.soDoTwoMembersThatWereStopped`, `CopyModel`, and the script. `butNotIfTheyHaveRunSince` guards the earlier fix.
 
-**Cost.** None.
+**Cost.** SIGTERM takes one sync longer, and at most a second. A note of progress has 13 more bytes. Nodes that were killed before the move still wait.

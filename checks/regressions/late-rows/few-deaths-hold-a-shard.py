@@ -23,7 +23,7 @@ def delay_after(dying):
     return delay
 
 
-logs = ["".join(map(text_of, glob.glob(f"ams-1/data/ingest/trio-ams/{shard}/*"))) for shard in (2, 3)]
+logs = ["".join(map(text_of, glob.glob(f"ams-1/data/ingest/trio-ams/{shard}/*.v1"))) for shard in (2, 3)]
 shards = sorted(([probe for probe in probes if probe.source in log] for log in logs), key=lambda own: abs(len(own) - 6))
 probes.sort(key=lambda probe: probe not in shards[0])
 for n, probe in enumerate(probes): probe.turn = n  # So every node goes on hearing probes.

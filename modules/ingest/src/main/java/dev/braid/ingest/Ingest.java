@@ -144,6 +144,11 @@ public interface Ingest extends IngestCondition {
         reply.accept(List.of());
     }
 
+    /** The process is about to end. Its logs note that, so that copies of them can be told from backups of a node that went on. */
+    default void noteStop(Runnable synced) {
+        synced.run();
+    }
+
     /** An operator's command: the trios here whose disks lack sealed windows give up their past. Replies with their names. */
     default void acceptLoss(List<String> trios, Consumer<List<String>> reply) {
         reply.accept(List.of());

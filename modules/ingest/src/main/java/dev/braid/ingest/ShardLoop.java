@@ -14,6 +14,7 @@ import dev.braid.wire.WireReader;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -35,7 +36,13 @@ final class ShardLoop {
     }
 
     /** What all of a node's loops share. */
-    record Common(NodeId self, long machine, Hearing hearing, LogBudget budget, AtomicLong cluster) {}
+    record Common(
+            NodeId self,
+            long machine,
+            Hearing hearing,
+            LogBudget budget,
+            AtomicLong cluster,
+            AtomicBoolean doubtsCatalog) {}
 
     final Common common;
     final Platform platform;

@@ -37,8 +37,10 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BinaryOperator;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,7 @@ public final class TrioIngest implements Ingest {
     private static final String NOT_OPENED = "the site opens once its nodes run and the queries are ready to count it";
     private static final String UNKNOWN = "this node doesn't know the site's trio yet";
     private static final long EXPIRY_NANOS = 60_000_000_000L;
+    private static final long CATALOG_CHECK_NANOS = 20_000_000;
 
     private final Loop loop;
     private final Disk disk;
@@ -88,8 +91,8 @@ public final class TrioIngest implements Ingest {
         hearing = new Hearing(loop, readThrough);
         disk = platform.disk();
         budget = new LogBudget(retentionBytes.orElse(Long.MAX_VALUE));
-        var common =
-                new ShardLoop.Common(self, platform.host().hardware().machine(), hearing, budget, new AtomicLong());
+        var common = new ShardLoop.Common(
+                self, platform.host().hardware().machine(), hearing, budget, new AtomicLong(), new AtomicBoolean());
         ownLoop = new ShardLoop(
                 platform,
                 common,
@@ -105,6 +108,24 @@ public final class TrioIngest implements Ingest {
     /** Call before the first catalog. */
     public void belongTo(long cluster) {
         ownLoop.common.cluster().set(cluster);
+    }
+
+    /** Call before the first catalog, which may come from an old disk. */
+    public void doubtCatalogUntil(BooleanSupplier isCurrent) {
+        boolean doubts = !isCurrent.getAsBoolean();
+        ownLoop.common.doubtsCatalog().set(doubts);
+        if (doubts) loop.schedule(CATALOG_CHECK_NANOS, () -> doubtCatalogUntil(isCurrent));
+        else
+            tellAll(member -> {
+                member.recovery.doubtCatalog(false);
+                member.wake();
+            });
+    }
+
+    @Override
+    public void noteStop(Runnable synced) {
+        LocalShard.<Boolean>gather(
+                allShards(), (member, noted) -> member.noteStop(() -> noted.accept(true)), _ -> synced.run());
     }
 
     @Override
@@ -452,10 +473,14 @@ public final class TrioIngest implements Ingest {
 
     private <T> void orderAll(Function<TrioMember, Optional<T>> order, Consumer<List<T>> effects) {
         LocalShard.askEach(
-                seats.values().stream().flatMap(seat -> seat.shards().stream()).toList(),
+                allShards(),
                 order,
                 answers -> effects.accept(
                         answers.stream().flatMap(Optional::stream).distinct().toList()));
+    }
+
+    private List<LocalShard> allShards() {
+        return seats.values().stream().flatMap(seat -> seat.shards().stream()).toList();
     }
 
     private List<LocalShard> shardsAt(String site) {

@@ -189,7 +189,7 @@ final class TrioMember implements TrioPeer.Handler {
         transfers = new Transfers(loop, pulse, calls, name, store, admission);
         reconciler = new CopyReconciler(platform, calls, name, store, admission, transfers, pulse);
         fetcher = new Fetcher(loop, pulse, peers, store, reconciler);
-        refill = new Refill(peers, store, ledger);
+        refill = new Refill(loop, self, peers, store, ledger);
         history = new HistoryMerge(loop, peers, ledger, reconciler, refill);
         peerWatch = new PeerWatch(loop, peers, availability, failed -> history.due(peers.other(failed)));
         agreement = new Agreement(loop, pulse, self, store, ledger, peers, disputes, new Sealing());
@@ -197,6 +197,7 @@ final class TrioMember implements TrioPeer.Handler {
         recopying = new Recopying(loop, pulse, peers, store.log(), ledger, reconciler, history, refill);
         recovery = new Recovery(
                 loop, peers, store, ledger, roster, agreement, reconciler, history, fencing, refill, recopying);
+        recovery.doubtCatalog(on.common.doubtsCatalog().get());
         forwarders = new Forwarders(others, name, readThrough);
         witness = new RequestWitness(peers, ledger, roster, peerWatch);
         polls = new Polls(peers, pulse, roster, witness, forwarders, admission::supply, transfers::isBringing);
@@ -333,6 +334,11 @@ final class TrioMember implements TrioPeer.Handler {
         sealed.retire();
         retention.retire();
         indexRoom.set(0);
+    }
+
+    void noteStop(Runnable synced) {
+        refill.provenance.noteStop();
+        store.log().afterSync(synced);
     }
 
     private void withdraw() {
@@ -596,6 +602,7 @@ final class TrioMember implements TrioPeer.Handler {
             case REACH -> {
                 if (refill.receive(peer, in)) history.due(peer);
             }
+            case PROVENANCE -> refill.provenance.receive(peer, in);
             case RECOPY -> recopying.receiveRequest(peer);
             case RECOPIED -> recopying.receiveAnswer(peer);
             case DISPUTE -> disputes.receive(peer, in);

@@ -1,5 +1,6 @@
 package dev.braid.ingest;
 
+import dev.braid.testing.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.frame.Batch;
@@ -15,7 +16,7 @@ class RestoredFilesTest {
     private final TestSite site = new TestSite(1).start().run(3000);
 
     @ParameterizedTest
-    @CsvSource({"0,old", "0,empty", "15000,old", "15000,empty"})
+    @CsvSource({"0,old", "0,empty", "15000,old", "15000,empty", "0,in place", "15000,in place"})
     void twoBackupsFromAfterTheThirdLeftStopTheTrioAndItsLostWindowsAreMarked(long awayMillis, String second) {
         site.machine(2).kill();
         var backups = site.run(awayMillis).world.machines().stream()
@@ -24,7 +25,9 @@ class RestoredFilesTest {
         long window = site.run(2000).window();
         assertThat(SavingTest.late(site.save(0, batch()))).isEmpty();
         site.run(2000).world.machines().forEach(Machine::kill);
-        for (int node = 0; node < 2; node++) site.machine(node).disk().restoreFiles(backups.get(node));
+        for (int node = 0; node < 2; node++)
+            if (second.equals("in place")) site.machine(node).disk().restoreInPlace(backups.get(node));
+            else site.machine(node).disk().restoreFiles(backups.get(node));
         if (second.equals("empty")) site.machine(1).disk().wipe();
         for (int start = 0; start < 2; start++) {
             restartAll();
@@ -51,6 +54,59 @@ class RestoredFilesTest {
         assertAllIsWell();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoTwoMembersThatWereStopped(boolean thirdRestarts) {
+        for (int round = 0; round < 2; round++) {
+            stopTwo();
+            if (thirdRestarts) site.machine(2).losePower();
+            site.run(15_000);
+            for (int node = 0; node < 2; node++) move(node);
+            site.machine(2).start();
+            assertAllIsWell();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(because = "The copies have the bytes of backups whose originals went on", with = "ingest-history-lost")
+    void andTwoThatWereKilled() {
+        for (int node = 0; node < 2; node++) move(node);
+        assertAllIsWell();
+    }
+
+    /** No window closes between their start and the third's end, so only their runs show that they went on. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butNotIfTheyHaveRunSince(boolean thirdIsFenced) {
+        if (thirdIsFenced) site.machine(2).kill();
+        site.run(15_000).runToPhase(100);
+        stopTwo();
+        var backups = site.world.machines().stream()
+                .map(machine -> machine.disk().copy())
+                .toList();
+        for (int node = 0; node < 2; node++) site.machine(node).start();
+        site.run(500).machine(2).losePower();
+        assertThat(SavingTest.late(site.save(0, batch()))).isEmpty();
+        stopTwo();
+        for (int node = 0; node < 2; node++) site.machine(node).disk().restoreFiles(backups.get(node));
+        restartAll();
+        assertThat(site.warnings(0)).containsExactly("ingest-history-lost");
+    }
+
+    @Test
+    void oneLogThatIsRestoredInPlaceIsItsMembersOwnOnceItHasMerged() {
+        site.machine(2).kill();
+        var backup = site.machine(0).disk().copy();
+        site.addProbes(3, false);
+        site.run(5000).machine(0).kill();
+        site.machine(0).disk().restoreInPlace(backup);
+        restartAll();
+        site.machine(1).kill();
+        site.machine(1).disk().wipe();
+        restartAll();
+        assertAllIsWell();
+    }
+
     @Test
     void soDoesOneMemberAfterAnother() {
         for (int node : List.of(0, 1)) {
@@ -68,6 +124,14 @@ class RestoredFilesTest {
         site.run(15_000).machine(2).start();
         move(0);
         assertAllIsWell();
+    }
+
+    private void stopTwo() {
+        for (int node : List.of(0, 1)) {
+            site.<Boolean>await(done ->
+                    site.machine(node).run(() -> site.ingest(node).noteStop(() -> done.accept(true))));
+            site.machine(node).kill();
+        }
     }
 
     private void move(int node) {

@@ -13,7 +13,7 @@ import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** {@code braid node}. It has no orderly shutdown, so that stopping a node is the crash that every test exercises. */
+/** {@code braid node}. Beyond a note in its logs it has no orderly shutdown, so that stopping a node is the crash that every test exercises. */
 @Command(name = "node", description = "Runs one node of a cluster, on a new, kept or old data directory.")
 public final class NodeCommand implements Tool {
     @Option(names = "--cluster", required = true, paramLabel = "FILE", description = "The cluster file.")
@@ -43,6 +43,7 @@ public final class NodeCommand implements Tool {
                     lastWords.watch(member.replicas());
                     return member;
                 })) {
+            Runtime.getRuntime().addShutdownHook(new Thread(node::noteStop));
             node.awaitStop();
         }
         return 0;

@@ -73,6 +73,7 @@ public record NodeCore(
                 overlay.reachAt(node, address);
             }
         });
+        ingest.doubtCatalogUntil(control::isCurrent);
         control.watch(catalog -> {
             overlay.topology(catalog.topology());
             overlay.catalog(control.clusterId(), catalog.version());

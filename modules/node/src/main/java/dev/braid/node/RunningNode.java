@@ -20,6 +20,7 @@ import dev.braid.history.keep.LiveResults;
 import dev.braid.history.postgres.PostgresServer;
 import dev.braid.history.rows.LiveLogs;
 import dev.braid.history.sites.LiveCluster;
+import dev.braid.ingest.Ingest;
 import dev.braid.node.shell.DataDirectory;
 import dev.braid.node.shell.HeapToucher;
 import dev.braid.node.shell.HostPort;
@@ -43,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -53,6 +55,7 @@ import org.slf4j.LoggerFactory;
 /** A member on real sockets and a real disk, with its gateway. */
 public final class RunningNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RunningNode.class);
+    private static final long STOP_NOTE_MILLIS = 1000;
 
     /** What a node takes from its process. {@code fatal} gets any exception that escapes on the node's threads. */
     public record Shell(Sockets sockets, HttpLimits limits, WarmUp warmUp, Consumer<Throwable> fatal) {
@@ -77,6 +80,7 @@ public final class RunningNode implements AutoCloseable {
     private List<byte[]> secretsInUse;
     private @Nullable Alerts alerts;
     private volatile @Nullable History history;
+    private volatile @Nullable Ingest ingest;
     private volatile @Nullable ClientLoops clientLoops;
 
     /** Returns once it listens. {@code boot} runs on the loop. */
@@ -128,6 +132,15 @@ public final class RunningNode implements AutoCloseable {
         return Objects.requireNonNull(clientLoops);
     }
 
+    /** A shutdown hook. The node runs on meanwhile, and nothing but a move to new volumes needs the note. */
+    void noteStop() {
+        if (!(ingest instanceof Ingest running)) return;
+        var synced = new CompletableFuture<Boolean>();
+        loop.execute(() -> running.noteStop(() -> synced.complete(true)));
+        if (!synced.completeOnTimeout(false, STOP_NOTE_MILLIS, TimeUnit.MILLISECONDS)
+                .join()) LOG.warn("This node's logs have not noted its stop, so copies of them will count as backups");
+    }
+
     public void awaitStop() {
         loop.awaitStop();
     }
@@ -144,6 +157,7 @@ public final class RunningNode implements AutoCloseable {
     }
 
     private void start(NodeCore member, HttpServer server, @Nullable Certificate certificate) {
+        ingest = member.ingest();
         var backend = new Backend(
                 loop,
                 self,

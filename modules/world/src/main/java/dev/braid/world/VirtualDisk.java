@@ -68,6 +68,13 @@ public final class VirtualDisk {
         birth++;
     }
 
+    /** Like {@code cp -a backup/. data}, which writes into the files that are there, and removes none. */
+    public void restoreInPlace(Map<String, byte[]> copy) {
+        SortedMap<String, byte[]> all = copy();
+        all.putAll(copy);
+        restore(all);
+    }
+
     public void wipe() {
         restore(Map.of());
     }

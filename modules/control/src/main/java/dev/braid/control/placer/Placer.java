@@ -82,7 +82,7 @@ public final class Placer {
                 new Pass("retiring versions", retirement::advance),
                 new Pass("moving baselines", (state, draft) -> new Baselines(view, state).advance(draft)),
                 new Pass("releasing old input", new Maintenance(view, retirement)::advanceSafeWindow),
-                new Pass("noting seals", (state, draft) -> SealMarks.advance(state, draft, view)),
+                new Pass("noting seals", new SealMarks(view)::advance),
                 new Pass("noting silent sites", (state, draft) -> SiteSilences.advance(state, draft, view)));
 
         boolean owesReview;

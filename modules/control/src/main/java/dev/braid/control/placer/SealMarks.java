@@ -10,37 +10,51 @@ import dev.braid.control.health.Health;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.wire.Windows;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Notes in the catalog how far each trio has sealed, so that one whose disks are lost can't take itself for new. Every
- * version is written on every node, so a mark moves only as it must to stay ahead of an empty disk, and of a member that
- * is away.
+ * version is written on every node, so a mark moves only as it must to stay ahead of an empty disk and of a member that
+ * is away, and once more when a trio stops, since it may return on snapshots.
  */
 final class SealMarks {
     /** Longer than a restart takes. */
     private static final long AWAY_WINDOWS = 10;
 
-    private SealMarks() {}
+    private final ClusterView view;
 
-    static void advance(ClusterState state, Draft draft, ClusterView view) {
-        draft.inputs.replaceAll(feed -> advanced(feed, draft.topology.trio(feed.trio()), view));
+    /** How far each trio was when it last ran. Its members' reports forget that as they restart. */
+    private final Map<String, Long> lastReported = new HashMap<>();
+
+    SealMarks(ClusterView view) {
+        this.view = view;
     }
 
-    private static TrioInput advanced(TrioInput feed, Trio trio, ClusterView view) {
-        long sealedAtTwo = trio.members().stream()
+    void advance(ClusterState state, Draft draft) {
+        draft.inputs.replaceAll(feed -> advanced(feed, draft.topology.trio(feed.trio())));
+    }
+
+    private TrioInput advanced(TrioInput feed, Trio trio) {
+        long[] sealed = trio.members().stream()
                 .mapToLong(member -> sealedBefore(view.report(member), trio))
                 .sorted()
-                .toArray()[1];
+                .toArray();
+        long sealedAtTwo = sealed[1], reported = lastReported.getOrDefault(trio.name(), 0L);
+        if (sealedAtTwo > 0) lastReported.put(trio.name(), Math.max(reported, sealed[2]));
+        // A table trio that is behind its mark can go on only by giving up every row.
+        else if (!trio.keepsTables() && reported > Math.max(feed.firstWindow(), feed.sealedBefore()))
+            return feed.withSealedBefore(reported);
         if (sealedAtTwo <= feed.firstWindow()) return feed;
         long missed = 0;
-        for (NodeId member : trio.members()) missed = Math.max(missed, missedWindows(member, trio, sealedAtTwo, view));
+        for (NodeId member : trio.members()) missed = Math.max(missed, missedWindows(member, trio, sealedAtTwo));
         boolean due =
                 feed.sealedBefore() == 0 || (missed >= AWAY_WINDOWS && sealedAtTwo - feed.sealedBefore() > missed / 2);
         return due ? feed.withSealedBefore(sealedAtTwo) : feed;
     }
 
-    private static long missedWindows(NodeId member, Trio trio, long sealedBefore, ClusterView view) {
+    private long missedWindows(NodeId member, Trio trio, long sealedBefore) {
         NodeReport report = view.report(member);
         // After a pause of the placer, what it last heard of a member says nothing of where that is now.
         if (view.health(member) == Health.UNKNOWN) return 0;

@@ -60,6 +60,8 @@ public enum Item {
     RECOPIED(false),
     /** The size of the sender's heap. */
     HEAP(false),
+    /** Whether the sender's log is a copy, and the runs that it has noted. */
+    PROVENANCE(false),
     /** The sender's tick has ended, and it is about to sync. */
     END_OF_BLOCK(false, Pace.WITH_THE_BLOCK);
 

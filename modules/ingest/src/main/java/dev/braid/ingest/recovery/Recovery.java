@@ -41,6 +41,9 @@ public final class Recovery {
     /** Time for all members to hear that their trio has opened. */
     private static final long FOUNDING_NANOS = 700_000_000;
 
+    /** The only node with a newer catalog may die before it has passed that on. */
+    private static final long CATALOG_NANOS = 10_000_000_000L;
+
     /** What concerns one peer, in the current session. */
     private static final class Side {
         @Nullable
@@ -74,7 +77,7 @@ public final class Recovery {
     private long newestPlan;
     private long lackingTicks;
     private boolean trustsOneDisk;
-    private boolean hasMovedWhole;
+    private boolean doubtsCatalog;
     private boolean isHeir;
     private boolean isFounder;
     private boolean inherited;
@@ -121,6 +124,11 @@ public final class Recovery {
         newestPlan = plan;
         members = trioMembers;
         knownSealedBefore = sealedBefore;
+    }
+
+    /** Until other nodes have shown that this node's catalog is not an old one. */
+    public void doubtCatalog(boolean doubts) {
+        doubtsCatalog = doubts;
     }
 
     /** This process has run since before the trio opened, so its seat has promised nothing that it could have forgotten. */
@@ -192,6 +200,7 @@ public final class Recovery {
 
     /** What the merge is waiting for. It completes the sentence "This node is ...". */
     public String activity() {
+        if (merged[0] && merged[1] && awaitsCatalog()) return "checking that its catalog is current";
         if (!store.startSynced() || (merged[0] && merged[1])) return "waiting for its own disk";
         var waiting = new ArrayList<NodeId>();
         for (TrioPeer peer : peers)
@@ -237,13 +246,12 @@ public final class Recovery {
 
     public void greet(TrioPeer peer) {
         refill.tell(peer);
-        new Greeting(members, ledger.progress(), agreement.votes().undecided(), refill.isCopy())
-                .write(peer.send(Item.GREETING));
+        refill.provenance.tell(peer);
+        new Greeting(members, ledger.progress(), agreement.votes().undecided()).write(peer.send(Item.GREETING));
     }
 
     public void receive(TrioPeer peer, Greeting greeting) {
         sides[peer.slot()].greeting = greeting;
-        hasMovedWhole |= refill.isCopy() && isCopy(peers.get(0)) && isCopy(peers.get(1));
     }
 
     public void forget(TrioPeer peer) {
@@ -255,8 +263,8 @@ public final class Recovery {
         boolean hasNewDisk = !refill.isFilled() || isBlank();
         if (hasNewDisk && isGreeted(peers.get(0)) && isGreeted(peers.get(1))) recopying.ask();
         if (ready) {
-            hasMovedWhole &=
-                    !peers.get(0).status().ready() || !peers.get(1).status().ready();
+            if (peers.get(0).status().ready() && peers.get(1).status().ready()) refill.provenance.allHaveMerged();
+            refill.keepBookmark();
             recopying.step();
             // A peer that is still merging may have nothing, which would pass for there being nothing to miss.
             for (TrioPeer peer : peers) if (!peer.isCaughtUp() && peer.status().ready()) catchUp(peer);
@@ -281,7 +289,7 @@ public final class Recovery {
         for (TrioPeer peer : peers) if (!inherited && !merged[peer.slot()] && !inherit(peer)) return;
         inherited = true;
         for (TrioPeer peer : peers) if (!merged[peer.slot()] && isGreeted(peer)) catchUp(peer);
-        if (!merged[0] || !merged[1]) return;
+        if (!merged[0] || !merged[1] || awaitsCatalog()) return;
         agreement.advance();
         if (readyTicket == 0) {
             agreement.votes().withdrawBaselessVotes();
@@ -327,6 +335,14 @@ public final class Recovery {
         return !isUnused(peers.get(0)) || !isUnused(peers.get(1));
     }
 
+    /** Members that all start may have old catalogs on old disks, and so not know how far their trio has sealed. */
+    private boolean awaitsCatalog() {
+        return doubtsCatalog
+                && !peers.get(0).status().ready()
+                && !peers.get(1).status().ready()
+                && loop.nanos() - startedNanos < CATALOG_NANOS;
+    }
+
     private boolean lacksHistory() {
         return lacksSealedWindows() || hasLostTwoDisks();
     }
@@ -353,25 +369,17 @@ public final class Recovery {
 
     /** Whether this member's disk is an old one or a copy, or is unused and not one that the trio began with. */
     private boolean isBlank() {
-        if (refill.isCopy() && !mayHaveMovedWhole()) return true;
+        if (refill.provenance.mayBeOld(awaitsBoth())) return true;
         return (!ready && ledger.closedBefore() < refill.closedByAllBefore()) || (isUnused() && !refill.isFilled());
     }
 
     private boolean isBlank(TrioPeer peer) {
-        if (isCopy(peer) && !peer.status().ready() && !mayHaveMovedWhole()) return true;
+        if (!peer.status().ready() && refill.provenance.mayBeOld(peer, awaitsBoth())) return true;
         return startsBehind(peer, refill.closedByAllBefore()) || (isUnused(peer) && !refill.saysFilled(peer));
     }
 
-    private boolean isCopy(TrioPeer peer) {
-        return sides[peer.slot()].greeting instanceof Greeting greeting && greeting.isCopy();
-    }
-
-    /** Three copies are a trio that was stopped and moved to new volumes. */
-    private boolean mayHaveMovedWhole() {
-        if (hasMovedWhole) return true;
-        for (TrioPeer peer : peers)
-            if (sides[peer.slot()].greeting == null ? fencing.shutsOut(peer) : !isCopy(peer)) return false;
-        return refill.isCopy();
+    private boolean awaitsBoth() {
+        return !fencing.shutsOut(peers.get(0)) && !fencing.shutsOut(peers.get(1));
     }
 
     /** Whether this member has yet to close a window on its present disk, or to take on a peer's. */

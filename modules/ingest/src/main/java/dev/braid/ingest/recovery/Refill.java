@@ -1,11 +1,13 @@
 package dev.braid.ingest.recovery;
 
+import dev.braid.cluster.NodeId;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.TrioPeer;
 import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.store.Reach;
 import dev.braid.ingest.store.Store;
+import dev.braid.platform.Loop;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,8 @@ public final class Refill {
     /** How far a member closes windows before it tells its peers again. */
     private static final int NEWS_WINDOWS = 10;
 
+    private static final long BOOKMARK_NANOS = 250_000_000;
+
     /** What has been said in the current session with a peer. */
     private static final class Session {
         long told = UNSAID;
@@ -35,6 +39,8 @@ public final class Refill {
         long heardClosedBefore;
     }
 
+    public final Provenance provenance;
+    private final Loop loop;
     private final TrioPeers peers;
     private final Store store;
     private final Ledger ledger;
@@ -46,8 +52,7 @@ public final class Refill {
     private long ticket;
     private long closedByAllBefore;
     private long lostBefore;
-    private Reach.Origin origin = Reach.Origin.UNKNOWN;
-    private boolean isCopy;
+    private long bookmarkNanos;
 
     /** How far this disk had closed windows, if it has turned out to be an old one. */
     private long wentBackTo = UNSAID;
@@ -56,7 +61,11 @@ public final class Refill {
     private long syncingClosedBefore;
     private long closingTicket;
 
-    public Refill(TrioPeers peers, Store store, Ledger ledger) {
+    public Refill(Loop loop, NodeId self, TrioPeers peers, Store store, Ledger ledger) {
+        this.loop = loop;
+        bookmarkNanos = loop.nanos();
+        int run = (loop.wallMillis() + self.name()).hashCode() * 2 + 1;
+        provenance = new Provenance(peers, store, run, () -> mark(lacksBefore));
         this.peers = peers;
         this.store = store;
         this.ledger = ledger;
@@ -65,8 +74,6 @@ public final class Refill {
             syncedLacksBefore = noted.lacksBefore();
             closedByAllBefore = noted.closedByAllBefore();
             lostBefore = noted.lostBefore();
-            origin = noted.origin();
-            isCopy = store.isCopyOf(origin);
         }
         mark(syncedLacksBefore);
     }
@@ -137,6 +144,7 @@ public final class Refill {
 
     public void forget(TrioPeer peer) {
         sessions[peer.slot()] = new Session();
+        provenance.forget(peer);
     }
 
     /** @param isHeir its progress then counts for nothing, since the seat may go back to a disk that has not made it */
@@ -145,13 +153,24 @@ public final class Refill {
         if (lacksBefore != NOTHING && nothingToGet) lackNothing();
         if (store.log().reached(ticket)) syncedLacksBefore = lacksBefore;
         if (!isHeir && store.log().reached(closingTicket)) {
-            if (syncingClosedBefore > syncedClosedBefore) store.noteLazily(reach());
+            if (syncingClosedBefore > syncedClosedBefore) {
+                store.noteLazily(reach());
+                bookmarkNanos = loop.nanos();
+            }
             syncedClosedBefore = syncingClosedBefore;
             syncingClosedBefore = store.log().writtenClosedBefore();
             closingTicket = store.log().lazyBarrier();
             noteClosedByAll(closedByAllNow());
         }
         for (TrioPeer peer : peers) if (peer.isOpen()) tell(peer);
+    }
+
+    /** Only while two members go on alone. Otherwise the third knows how far they are. */
+    void keepBookmark() {
+        boolean lacksThird = !peers.bothStoring() || syncedClosedBefore > closedByAllBefore + 1;
+        if (!lacksThird || !peers.anyStoring() || loop.nanos() - bookmarkNanos < 0) return;
+        bookmarkNanos = loop.nanos() + BOOKMARK_NANOS;
+        store.moveBookmark();
     }
 
     /** Any earlier window may have had a seal on two disks that are gone. */
@@ -163,11 +182,6 @@ public final class Refill {
         if (window <= lostBefore) return;
         lostBefore = window;
         mark(lacksBefore);
-    }
-
-    /** Whether this member has yet to merge since its log's files were copied. The original may have gone on. */
-    boolean isCopy() {
-        return isCopy;
     }
 
     /** No disk that its member has kept is behind this. */
@@ -196,11 +210,7 @@ public final class Refill {
 
     /** From here on, this member keeps what it acknowledges. */
     void mergedLiveWindows() {
-        if (isCopy) {
-            isCopy = false;
-            origin = Reach.Origin.UNKNOWN;
-            mark(lacksBefore);
-        }
+        provenance.adopt();
         if (hasClosedNothingKept() || areBothCopied()) lackNothing();
         else if (lacksBefore == EVERYTHING || (wentBackTo != UNSAID && !isTheMissingDisk()))
             mark(Math.max(ledger.closedBefore(), Windows.of(peers.siteMillis())) + AHEAD_WINDOWS);
@@ -240,7 +250,6 @@ public final class Refill {
     }
 
     private Reach reach() {
-        if (!isCopy) origin = store.origin(origin);
-        return new Reach(lacksBefore, closedByAllBefore, lostBefore, origin);
+        return new Reach(lacksBefore, closedByAllBefore, lostBefore, provenance.origin(), provenance.runs());
     }
 }

@@ -51,6 +51,7 @@ public final class FormerLogs {
             if (segments.stream().anyMatch(segment -> reaches(segment, window))) continue;
             LOG.info("This node has left the trio of {}, and deletes that log, which has expired", directory);
             byDirectory.remove(directory);
+            new Bookmark(disk, directory).delete();
             for (Segment segment : segments) {
                 segment.close();
                 disk.delete(segment.name);

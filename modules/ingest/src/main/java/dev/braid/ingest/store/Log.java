@@ -199,7 +199,7 @@ public final class Log {
     }
 
     /** Runs a task once all that was appended so far is synced. */
-    void afterSync(Runnable task) {
+    public void afterSync(Runnable task) {
         waiters.add(new Waiter(urgentBarrier(), task));
         onSynced.run();
     }

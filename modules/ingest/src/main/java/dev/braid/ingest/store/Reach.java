@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param lostBefore two disks that are gone may have sealed any earlier window
  * @param origin where this member last knew its log to be current
  */
-public record Reach(long lacksBefore, long closedByAllBefore, long lostBefore, Origin origin) {
+public record Reach(long lacksBefore, long closedByAllBefore, long lostBefore, Origin origin, Runs runs) {
     /** A segment's number, and its file's {@linkplain dev.braid.platform.Disk#birth birth}. */
     public record Origin(long segment, long birth) {
         public static final Origin UNKNOWN = new Origin(0, 0);
@@ -22,8 +22,13 @@ public record Reach(long lacksBefore, long closedByAllBefore, long lostBefore, O
         if (in.remaining() == 0) return null;
         long lacksBefore = in.varint(), closedByAllBefore = in.varint();
         // Release 0.5 wrote no more.
-        if (in.remaining() == 0) return new Reach(lacksBefore, closedByAllBefore, 0, Origin.UNKNOWN);
-        return new Reach(lacksBefore, closedByAllBefore, in.varint(), new Origin(in.varint(), in.i64()));
+        if (in.remaining() == 0) return new Reach(lacksBefore, closedByAllBefore, 0, Origin.UNKNOWN, Runs.UNKNOWN);
+        return new Reach(
+                lacksBefore,
+                closedByAllBefore,
+                in.varint(),
+                new Origin(in.varint(), in.i64()),
+                in.remaining() == 0 ? Runs.UNKNOWN : Runs.read(in));
     }
 
     void write(WireWriter out) {
@@ -32,5 +37,6 @@ public record Reach(long lacksBefore, long closedByAllBefore, long lostBefore, O
                 .varint(lostBefore)
                 .varint(origin.segment)
                 .i64(origin.birth);
+        runs.write(out);
     }
 }

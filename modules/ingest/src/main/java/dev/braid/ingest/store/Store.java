@@ -34,6 +34,8 @@ public final class Store {
     private final String shard;
     private final Log log;
     private final Pieces pieces;
+    private final Bookmark bookmark;
+    private boolean wasOverwritten;
     /** What {@link #preload} has read, while it is being used. */
     private final Map<Entry, Content> preloaded = new HashMap<>();
 
@@ -68,6 +70,13 @@ public final class Store {
         SpareSegment.delete(disk, directory);
         for (String name : disk.list(directory))
             if (name.lastIndexOf('/') == directory.length()) segments.add(Segment.load(disk, name, nextNumber()));
+        bookmark = new Bookmark(disk, directory);
+        for (Segment segment : segments) {
+            if (!bookmark.isBeyond(segment)) continue;
+            wasOverwritten = true;
+            // The segment grows with every start, also before its member has merged.
+            bookmark.moveTo(segment, Integer.MAX_VALUE);
+        }
         if (segments.isEmpty() || segments.getLast().finished)
             segments.add(Segment.create(platform, directory, nextNumber()));
         for (Segment segment : segments) adopt(segment, onSynced);
@@ -162,6 +171,15 @@ public final class Store {
                         .filter(segment -> segment.number == origin.segment())
                         .mapToLong(segment -> disk.birth(segment.name))
                         .anyMatch(birth -> birth != 0 && birth != origin.birth());
+    }
+
+    /** Whether the log was found shorter than it has been, as when a backup is copied over its files. */
+    public boolean wasOverwritten() {
+        return wasOverwritten;
+    }
+
+    public void moveBookmark() {
+        bookmark.moveTo(log.active(), log.active().syncedEnd);
     }
 
     public void note(Reach newer) {

@@ -101,4 +101,32 @@ class ModelTest {
         assertThat(new SeatModel(EnumSet.complementOf(EnumSet.of(rule))).explore())
                 .isNotNull();
     }
+
+    @Test
+    void twoCopiedLogsGoOnOnlyIfOneIsCurrent() {
+        var model = new CopyModel(EnumSet.allOf(CopyModel.Rule.class));
+        assertThat(model.explore()).isNull();
+        assertThat(model.outcomes).containsExactly("moved together", "reported");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void copiedLogsHideALossWithout(CopyModel.Rule rule) {
+        assertThat(new CopyModel(EnumSet.complementOf(EnumSet.of(rule))).explore())
+                .isNotNull();
+    }
+
+    @Test
+    void noWindowExpiresEarlyAndNoBatchThatIsTooOldIsSaved() {
+        var model = new ExpiryModel(EnumSet.allOf(ExpiryModel.Rule.class));
+        assertThat(model.explore()).isNull();
+        assertThat(model.outcomes).containsExactly("refused", "saved");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void expiryGoesWrongWithout(ExpiryModel.Rule rule) {
+        assertThat(new ExpiryModel(EnumSet.complementOf(EnumSet.of(rule))).explore())
+                .isNotNull();
+    }
 }

@@ -22,6 +22,8 @@ final class MoveModel {
         /** Nobody takes a move for cancelled without winning the vote. */
         CANCELLED_ONLY_BY_VOTE,
         PLACEHOLDER_FIRST,
+        /** The new trio would take that time for covered, and the old one would no longer wait for it. */
+        NO_PLACEHOLDER_BESIDE_A_RIVAL,
         /** A batch that meets a placeholder goes to the old trio, since the batch that it stands for may never be saved. */
         PLACEHOLDERS_REFER_BACK,
         /** The new trio closes the move's window only once the old one has sealed the one before. */
@@ -125,7 +127,9 @@ final class MoveModel {
         if (lacking == 0 || !rules.contains(Rule.PLACEHOLDER_FIRST))
             save(AT_OLD, batch, has(OLD_SEALED) ? 0 : bit(CROSSED_ON_TIME));
         else if ((lacking & covered(AT_NEW)) != 0) refuse(batch);
-        else frontier.add(state | (long) Integer.lowestOneBit(lacking) << RESERVED);
+        else if ((span & covered(AT_OLD)) == 0) frontier.add(state | (long) Integer.lowestOneBit(lacking) << RESERVED);
+        else if (rules.contains(Rule.NO_PLACEHOLDER_BESIDE_A_RIVAL)) refuse(batch);
+        else broken = "time is held for a batch that can't be saved";
     }
 
     private void save(int trio, int batch, long also) {

@@ -13,6 +13,8 @@ final class SeatModel {
     enum Rule {
         HEIR_AWAITS_THE_SWITCH,
         HEIR_MERGES_FROM_BOTH,
+        /** Before the switch, an heir's disk doesn't count among the three that have all passed a point. */
+        HEIRS_PROGRESS_COUNTS_FOR_NOTHING,
         /** The heir merges only from a member that no longer talks to the leaver. */
         MERGE_AT_EQUAL_MEMBERS,
         /** The placer names an heir only once that has dropped what it merged in an earlier attempt. */
@@ -29,8 +31,11 @@ final class SeatModel {
         final int[] known = new int[4];
         int version, merged, holders;
 
+        /** Whether the trio has noted that all three disks have the fact. One that lacks it is then taken for old. */
+        int passedByAll;
+
         long pack() {
-            long bits = version << 6 | merged << 4 | holders;
+            long bits = version << 7 | passedByAll << 6 | merged << 4 | holders;
             for (int each : known) bits = bits << 3 | each;
             return bits;
         }
@@ -40,7 +45,8 @@ final class SeatModel {
             for (int node = HEIR; node >= 0; node--, bits >>= 3) state.known[node] = (int) bits & 7;
             state.holders = (int) bits & 15;
             state.merged = (int) bits >> 4 & 3;
-            state.version = (int) bits >> 6;
+            state.passedByAll = (int) bits >> 6 & 1;
+            state.version = (int) bits >> 7;
             return state;
         }
     }
@@ -62,6 +68,7 @@ final class SeatModel {
             current = frontier.next();
             State state = State.unpack(current);
             place(state);
+            noteProgress(state);
             for (int node = 0; node <= HEIR; node++)
                 for (int version = state.known[node] + 1; version <= state.version; version++) learn(node, version);
             act(state, 0, 1);
@@ -81,6 +88,14 @@ final class SeatModel {
         int othersKnow = Math.min(state.known[0], state.known[1]);
         if (names && has(Rule.OTHERS_ARE_CURRENT_WHEN_IT_IS_NAMED) && othersKnow < state.version) return;
         if (state.version < SWITCHED) step(next -> next.version++);
+    }
+
+    private void noteProgress(State state) {
+        boolean heirCounts = state.known[HEIR] == SWITCHED || !has(Rule.HEIRS_PROGRESS_COUNTS_FOR_NOTHING);
+        int third = 1 << LEAVER | (heirCounts ? 1 << HEIR : 0);
+        if ((state.holders & BOTH) == BOTH && (state.holders & third) != 0) step(next -> next.passedByAll = 1);
+        if (state.passedByAll == 1 && holder(state.version) == LEAVER && (state.holders & 1 << LEAVER) == 0)
+            violation = "a seat goes back to a sound disk that is taken for old";
     }
 
     private void learn(int node, int version) {

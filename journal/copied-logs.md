@@ -1,0 +1,50 @@
+# Telling a moved log from a backup
+
+Two members can acknowledge a batch that the third never sees. If both then go back to backups, the batch is gone, and the trio must say so. But two members that move to new volumes also start on copies, and must go on unasked.
+
+## A copy that is current
+
+| Witness | Outcome |
+| --- | --- |
+| The third member has run throughout | Rejected on paper. Across sites it can't tell a cut from a stop, and the two go on through a cut. |
+| Go on, and mark the windows in doubt | Rejected on paper. A sound move would give wrong counts, and a restore would still change windows. |
+| The log notes that its process was told to end | Not enough. `CopyModel` stops both, copies them, starts them, saves a batch and restores them. |
+| That, and no peer has met a later run | Not enough. Fencers start again without the third. |
+| **That, with no fence on the copy** | Built |
+
+The node still has no orderly shutdown. It runs on while the note is synced, and then dies as before.
+
+A peer notes a run as it is greeted, and the start doesn't wait for that sync, since a stuck disk would then hold up its neighbour's restart. The model takes the two for one step.
+
+## A backup that is written into the log's own files
+
+| Witness | Outcome |
+| --- | --- |
+| The file's change time differs from its modification time | Rejected on paper. `chown` does that too, and `cp -r` doesn't. |
+| An extended attribute | Rejected on paper. `cp -a` restores it. |
+| An empty file whose name follows the log, always | Rejected on paper. Every copy of a running node could meet a file that vanishes. |
+| **The same, only while two members go on alone** | Built. A restore in place removes no file. |
+
+The model found a hole in my first form: a member that had started on a copy, and got the batch back by merging, had no bookmark for it. It now sets one as it takes the log for its own.
+
+## Snapshots
+
+A volume's snapshot has the original's names and times, so [no rule within a trio can know one](open-in-ingest.md#lost-disks). `CopyModel` shows that when it is allowed snapshots. But the placer hears how far each trio has sealed.
+
+| Option | Outcome |
+| --- | --- |
+| Note that in the catalog with every window | Rejected earlier. It is a version a second on every node. |
+| **Note it once, when fewer than two members report** | Built |
+| **Members that all start wait until their catalog is known to be current** | Built. The old mark already covered one of my test's cases, and was of no use: three members merged on their old catalogs before the new one came. |
+
+The mark also makes `stop-waiting` refuse, so no window that the placer has heard of is sealed again. The operator then has only `accept-loss`, which gives up the trio's earlier batches too.
+The table trio gets no such mark, since that order would cost every row of every table.
+
+## What is left
+
+| Case | Why |
+| --- | --- |
+| Snapshots, if the placer or the catalog's majority went back with them, as in a cluster of one site | No machine has a trace of the lost time |
+| The last second or two before the trio stopped, or a trio that is back before the placer has missed it | Only a note before each seal would cover them, and a site that is cut off could then seal nothing |
+| `rsync --inplace --delete` | It leaves the same names and creation times as a snapshot |
+| Two members that were killed, or had fenced the third off, and then move | The copies have the bytes of backups. `stop-waiting` ends that wait. |
