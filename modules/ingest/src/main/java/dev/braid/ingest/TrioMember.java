@@ -1,5 +1,6 @@
 package dev.braid.ingest;
 
+import dev.braid.ingest.closing.ReceiptTime;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.NodeId;
@@ -121,6 +122,7 @@ final class TrioMember implements TrioPeer.Handler {
     private final String name;
     private final Heap.Room indexRoom;
     private final Hearing hearing;
+    private final ReceiptTime receiptTime;
     private final Alarms alarms;
     final OutageDetector outages;
     private final Messenger messenger;
@@ -175,7 +177,8 @@ final class TrioMember implements TrioPeer.Handler {
         pulse = new Pulse(loop);
         peers = new TrioPeers(loop, on.common.machine());
 
-        availability = new Availability(readThrough, hearing, others.receiptTime);
+        receiptTime = others.receiptTime;
+        availability = new Availability(readThrough, hearing, receiptTime);
         store = new Store(platform, name, pulse::wake);
         catalogFence = new CatalogFence(loop, store, on.common.cluster().get());
         ticker = new Ticker(loop, pulse, peers, store.log());
@@ -543,6 +546,7 @@ final class TrioMember implements TrioPeer.Handler {
                 catalog.keepWindows(),
                 peers.knowsSiteClock() ? peers.siteMillis() : 0,
                 moves.buckets().newestPlan(),
+                receiptTime.recentMillis(readThrough.nowAt()),
                 catalogFence.mark(),
                 peers.ownMachine);
     }
@@ -634,6 +638,7 @@ final class TrioMember implements TrioPeer.Handler {
         recovery.step();
         refill.step(self.equals(trio.heir()));
         peerWatch.step(isStoring());
+        receiptTime.follow(peers.receiptMillis(), readThrough.nowAt());
         transfers.step();
         for (TrioPeer peer : peers) if (peer.isOpen()) copies[peer.slot()].step();
         endorsements.step();

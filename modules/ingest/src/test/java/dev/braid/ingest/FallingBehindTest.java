@@ -233,9 +233,6 @@ class FallingBehindTest {
     }
 
     @Test
-    @ExpectedToFail(
-            because = "Their hedges leave a node with no senders, and the site is then 4 s behind for 16 s",
-            with = "less than: 1000L")
     void soDoesOneWhoseProbesStayWhereTheyLastGotAReceipt() {
         getRidOfManySlowClocks(new TestSite(5).unsharded().start(), 5, false);
     }

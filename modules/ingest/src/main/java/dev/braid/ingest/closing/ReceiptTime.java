@@ -8,6 +8,8 @@ public final class ReceiptTime {
     /** The mean is over about so many receipts, or over a second's if those are fewer. */
     private static final double MOST_RECEIPTS = 32, LEAST_RECEIPTS = 2;
 
+    private static final long STALE_MILLIS = 2000;
+
     private volatile double meanMillis;
     private volatile long lastAt = ReadThrough.NEVER;
 
@@ -17,6 +19,16 @@ public final class ReceiptTime {
         double before = meanMillis;
         meanMillis = before + weight * ((double) heldMillis - before);
         lastAt = nowAt;
+    }
+
+    /** The mean, for the peers. 0 if this node has given no receipt lately. */
+    public long recentMillis(long nowAt) {
+        return nowAt - lastAt > STALE_MILLIS ? 0 : Math.max(1, millis());
+    }
+
+    /** A node whose senders have all left would otherwise go by its last receipts for good. */
+    public void follow(long peersMillis, long nowAt) {
+        if (peersMillis > 0 && recentMillis(nowAt) == 0) meanMillis = (double) peersMillis;
     }
 
     long millis() {

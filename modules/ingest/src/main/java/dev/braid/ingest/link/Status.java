@@ -13,6 +13,7 @@ import dev.braid.wire.WireWriter;
  * @param keepWindows the retention in its catalog
  * @param siteMillis the site's clock, or 0 if it is unsure of that
  * @param newestPlan the last move of buckets that it has heard of
+ * @param receiptMillis how long its receipts take, or 0 if it has given none lately
  * @param catalogMark a member with an older catalog may have missed the end of a query
  * @param machine see {@link dev.braid.platform.Hardware#machine}
  */
@@ -25,14 +26,16 @@ public record Status(
         long keepWindows,
         long siteMillis,
         long newestPlan,
+        long receiptMillis,
         CatalogMark catalogMark,
         long machine) {
-    static final Status UNKNOWN = new Status(false, false, 0, 0, 0, 0, 0, 0, CatalogMark.NONE, 0);
+    static final Status UNKNOWN = new Status(false, false, 0, 0, 0, 0, 0, 0, 0, CatalogMark.NONE, 0);
 
     static Status read(WireReader in) {
         return new Status(
                 in.bool(),
                 in.bool(),
+                in.varint(),
                 in.varint(),
                 in.varint(),
                 in.varint(),
@@ -50,7 +53,7 @@ public record Status(
                 .varint(oldestKept)
                 .varint(keepWindows)
                 .varint(siteMillis)
-                .varint(newestPlan);
+                .varint(newestPlan).varint(receiptMillis);
         catalogMark.write(out);
         out.i64(machine);
     }
