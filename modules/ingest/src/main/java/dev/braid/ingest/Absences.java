@@ -37,7 +37,7 @@ public record Absences(List<Stretch> gaps, List<Stretch> filled) {
     }
 
     /** Those that have left gaps. */
-    List<String> sources() {
+    public List<String> sources() {
         return gaps.stream().map(Stretch::source).distinct().toList();
     }
 

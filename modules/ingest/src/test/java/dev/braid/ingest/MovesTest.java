@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.cluster.Buckets;
 import dev.braid.frame.Batch;
 import dev.braid.frame.OneOff;
-import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
@@ -126,22 +125,6 @@ class MovesTest {
                 .isEqualTo(new SaveOutcome.Overlaps(at));
         assertThat(SavingTest.late(site.run(50).save(0, batch("a", at, at + 3000, true, 30))))
                 .isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail(
-            because = "Either trio may get its next rows, so both await it, and neither knows whom the other counts",
-            with = "missing sources.*but was: 2")
-    void aSourceThatJoinsAcrossTheMoveAndDiesIsMissedOnce() {
-        long at = move(OLD);
-        runTo(at + 300).save(0, batch("a", at - 1000, at - 250, false, 0));
-        site.run(7000);
-        for (int node : List.of(0, 3)) site.release(node);
-        assertThat(site.run(2000).sealed.values().stream()
-                        .mapToInt(windows -> windows.get(Windows.of(at)).missing())
-                        .sum())
-                .as("missing sources")
-                .isOne();
     }
 
     @Test

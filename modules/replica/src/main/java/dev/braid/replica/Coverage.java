@@ -1,22 +1,33 @@
 package dev.braid.replica;
 
+import dev.braid.ingest.SealedLog;
+import dev.braid.wire.Digest;
 import java.util.Collections;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * The sources that a frame leaves out. Merging is a union, so a trio counts once however many paths its rows took.
+ * The sources that a frame leaves out. Merging is a union, so a source counts once however many paths its rows took, and also if two trios
+ * have awaited it around a move of its bucket.
  *
- * @param missingSources by {@code trio/stream}, only where above 0
+ * @param missingSources 1 by a hash of each source, or else their number by {@code trio/stream}
  */
 public record Coverage(SortedMap<String, Integer> missingSources) {
     public static final Coverage COMPLETE = new Coverage(Collections.emptySortedMap());
 
-    public static Coverage of(String trio, String stream, int missing) {
-        if (missing == 0) return COMPLETE;
-        var one = new TreeMap<String, Integer>();
-        one.put(trio + "/" + stream, missing);
-        return new Coverage(one);
+    /** Each adds 15 bytes to its window's frames. */
+    private static final int MOST_NAMED = 1000;
+
+    public static Coverage of(String site, String trio, String stream, SealedLog.SealedWindow window) {
+        if (window.missingSources() == 0) return COMPLETE;
+        var missing = new TreeMap<String, Integer>();
+        List<String> names = window.missingSources() > MOST_NAMED
+                ? List.of()
+                : window.absences().sources();
+        if (names.size() != window.missingSources()) missing.put(trio + "/" + stream, window.missingSources());
+        else for (String name : names) missing.put(hash(site + "/" + stream + "/" + name), 1);
+        return new Coverage(missing);
     }
 
     public Coverage merge(Coverage other) {
@@ -30,5 +41,9 @@ public record Coverage(SortedMap<String, Integer> missingSources) {
         int total = 0;
         for (int missing : missingSources.values()) total += missing;
         return total;
+    }
+
+    private static String hash(String source) {
+        return Long.toUnsignedString(Digest.of(source).high(), Character.MAX_RADIX);
     }
 }

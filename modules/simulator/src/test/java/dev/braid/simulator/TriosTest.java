@@ -2,6 +2,7 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.cluster.BucketMove;
 import dev.braid.cluster.Buckets;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -9,6 +10,8 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.cluster.Trios;
+import dev.braid.frame.Batch;
+import dev.braid.frame.Rows;
 import dev.braid.simulator.check.ExportCheck;
 import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.simulator.cluster.DrawnGeography;
@@ -68,6 +71,32 @@ class TriosTest extends TrioScenario {
         assertThat(cluster.topology.trio("s0+2").members()).map(NodeId::name).containsOnly("s0-4", "s0-5", "s0-6");
         await(() -> site("s0").buckets().moves().size() == 1);
         assertThat(deliveries.lateFrom(newest().firstWindow() + 20)).isEmpty();
+    }
+
+    /** Either trio may get its next rows, so both await it. */
+    @Test
+    void aSourceThatJoinsAcrossAMoveAndDiesIsMissedOnce() {
+        startScript(query("n", "measurements"), PLANNER, DrawnGeography.withSecondTrio(DrawnGeography.draw(2, world.forkRandom())));
+        Buckets dealt = site("s0").buckets();
+        String source = IntStream.range(0, 100)
+                .mapToObj(number -> "joiner-" + number)
+                .filter(name -> dealt.finalOwner(dealt.bucketOf(name)).equals("s0+2"))
+                .findFirst()
+                .orElseThrow();
+        list(FIRST);
+        await(() -> bucketsOf("s0+2") == 0);
+        BucketMove move = site("s0").buckets().moves().getLast();
+        long at = move.startMillis();
+        world.runFor(Duration.ofMillis(at + 300 - world.millis()));
+        var stream = cluster.catalog().findStream(DrawnGeography.MEASUREMENTS);
+        Batch first = Batch.of(source, at - 1000, at - 250, false, new Rows(stream.schema()));
+        var node = new NodeId("s0-4");
+        cluster.machine(node)
+                .run(() -> cluster.running(node).member().ingest().save("s0", stream.name(), first, 0, _ -> {}));
+        world.runFor(Duration.ofSeconds(7));
+        Requests.ok(cluster, node, "POST sites/s0/release", "");
+        await(() -> console.nextWindow() > move.window());
+        assertThat(deliveries.of("q").get(move.window()).missingSources()).isOne();
     }
 
     @Test

@@ -71,12 +71,10 @@ final class StoredWindow {
     }
 
     SealedLog.SealedWindow sealed() {
-        long missing = gaps.stream()
-                .filter(gap -> !gap.without(filled).isEmpty())
-                .map(Stretch::source)
-                .distinct()
-                .count();
-        return new SealedLog.SealedWindow(window, batches, arrivals, (int) missing);
+        var absences = new Absences(
+                gaps.stream().flatMap(gap -> gap.without(filled).stream()).toList(), List.of());
+        return new SealedLog.SealedWindow(
+                window, batches, arrivals, absences.sources().size(), absences);
     }
 
     private void addArrivals(PieceCache.Opened piece, Rows rows) {

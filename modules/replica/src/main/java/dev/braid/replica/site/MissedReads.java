@@ -55,7 +55,8 @@ public record MissedReads(List<MissedArrivals> missed, SealedLog log, long first
                             .forEach(all::add);
                     add(
                             reads,
-                            new SealedWindow(sealed.window(), sealed.batches(), all, sealed.missingSources()),
+                            new SealedWindow(
+                                    sealed.window(), sealed.batches(), all, sealed.missingSources(), sealed.absences()),
                             stream,
                             reply,
                             gone);

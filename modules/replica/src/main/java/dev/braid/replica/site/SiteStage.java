@@ -46,6 +46,7 @@ final class SiteStage {
     final Track live;
     final Track old;
 
+    private final String site;
     private final Partition partition;
     private final QueryCode code;
     private final MissedReads missed;
@@ -73,6 +74,7 @@ final class SiteStage {
             LongConsumer wanted,
             Runnable idle,
             Consumer<Failure> failed) {
+        this.site = site.name();
         this.partition = partition;
         this.code = code;
         this.missed = missed;
@@ -239,7 +241,7 @@ final class SiteStage {
             List<List<byte[]>> lateParts = late.stream()
                     .map(frame -> code.get().slice(partition.stage(), frame, ranges))
                     .toList();
-            Coverage coverage = Coverage.of(partition.zone(), stream, sealed.missingSources());
+            Coverage coverage = Coverage.of(site, partition.zone(), stream, sealed);
             return IntStream.range(0, ranges.size())
                     .<Supplier<byte[]>>mapToObj(range ->
                             () -> FrameEnvelope.ofPart(coverage, rows.get(range).get(), lateParts, range)
