@@ -7,18 +7,23 @@ import java.util.function.BooleanSupplier;
  * after a cut TCP may not try again for minutes.
  */
 final class Deadline implements AutoCloseable {
+    /** The answer takes a timeout more, and must come within the longest failover time that a batch can declare. */
+    private static final int FIRST_QUESTION_MILLIS = 1000;
+
     private final Thread requester = Thread.currentThread();
     private final Thread timer;
     private boolean closed;
     private boolean passed;
 
-    /** @param hopeless is asked each time that the usual timeout has gone by, and ends the request early */
+    /** @param hopeless is asked now and then about a request that has much longer than usual, and ends it early */
     Deadline(int millis, BooleanSupplier hopeless) {
         long endNanos = System.nanoTime() + millis * 1_000_000L;
         timer = Thread.startVirtualThread(() -> {
             try {
-                do Thread.sleep(Math.clamp((endNanos - System.nanoTime()) / 1_000_000 + 1, 0, Nodes.TIMEOUT_MILLIS));
-                while (endNanos - System.nanoTime() > 0 && !hopeless.getAsBoolean());
+                Thread.sleep(
+                        millis > FIRST_QUESTION_MILLIS + Nodes.TIMEOUT_MILLIS ? FIRST_QUESTION_MILLIS : millis + 1);
+                while (endNanos - System.nanoTime() > 0 && !hopeless.getAsBoolean())
+                    Thread.sleep(Math.clamp((endNanos - System.nanoTime()) / 1_000_000 + 1, 0, Nodes.TIMEOUT_MILLIS));
                 pass();
             } catch (InterruptedException _) {
                 // The request has ended.
