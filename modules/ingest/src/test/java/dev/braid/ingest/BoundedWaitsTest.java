@@ -102,6 +102,19 @@ class BoundedWaitsTest {
     }
 
     @Test
+    void norDoesABatchThatItsSourcesLastHasOvertaken() {
+        site.addProbes(6, false);
+        long start = site.run(3000).runToPhase(0).world.millis();
+        site.run(500).save(0, TestSite.batch("a", start + 250, start + 500, true, 1));
+        site.run(30_000).world.machines().forEach(Machine::losePower);
+        site.world.machines().forEach(Machine::start);
+        long window = site.run(1500).window();
+        site.save(0, TestSite.batch("a", start, start + 250, false, 1));
+        assertThat(site.run(12_000).windows().tailMap(window).values()).allMatch(sealed -> sealed.missing() == 0);
+        assertThat(site.worstDelayMillis(window)).isLessThan(100);
+    }
+
+    @Test
     void aNewcomerIsNotMissingFromAWindowThatHasAllOfItsBatches() {
         long window = site.run(3000).runToPhase(520).window();
         long start = Windows.startMillis(window);

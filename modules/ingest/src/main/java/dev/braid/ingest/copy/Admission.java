@@ -17,12 +17,16 @@ import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The one way in for batches and seals, which keeps the store and the roster in step. */
 public final class Admission {
+    /** More batches than a source has in flight. */
+    private static final int MOST_OVERTAKING = 64;
+
     private static final int LEAST_ROOM_BYTES = 32 << 10;
 
     /** Allows for the label, in the record and in the index of every page. */
@@ -218,8 +222,31 @@ public final class Admission {
                                     batch.marks().awaitedFrom())));
         }
         Entry entry = store.add(own, content);
-        if (held == null) disputes.stored(own);
+        if (held == null) {
+            disputes.stored(own);
+            recallEnd(own);
+        }
         return entry;
+    }
+
+    /** A start forgets a source that has finished. A batch that its last one had overtaken would then pass for a newcomer's. */
+    private void recallEnd(Label batch) {
+        if (batch.lastWindow() >= ledger.sealedBefore()
+                || !roster.expectsMoreOf(batch.source())
+                || roster.newestUntil(batch.source()) != batch.until()) return;
+        var later = new ArrayList<Label>();
+        for (Label next = successor(batch); next != null && later.size() < MOST_OVERTAKING; next = successor(next)) {
+            later.add(next);
+            if (!next.last()) continue;
+            for (Label each : later) roster.copy(each, Roster.UNKNOWN, peers.siteMillis());
+            return;
+        }
+    }
+
+    private @Nullable Label successor(Label batch) {
+        for (Label next : store.overlapping(batch.at(batch.until())))
+            if (next.kind() == Label.Kind.BATCH && next.from() == batch.until()) return next;
+        return null;
     }
 
     boolean hasRoom(int bytes, @Nullable Purpose fetchedFor) {
