@@ -2,6 +2,17 @@
 
 A reviewer (a model) read each change against release 0.3, and asked what the old test would have caught that the new one lets pass.
 
+## Changed after d4c1b238, in ingest
+
+These are the author's notes, and await a second reader.
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `WaitCheck` | The short waits start again only for batches that were first offered to the struck member, and only from its fault's start until 0.5 s after its end. A resend restarts nothing. | Stricter. It passed 196 ordinary days, and none of them needed even that allowance. |
+| `MovesTest.aSourceThatJoinsAcrossTheMove…` | Replaced by its like in `TriosTest` | It added the trios' counts itself, where the fix is in how frames add them. The new one reads the console's count, and gave 2 without the fix. |
+| `MendTest.consolesAgreeAfterAFunctionHasEndedOnlyOneNode` | Most nodes start only after the stop | Its bug showed only if the stop won a race, which a later start of the trios had turned. It fails as expected again. |
+| `few-deaths-hold-a-shard.py` | It reads only the segments | A log's directory now holds a folder too. |
+
 ## Changed after a19d894f
 
 These judgements are model-labelled, by a model that wrote none of the changes. It read them up to 5126a26f, and ran nothing.

@@ -239,8 +239,11 @@ public class MendTest extends TableScenario {
                 CrashNote.FILE,
                 new CrashNote(Dataflow.fileName(newest()) + "@0@" + shown, "its function exited").encode());
         ended.disk().restore(files);
-        world.machines().forEach(Machine::start);
+        // With all nodes back, the window might be computed again before the stop.
+        ended.start();
+        cluster.catalog().members().forEach(member -> cluster.machine(member).start());
         await(() -> newest().stoppedBecause() != null, 60);
+        world.machines().forEach(Machine::start);
 
         mend();
         console = new Console(cluster, site("s1"), 0, "q", shown, deliveries);

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -42,7 +43,7 @@ public final class WaitCheck {
 
     private static final long SEAL_MILLIS = 50;
 
-    /** The short waits start again while half of a trio's sources are so far overdue. */
+    /** The short waits start again while the struck member has kept half of a trio's sources so far overdue. */
     private static final long HELD_UP_MILLIS = 100;
 
     private final SimulatedCluster cluster;
@@ -82,7 +83,7 @@ public final class WaitCheck {
             }
         });
         LongSupplier heldUntilMillis = () -> 0;
-        long faultUntilMillis = 0;
+        BooleanSupplier holdsHalfUp = () -> false;
         if (memberFails) {
             NodeId member = new Dice(random).one(trio.members());
             List<NodeId> peers =
@@ -93,9 +94,11 @@ public final class WaitCheck {
             // Only the struck member has reason to hold a request, and only while its fault lasts.
             long mendedMillis = world.millis() + start.plus(length).toMillis();
             heldUntilMillis = () -> Math.min(probe.heldUntilMillis(member), mendedMillis + RECONNECT_MILLIS);
-            faultUntilMillis = mendedMillis + RECONNECT_MILLIS;
+            holdsHalfUp = () -> world.millis() <= mendedMillis + RECONNECT_MILLIS
+                    && world.millis() >= mendedMillis - length.toMillis()
+                    && churn.isHalfHeldUpBy(member, trio, HELD_UP_MILLIS);
         }
-        watch(trio, probe, stream, memberFails, faultUntilMillis, heldUntilMillis);
+        watch(trio, probe, stream, memberFails, holdsHalfUp, heldUntilMillis);
         cluster.census.add(
                 "wait checked", !memberFails ? "grace" : isDeclared(probe) ? "declared failover" : "failover grace");
     }
@@ -110,7 +113,7 @@ public final class WaitCheck {
             SimulatedSource probe,
             StreamDefinition stream,
             boolean memberFails,
-            long faultUntilMillis,
+            BooleanSupplier holdsHalfUp,
             LongSupplier heldUntilMillis) {
         long slackMillis = SLACK_MILLIS + SLACK_TRIPS * longestTripMillis(trio);
         long sealedBefore = 0, quietMillis = 0, doubtedMillis = 0;
@@ -129,8 +132,7 @@ public final class WaitCheck {
                             ? stream.failoverGraceMillis()
                             : stream.graceMillis() + (unsound ? probe.failoverMillis : 0));
             if (churn.hasQuietNode(probe.site, QUIET_MILLIS - STEP.toMillis())) quietMillis = world.millis();
-            if (world.millis() <= faultUntilMillis && churn.isHalfHeldUp(trio, HELD_UP_MILLIS))
-                doubtedMillis = world.millis();
+            if (holdsHalfUp.getAsBoolean()) doubtedMillis = world.millis();
             long dueMillis = probe.dueMillis(sealedBefore);
             boolean awaitsRetry = quietMillis >= dueMillis + QUIET_MILLIS - STEP.toMillis()
                     && world.millis() <= dueMillis + SECOND_RETRY_MILLIS + SEAL_MILLIS + slackMillis - SLACK_MILLIS;

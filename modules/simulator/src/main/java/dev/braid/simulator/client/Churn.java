@@ -1,5 +1,6 @@
 package dev.braid.simulator.client;
 
+import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.StreamDefinition;
@@ -114,13 +115,14 @@ public final class Churn {
                 .anyMatch(node -> sources.stream().allMatch(source -> source.lastSentMillis(node) <= sinceMillis));
     }
 
-    /** Whether sources are held up for so long, and make up half of their trio's with one that has fallen silent. */
-    public boolean isHalfHeldUp(Trio trio, long millis) {
+    /** Whether one node has held sources up for so long, and they make up half of their trio's with one that has fallen silent. */
+    public boolean isHalfHeldUpBy(NodeId node, Trio trio, long millis) {
         List<SimulatedSource> running = sources.stream()
                 .filter(source -> !source.isStopping() && trioOf(source).name().equals(trio.name()))
                 .toList();
-        long heldUp =
-                running.stream().filter(source -> source.isHeldUpFor(millis)).count();
+        long heldUp = running.stream()
+                .filter(source -> source.isHeldUpBy(node, millis))
+                .count();
         return heldUp > 0 && 2 * (heldUp + 1) >= running.size() + 1;
     }
 

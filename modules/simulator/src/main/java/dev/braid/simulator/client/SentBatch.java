@@ -18,6 +18,9 @@ public final class SentBatch {
     /** The window in which its late rows arrived, once that is known. */
     public long arrivedIn = Long.MAX_VALUE;
 
+    @Nullable
+    NodeId firstOfferedTo;
+
     SentBatch(Site site, String stream, Batch batch) {
         this.site = site;
         this.stream = stream;

@@ -186,11 +186,13 @@ public final class SimulatedSource {
         return phase + Math.ceilDiv(Windows.endMillis(window) - phase, batchMillis) * batchMillis;
     }
 
-    /** Whether it has been trying for so long to have a batch saved. */
-    boolean isHeldUpFor(long millis) {
+    /** Whether it has been trying for so long to have a batch saved that it first offered to this node. */
+    boolean isHeldUpBy(NodeId node, long millis) {
         return inFlight > 0
                 && batches.stream()
-                        .anyMatch(sent -> sent.receipt == null && world.millis() - sent.batch.until() > millis);
+                        .anyMatch(sent -> sent.receipt == null
+                                && node.equals(sent.firstOfferedTo)
+                                && world.millis() - sent.batch.until() > millis);
     }
 
     /** Whether it has fallen silent, or died with this window still to give up on it. */
@@ -306,6 +308,7 @@ public final class SimulatedSource {
     private void send(SentBatch sent, int member, Consumer<Boolean> settled) {
         NodeId node = node(member);
         lastSentMillis.put(node, world.millis());
+        if (sent.firstOfferedTo == null) sent.firstOfferedTo = node;
         wasForwarded |= !cluster.trioOf(site, name, sent.batch.from()).members().contains(node);
         cluster.<SaveOutcome>call(
                 node,
