@@ -31,18 +31,33 @@ That reports the loss, and the window may still change (`LastResortsTest`). Neve
 | --- | --- | --- |
 | Small cuts at one node after another | [The probe has died beside one failed node](saturated-closing.md#cuts-at-one-node-after-another), which must cost no more than `failover_grace` | `ChasedProbeTest` |
 | One request queues unseen while the others are punctual, or is lost for a moment | The probe has died at a sound site, which must cost no more than `grace` | `SaturatedSiteTest` |
-| A returning probe whose backlog only grows | None. [Two cures are known](saturated-closing.md#the-last-three-ways-to-late-rows), which change the seals or the recovery, and neither is built. | `ReturningProbeTest` |
+| A new probe loses its failover time at a frozen node with every batch | Its clock is slow. We gave such probes `outage_grace`, and it was then on time. But two sites of `FallingBehindTest` stayed 4 s behind with no fault, so we undid that. | `CoincidingFaultsTest` |
+| A returning probe whose backlog only grows | None. [Two cures failed](#a-backlog-that-only-grows). | `ReturningProbeTest` |
+
+### A backlog that only grows
+
+The probe makes a batch every 250 ms, has one in flight, and returns after 12 s. We built [two cures](../experiments/returning-probe), and counted its batches that had no receipt two minutes later. In brackets are the site's windows that missed their deadline.
+
+| Syncs take up to | 50 ms | 100 ms | 150 ms | 200 ms |
+| --- | --- | --- | --- | --- |
+| As it is | 0 (0) | 131 (0) | 262 (0) | 338 (0) |
+| The site awaits it from its first batch | (8) | (13) | (24) | (118) |
+| A late batch gets its receipt before its notice | 0 (0) | 1 (0) | 20 (0) | 160 (0) |
+
+The first held windows for up to 53 s, and at 100 ms the probe was as late as before. The second ends the test's case. But after a power cut at the receipt, the rows reached no query in 16 of 20 seeds, against none. `ArrivalModel` shows the same without `RECEIPT_AFTER_NOTICE`.
+Saving the notice with the batch would be as quick, but needs [another kind of seal](saturated-closing.md#the-last-three-ways-to-late-rows), and is not built. No cure helps once a single round of syncs takes a span.
 
 ## A source that is missed twice
 
 A source whose first batch is from before a move, and comes after it, is promised the windows from the move on. Its next batch may reach across the move and so belong to the old trio, and the later ones to the new. So both must await it, and both name it if it dies. [Within one trio it counts once](bugs/missed-at-two-shards.md).
 
-| Cure, on paper | Why not |
+| Cure | Outcome |
 | --- | --- |
 | Only the new trio awaits it | The batch that reaches across is late, though it was promised |
 | Only the new trio counts it | If that batch is late and its placeholder is not, the window lacks rows and counts nobody |
 | Only the old one does | The same, if the source dies after that batch |
-| Results carry the names | It would work, but every frame would hold the names of all missing sources |
+| Frames name only the sources whose buckets have just moved | Twins may have different catalogs, and must give the same bytes |
+| **Frames carry a hash of each name** | Built. Beyond 1,000 in one trio's window only their number travels, since 100,000 would add 1.5 MB to each query's frame. |
 
 ## Waits
 
@@ -50,6 +65,18 @@ A probe that resends its newest batch has no receipt for it. With one batch in f
 
 The other waits for a dead probe have their arguments in [K7](bugs/known-k7-silent-probe.md), [K19](bugs/known-k19-half-of-the-probes.md) and [slow clocks](saturated-closing.md#slow-clocks). Two more follow the same way.
 While two members refuse requests unread, or all are cut off, a live probe's offers leave no trace, just as a dead one's silence does, and the live one is promised its `failover_grace`.
+
+## Changes that were modelled afterwards
+
+| Change | Model and rule |
+| --- | --- |
+| A copied log counts as old | `CopyModel` |
+| Age needs a peer's word, and only a trio refuses an old batch | `ExpiryModel` |
+| An heir's progress doesn't count | `SeatModel`, `HEIRS_PROGRESS_COUNTS_FOR_NOTHING` |
+| A batch that is refused at a move leaves no placeholder | `MoveModel`, `NO_PLACEHOLDER_BESIDE_A_RIVAL` |
+
+None found a new fault in the shipped code. The last rule is shallow: it says nothing of a rival that is saved between a placeholder and its batch.
+Changes to waits, counts, exports' patience and the heap's shares have no model. They decide no receipt's or seal's validity.
 
 ## The seeds of 0.5 that waited too long
 

@@ -1,6 +1,5 @@
 package dev.braid.ingest;
 
-import dev.braid.ingest.closing.ReceiptTime;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.NodeId;
@@ -19,6 +18,7 @@ import dev.braid.ingest.closing.OutageDetector;
 import dev.braid.ingest.closing.PeerWatch;
 import dev.braid.ingest.closing.Polls;
 import dev.braid.ingest.closing.ReadThrough;
+import dev.braid.ingest.closing.ReceiptTime;
 import dev.braid.ingest.closing.RequestWitness;
 import dev.braid.ingest.closing.Roster;
 import dev.braid.ingest.closing.Soundness;

@@ -110,7 +110,7 @@ class BoundedWaitsTest {
         site.world.machines().forEach(Machine::start);
         long window = site.run(1500).window();
         site.save(0, TestSite.batch("a", start, start + 250, false, 1));
-        assertThat(site.run(12_000).windows().tailMap(window).values()).allMatch(sealed -> sealed.missing() == 0);
+        assertThat(site.run(12_000).windows().tailMap(window).values()).allMatch(seal -> seal.missing() == 0);
         assertThat(site.worstDelayMillis(window)).isLessThan(100);
     }
 

@@ -164,4 +164,18 @@ class CoincidingFaultsTest {
                 .as("the export")
                 .hasValue(24);
     }
+
+    @Test
+    @ExpectedToFail(
+            because = "It has never been near the present, so the nodes see the same as if its clock were slow",
+            with = "its late windows")
+    void aProbeThatStartsBesideAFrozenNodeAndKeepsTryingItFirstIsOnTime() {
+        site.addProbes(9, false);
+        site.run(3000).machine(0).pause();
+        Probe probe = site.run(3000).addProbe(0, false);
+        probe.returnsHome = true;
+        probe.hedgeMillis = 900;
+        site.run(30_000);
+        assertThat(probe.lateWindows()).as("its late windows").isEmpty();
+    }
 }

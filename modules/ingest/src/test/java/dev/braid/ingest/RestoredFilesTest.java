@@ -1,9 +1,9 @@
 package dev.braid.ingest;
 
-import dev.braid.testing.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.frame.Batch;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.world.Machine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -68,7 +68,9 @@ class RestoredFilesTest {
     }
 
     @Test
-    @ExpectedToFail(because = "The copies have the bytes of backups whose originals went on", with = "ingest-history-lost")
+    @ExpectedToFail(
+            because = "The copies have the bytes of backups whose originals went on",
+            with = "ingest-history-lost")
     void andTwoThatWereKilled() {
         for (int node = 0; node < 2; node++) move(node);
         assertAllIsWell();

@@ -76,7 +76,10 @@ class TriosTest extends TrioScenario {
     /** Either trio may get its next rows, so both await it. */
     @Test
     void aSourceThatJoinsAcrossAMoveAndDiesIsMissedOnce() {
-        startScript(query("n", "measurements"), PLANNER, DrawnGeography.withSecondTrio(DrawnGeography.draw(2, world.forkRandom())));
+        startScript(
+                query("n", "measurements"),
+                PLANNER,
+                DrawnGeography.withSecondTrio(DrawnGeography.draw(2, world.forkRandom())));
         Buckets dealt = site("s0").buckets();
         String source = IntStream.range(0, 100)
                 .mapToObj(number -> "joiner-" + number)

@@ -53,7 +53,8 @@ public record Status(
                 .varint(oldestKept)
                 .varint(keepWindows)
                 .varint(siteMillis)
-                .varint(newestPlan).varint(receiptMillis);
+                .varint(newestPlan)
+                .varint(receiptMillis);
         catalogMark.write(out);
         out.i64(machine);
     }

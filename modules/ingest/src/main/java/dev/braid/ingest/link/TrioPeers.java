@@ -94,7 +94,8 @@ public final class TrioPeers implements Iterable<TrioPeer> {
     public long receiptMillis() {
         long millis = 0;
         for (int slot = 0; slot < 2; slot++)
-            if (get(slot).isStoring()) millis = Math.max(millis, get(slot).status().receiptMillis());
+            if (get(slot).isStoring())
+                millis = Math.max(millis, get(slot).status().receiptMillis());
         return millis;
     }
 
