@@ -75,10 +75,7 @@ final class Survey {
                     && !archives.of(shelf).pieces().isEmpty())
                 shelves.put(shelf, edgesOf(archives.of(shelf).lacking(Span.ALWAYS), 0));
         for (RowPast past : logs.pasts().values())
-            if (past.hasRetention())
-                shelves.put(
-                        past.shelf(),
-                        gapsOf(past, RowPast.keepersOf(past.trio()).contains(logs.self()), warnings));
+            if (past.hasRetention()) shelves.put(past.shelf(), gapsOf(past, past.isKeeper(), warnings));
         var rows = new TreeMap<String, SortedMap<String, HistoryGaps.Gaps>>();
         shelves.forEach((shelf, its) -> rows.computeIfAbsent(Objects.requireNonNull(shelf.trio()), _ -> new TreeMap<>())
                 .put(shelf.name(), its));

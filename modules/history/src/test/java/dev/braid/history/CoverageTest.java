@@ -258,6 +258,8 @@ class CoverageTest {
         cluster.oldCatalogs.put("a", cluster.catalog);
         assertThatThrownBy(() -> cluster.ask("a", "SELECT added FROM s WHERE site = 'a'"))
                 .hasMessageContaining("may not know every column");
+        assertThatThrownBy(() -> cluster.ask("a", "FROM added")).hasMessageContaining("may not know every name");
+        assertThatThrownBy(() -> cluster.ask("b", "FROM added")).hasMessageStartingWith("there is no query");
         for (String condition :
                 List.of("true", "site <> 'b'", "site = 'c'", "site = 'a' OR n = 1", "site IN ('a', region)"))
             assertThatThrownBy(() -> cluster.ask("a", COUNT + " WHERE " + condition))

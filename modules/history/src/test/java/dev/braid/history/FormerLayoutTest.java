@@ -47,7 +47,7 @@ class FormerLayoutTest {
 
         var stream = StreamDefinition.withDefaultGraces("s", Schema.parse(COLUMNS));
         var site = new Site("a", "r", null, List.of(), false, List.of(), List.of());
-        var past = new RowPast(stream, new Trio("a", "a", List.of()), site, span, 3, 60);
+        var past = new RowPast(stream, new Trio("a", "a", List.of()), site, true, span, 3, 60);
         var piece = new Piece(span, 0, SpoolWriter.shapeOf(stream.schema()), 0, Piece.Format.PARQUET);
         assertThat(past.cut(piece, whole, new Span(2, 3), part)).isTrue();
         Rows read = new ParquetReader(part).read(0, RawColumns.of(stream.schema(), 0));

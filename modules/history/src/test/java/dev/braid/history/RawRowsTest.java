@@ -129,6 +129,24 @@ class RawRowsTest {
     }
 
     @Test
+    void theThirdMemberKeepsThemTooOnceTheOthersShareAMachine() throws Exception {
+        try (var cluster = new TestCluster(directory)) {
+            cluster.stream(withRetention(MONTH));
+            cluster.next = START + HOUR + 30;
+            Stream.of("a", "b").forEach(cluster::start);
+            for (String node : List.of("a", "b")) awaitSafe(cluster, node, "a", START + HOUR);
+            cluster.readableFrom = START + HOUR;
+            cluster.start("c");
+            awaitSafe(cluster, "c", "a", START + HOUR);
+            assertThat(spansAt("c", "a")).isEmpty();
+
+            cluster.standingApart = "c";
+
+            await(() -> spansAt("c", "a").equals(List.of(new Span(START, START + HOUR))));
+        }
+    }
+
+    @Test
     void aNodeThatLosesItsSeatKeepsItsFilesUntilTheHeirHasThemAndRowsExpireToTheSecond() throws Exception {
         try (var cluster = new TestCluster(directory)) {
             cluster.stream(withRetention(200));

@@ -82,6 +82,8 @@ final class TestCluster implements AutoCloseable {
     volatile LongFunction<Batch> batches;
 
     /** Of the nodes that can't reach the catalog's members. */
+    volatile String standingApart = "";
+
     final Map<String, Catalog> oldCatalogs = new ConcurrentHashMap<>();
 
     volatile LongFunction<String> rows = window ->
@@ -195,6 +197,7 @@ final class TestCluster implements AutoCloseable {
                         () -> catalog,
                         trio -> logOf(name, trio),
                         _ -> true,
+                        _ -> name.equals(standingApart),
                         (_, _, reply) -> reply.accept(awaitsArrivals),
                         live.wallMillis(),
                         () -> {}),

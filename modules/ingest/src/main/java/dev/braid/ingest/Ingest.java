@@ -88,6 +88,11 @@ public interface Ingest extends IngestCondition {
     @Nullable
     SealedLog sealedLog(String trio);
 
+    /** Whether a trio's other two members run on one machine, and this one on another. */
+    default boolean standsApart(String trio) {
+        return false;
+    }
+
     /** Replies false only if every late batch of a stream that has a receipt from a trio has also arrived in a sealed window. */
     default void mayAwaitArrivals(String trio, String stream, Consumer<Boolean> reply) {
         reply.accept(true);

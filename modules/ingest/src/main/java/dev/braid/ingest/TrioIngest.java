@@ -317,6 +317,11 @@ public final class TrioIngest implements Ingest {
     }
 
     @Override
+    public boolean standsApart(String trio) {
+        return seats.get(trio) instanceof Seat seat && seat.first().peers.shareAnotherMachine();
+    }
+
+    @Override
     public void mayAwaitArrivals(String trio, String stream, Consumer<Boolean> reply) {
         if (seats.get(trio) instanceof Seat seat && seat.isReady())
             LocalShard.<Boolean>gather(

@@ -240,6 +240,7 @@ public final class RunningNode implements AutoCloseable {
                 trio -> control.isCurrent()
                         && member.ingest().trios().stream()
                                 .anyMatch(state -> state.trio().equals(trio) && state.ready()),
+                member.ingest()::standsApart,
                 member.ingest()::mayAwaitArrivals,
                 loop::wallMillis,
                 Niceness::lowerThisThread);

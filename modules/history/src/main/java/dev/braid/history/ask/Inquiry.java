@@ -48,8 +48,29 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
         return referrals.refer(request, relations.live().view(_ -> false).peers(), own, effort);
     }
 
+    /** A name is unknown only if the newest catalog lacks it. */
     Answer answer(Job.Text asked, Questions.Wanted wanted) throws IOException, InterruptedException {
-        relations.requireReady();
+        long version = relations.requireReady().version();
+        try {
+            return answerByOwnCatalog(asked, wanted);
+        } catch (Unanswered refusal) {
+            if (refusal.why() != Unanswered.Cause.UNKNOWN_NAME) throw refusal;
+            seat.leave();
+            if (!sites.areAllKnown()) throw doubting("name", refusal);
+            if (relations.requireReady().version() == version) throw refusal;
+            return answerByOwnCatalog(asked, wanted);
+        }
+    }
+
+    private static Unanswered doubting(String what, Unanswered refusal) {
+        return new Unanswered(
+                Unanswered.Cause.UNAVAILABLE,
+                "this node can't reach most of the catalog's members, so it may not know every " + what + ": "
+                        + refusal.reason());
+    }
+
+    private Answer answerByOwnCatalog(Job.Text asked, Questions.Wanted wanted)
+            throws IOException, InterruptedException {
         QuestionInputs outline = seat.report(new Job.Check(asked), QuestionInputs.class);
         var wish = new Relations.Wish(outline, asked.nowMillis(), wanted, asker);
         if (wanted == Questions.Wanted.ROWS) awaitNewest(outline, asked.nowMillis());
@@ -117,10 +138,7 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
             return seat.report(job, Split.class);
         } catch (Unanswered refusal) {
             if (isCatalogCurrent || refusal.why() != Unanswered.Cause.BAD_SQL) throw refusal;
-            throw new Unanswered(
-                    Unanswered.Cause.UNAVAILABLE,
-                    "this node can't reach most of the catalog's members, so it may not know every column: "
-                            + refusal.reason());
+            throw doubting("column", refusal);
         }
     }
 

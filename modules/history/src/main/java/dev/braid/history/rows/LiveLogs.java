@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param log of a trio, if this node is a member
  * @param isReady whether the catalog is current, and this node has merged with a trio since it started
+ * @param standsApart see {@link dev.braid.ingest.Ingest#standsApart}
  * @param yieldToLiveWork lowers the calling thread's priority for good
  */
 public record LiveLogs(
@@ -39,6 +40,7 @@ public record LiveLogs(
         Supplier<@Nullable Catalog> catalog,
         Function<String, @Nullable SealedLog> log,
         Predicate<String> isReady,
+        Predicate<String> standsApart,
         ArrivalCheck arrivals,
         LongSupplier wallMillis,
         Runnable yieldToLiveWork) {
@@ -79,6 +81,11 @@ public record LiveLogs(
     /** Whether this node is a member that is not ready yet. */
     boolean isStarting(String trio) throws IOException, InterruptedException {
         return OnLoop.<Boolean>await(loop, reply -> reply.complete(log.apply(trio) != null && !isReady.test(trio)));
+    }
+
+    /** Two keepers on one machine hold only one copy, so the third member is then a keeper too. Call on the loop. */
+    boolean isKeeper(Trio trio) {
+        return RowPast.keepersOf(trio).contains(self) || standsApart.test(trio.name());
     }
 
     /** Of the trios that are ready here. It waits for the loop. */
@@ -132,7 +139,7 @@ public record LiveLogs(
                 if (now.findStream(name) instanceof StreamDefinition stream)
                     pasts.put(
                             new Shelf(name, trio.name()),
-                            RowPast.of(now, stream, trio, sealed, wallMillis.getAsLong()));
+                            RowPast.of(now, stream, trio, isKeeper(trio), sealed, wallMillis.getAsLong()));
         }
         return pasts;
     }

@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -100,7 +101,7 @@ public final class RowKeeper {
                 if (!(catalog.findStream(name) instanceof StreamDefinition stream) || stream.retentionWindows() == 0)
                     continue;
                 retained.add(new Shelf(name, trio.name()));
-                if (isKeeper(trio)) kept.add(new Shelf(name, trio.name()));
+                if (logs.isKeeper(trio)) kept.add(new Shelf(name, trio.name()));
             }
         }
         safeBefore.keySet().retainAll(retained);
@@ -148,10 +149,6 @@ public final class RowKeeper {
         return tasks;
     }
 
-    private boolean isKeeper(Trio trio) {
-        return RowPast.keepersOf(trio).contains(logs.self());
-    }
-
     private long neededFrom(String trio, long wish) {
         wishes.put(trio, wish);
         if (!mayHoldBack) return wish;
@@ -163,12 +160,16 @@ public final class RowKeeper {
 
     private @Nullable String save(RowPast past) throws IOException, InterruptedException {
         if (!(safeBefore.get(past.shelf()) instanceof Long safe)) return null;
+        // Members learn each other's machines with no change of the catalog.
+        if (past.isKeeper() != hasMadeARound.containsKey(past.shelf()))
+            logs.loop()
+                    .execute(() -> catalog(Objects.requireNonNull(logs.catalog().get())));
         mayHoldBack = archives.mayHoldBack();
         if (!archives.hasRoom()) {
             writerOf(past.shelf()).finishIfIdleFor(Duration.ZERO);
             return NO_ROOM;
         }
-        if (isKeeper(past.trio())) {
+        if (past.isKeeper()) {
             copyForATurn(past, past.inLog());
             noteSafeBefore(past, archives.of(past.shelf()).firstLacking(past.inLog()));
         } else noteSafeBefore(past, standIn(past, past.inLog().since(safe)));

@@ -22,17 +22,20 @@ import java.util.Map;
  * What a member of a trio should hold of a stream at a moment. Spans are of the windows in which rows arrived, which are
  * sealed, and so the same at every member.
  *
+ * @param isKeeper whether this member must have every file
  * @param kept the windows that can be asked about
  * @param logFrom this member's log has the windows from this one on
  * @param keepWindows for how long logs are kept, and so how late a row can be
  */
-public record RowPast(StreamDefinition stream, Trio trio, Site site, Span kept, long logFrom, long keepWindows)
+public record RowPast(
+        StreamDefinition stream, Trio trio, Site site, boolean isKeeper, Span kept, long logFrom, long keepWindows)
         implements Holding {
     private static final int KEEPERS = 2;
     private static final long[] BLOCK_WINDOWS = {3600, 600};
     private static final long LEAST_BLOCK_WINDOWS = 60;
 
-    static RowPast of(Catalog catalog, StreamDefinition stream, Trio trio, SealedLog log, long nowMillis) {
+    static RowPast of(
+            Catalog catalog, StreamDefinition stream, Trio trio, boolean isKeeper, SealedLog log, long nowMillis) {
         long first = catalog.inputs().stream()
                 .filter(feed -> feed.trio().equals(trio.name()))
                 .mapToLong(feed -> feed.firstWindowOf(stream.name()))
@@ -47,6 +50,7 @@ public record RowPast(StreamDefinition stream, Trio trio, Site site, Span kept, 
                 stream,
                 trio,
                 catalog.topology().site(trio.site()),
+                isKeeper,
                 new Span(Math.max(first, from), log.sealedBefore()),
                 log.oldestKept(),
                 catalog.keepWindows());

@@ -24,6 +24,7 @@ public final class TrioPeers implements Iterable<TrioPeer> {
     private final List<TrioPeer> both = new ArrayList<>(2);
     private boolean spansMachines;
     private boolean hasMetAnotherMachine;
+    private boolean shareAnotherMachine;
     private long latestMillis;
 
     /** The site's clock as a peer first gave it, less our monotonic one. It stands in for a member that was never heard. */
@@ -67,6 +68,14 @@ public final class TrioPeers implements Iterable<TrioPeer> {
     /** Call with each message. A peer on another machine shows that this is no trial, before the catalog does. */
     public void noteMachine(TrioPeer peer) {
         hasMetAnotherMachine |= peer.status().machine() != ownMachine;
+        Status one = get(0).status(), other = get(1).status();
+        if (!one.equals(Status.UNKNOWN) && !other.equals(Status.UNKNOWN))
+            shareAnotherMachine = one.machine() == other.machine() && one.machine() != ownMachine;
+    }
+
+    /** As of when both were last heard. */
+    public boolean shareAnotherMachine() {
+        return shareAnotherMachine;
     }
 
     /** Whether a peer's copy counts as one on a second machine. */
