@@ -5,10 +5,13 @@
 **Cause.** Four places each gave a whole read a fixed time: 6 s in `TableSession`, 5 s in `TableCuts`, 20 s in `TablePages` and 8 s in the CLI. Our [new rate for fetches](../fetches.md) made far reads slower than that. The node's own computing counted too.
 
 **Fix.** One class, `Patience`, gives a read up after 6 s with no progress, or when its client has left. Each arriving packet is progress, and so is computing. A member that is dividing a table tells the nodes that ask for a tenant's part.
+Our first fix stopped there, and the script of many tenants failed again: a member can compact its log for longer than 6 s before the first part leaves. It now says so whenever the reader repeats its demand.
+The members' logs showed a third cause. A reader needs room for all the changes since the last checkpoint, and after a large load it had to wait up to a minute for the next. A reader that finds no room now causes a checkpoint at once.
+A member's copy of a table had the same fault, with 20 s for each part. It now counts packets too.
 The CLI waits for rows as long as the node answers a simple question.
 
 A read can now hold its turn for minutes. So changes that read no rows pass it, and a request that waits behind it is refused at its own deadline.
 
-**Test.** `TenantNeighboursTest.aReadLastsAsLongAsItsPartsComeAndHoldsUpNoInsertion`, and the two scripts.
+**Test.** `TenantNeighboursTest.aReadLastsAsLongAsItsPartsComeAndHoldsUpNoInsertion` and `andAsLongAsBusyMembersPrepareIt`, and the two scripts.
 
 **Cost.** A `DELETE` by a condition can get 503 at a node that is reading a whole table over a narrow link. A change still has 20 s in all. Jitter [still slows a fetch](../fetches.md#a-second-try-at-jitter).

@@ -40,6 +40,11 @@ public interface FrameStreams {
             return false;
         }
 
+        /** Whether it is at work on a frame that takes long. Subscribers hear of that whenever they ask again. */
+        default boolean isPreparing() {
+            return false;
+        }
+
         /** The last subscriber has left. */
         void close();
     }
@@ -65,6 +70,9 @@ public interface FrameStreams {
 
         /** A piece of a frame has come. It must not close the subscription. */
         default void progressed() {}
+
+        /** A sender {@linkplain Source#isPreparing is preparing} a frame. */
+        default void beingPrepared() {}
 
         /** Each window once, in order. */
         void frame(long window, byte[] frame);

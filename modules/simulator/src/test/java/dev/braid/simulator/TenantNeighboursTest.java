@@ -81,6 +81,20 @@ class TenantNeighboursTest extends TableScenario {
     }
 
     @Test
+    void andAsLongAsBusyMembersPrepareIt() {
+        startScript(RULES, PLANNER);
+        assertThat(send("POST sql", insert("a", 10))).isEqualTo(200);
+        // Half a minute of the log then lies after the newest checkpoint.
+        world.runFor(Duration.ofMillis(90_000 - world.millis() % 60_000));
+        world.machines().forEach(machine -> machine.extraWorkNanos = 300_000_000);
+
+        long beganMillis = world.millis();
+        assertThat(send("GET tables/rules/rows", "")).isEqualTo(200);
+        assertThat(world.millis() - beganMillis).isGreaterThan(6000);
+        assertThat(ask("a", "GET", List.of("tables", "rules", "rows"), "")).isEqualTo(200);
+    }
+
+    @Test
     void deletedKeysLockNobodyOut() {
         startWithSmallHeaps();
         for (int load = 0; load < 16; load++)
@@ -223,9 +237,13 @@ class TenantNeighboursTest extends TableScenario {
     }
 
     private int ask(String tenant, String sql) {
+        return ask(tenant, "POST", List.of("sql"), sql);
+    }
+
+    private int ask(String tenant, String method, List<String> path, String body) {
         var caller = new Caller(tenant, false, new Caller.Tenant(tenant, quota, _ -> {}));
         var request = new Control.Request(
-                "POST", List.of("sql"), Map.of(), sql.getBytes(StandardCharsets.UTF_8), caller, () -> isTokenGood);
+                method, path, Map.of(), body.getBytes(StandardCharsets.UTF_8), caller, () -> isTokenGood);
         var statuses = new ArrayList<Integer>();
         SimulatedCluster.Running node = cluster.running(operatorsNode);
         node.loop()

@@ -21,7 +21,8 @@ public abstract class PacketChunk {
         GONE,
         REPORT,
         REFUSAL,
-        CLUSTER
+        CLUSTER,
+        PREPARING
     }
 
     /** What an urgent chunk is sent twice for, ahead of any timeout. Each includes those before it. */

@@ -71,6 +71,7 @@ final class Publication {
 
     void changed(Subscriber subscriber) {
         dropUnwanted();
+        if (source != null && source.isPreparing()) subscriber.preparing();
         for (long window = subscriber.firstWanted(); source != null && subscriber.wants(window); window++) {
             Wanted entry = wanted.get(window);
             if (entry == null) {

@@ -165,6 +165,10 @@ final class RacingSubscription implements FrameStreams.Subscription {
         if (window == cursor && entry.assembly.complete()) settleSoon();
     }
 
+    void beingPrepared() {
+        sink.beingPrepared();
+    }
+
     void gone(Racer racer, long window) {
         if (window < cursor || window >= limit) return;
         racer.gone.add(window);

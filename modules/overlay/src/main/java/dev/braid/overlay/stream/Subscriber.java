@@ -94,6 +94,11 @@ final class Subscriber {
         tell(link, Note.begin(PacketChunk.Type.GONE).varint(demand.racer()).signedVarint(window));
     }
 
+    void preparing() {
+        if (links.to(node) instanceof Link link)
+            tell(link, Note.begin(PacketChunk.Type.PREPARING).varint(demand.racer()));
+    }
+
     /** A new source may have what the last one lacked. */
     void forgetGone() {
         answered.values().removeIf(Optional::isEmpty);

@@ -44,6 +44,7 @@ public final class Subscriptions {
         links.read(PacketChunk.Type.SYMBOL, this::readSymbol);
         links.read(PacketChunk.Type.DIGEST, this::readDigest);
         links.read(PacketChunk.Type.GONE, this::readGone);
+        links.read(PacketChunk.Type.PREPARING, this::readPreparing);
         links.onRestart(this::restarted);
     }
 
@@ -116,6 +117,10 @@ public final class Subscriptions {
         Racer racer = readRacer(from, in);
         long window = in.signedVarint();
         if (racer != null) racer.race.gone(racer, window);
+    }
+
+    private void readPreparing(Link from, WireReader in) {
+        if (readRacer(from, in) instanceof Racer racer) racer.race.beingPrepared();
     }
 
     private @Nullable Racer readRacer(Link from, WireReader in) {

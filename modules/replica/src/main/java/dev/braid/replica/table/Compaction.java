@@ -80,6 +80,11 @@ final class Compaction {
         return asOf.window();
     }
 
+    /** Not while it waits for the log to seal more. */
+    boolean isWorking() {
+        return busy && !worker.isStopped();
+    }
+
     /** A part that lies past the last gets no reply. */
     void request(int part, Consumer<SharePart> reply) {
         requests.put(part, reply);

@@ -19,6 +19,8 @@ public final class TableFetch implements FrameStreams.Sink {
 
         default void progressed() {}
 
+        default void beingPrepared() {}
+
         /** No member can give the table as of that window. */
         void gone(long window);
 
@@ -71,6 +73,11 @@ public final class TableFetch implements FrameStreams.Sink {
     @Override
     public void progressed() {
         listener.progressed();
+    }
+
+    @Override
+    public void beingPrepared() {
+        listener.beingPrepared();
     }
 
     @Override

@@ -37,6 +37,9 @@ final class TrioTable {
     private static final int NEWEST_CHECKPOINTS = 3;
     private static final long COPY_PATIENCE_NANOS = 20_000_000_000L;
     private static final int WAIT_FOR_ROOM_WINDOWS = 10;
+
+    /** A reader that has found no room more often than this is no longer told to be patient. */
+    private static final int HOPEFUL_WAITS = 2;
     /** A reader that is further than this from the newest checkpoint waits for the next, if that is under way. */
     private static final long FAR_WINDOWS = 10 * CHECKPOINT_WINDOWS;
 
@@ -165,7 +168,11 @@ final class TrioTable {
                     copiesNewest ? sealedBefore : Math.min(sealedBefore, nextSpread(nextSpread(log.oldestKept()))));
             return;
         }
-        long due = Math.min(nextSpread(base), sealedBefore / interval() * interval());
+        long due = sealedBefore / interval() * interval();
+        // A checkpoint takes the changes in steps that fit, where a reader needs room for them all.
+        for (Reader reader : readers)
+            if (reader.wait != null) due = Math.max(due, Math.min(reader.window, sealedBefore));
+        due = Math.min(nextSpread(base), due);
         if (due > base) checkpoint(base, due);
     }
 
@@ -250,6 +257,7 @@ final class TrioTable {
             lacksHistory = false;
             endWriting();
             thin();
+            for (Reader reader : readers) if (reader.window <= baseFor(Long.MAX_VALUE)) reader.endWait();
             proceed();
         });
     }
@@ -312,8 +320,12 @@ final class TrioTable {
         }
 
         @Override
-        public void partArrived() {
+        public void progressed() {
             progressNanos = loop.nanos();
+        }
+
+        @Override
+        public void partArrived() {
             write(Objects.requireNonNull(fetch.poll()));
         }
 
@@ -339,7 +351,10 @@ final class TrioTable {
         @Nullable
         Compaction compaction;
 
-        boolean waiting;
+        /** For room in the heap. */
+        Loop.@Nullable Timer wait;
+
+        int waits;
 
         Reader(AsOf asOf, FrameStreams.Outlet outlet) {
             this.asOf = asOf;
@@ -364,6 +379,11 @@ final class TrioTable {
         }
 
         @Override
+        public boolean isPreparing() {
+            return wait != null ? waits <= HOPEFUL_WAITS : compaction != null && compaction.isWorking();
+        }
+
+        @Override
         public void close() {
             wants.clear();
             readers.remove(this);
@@ -371,7 +391,7 @@ final class TrioTable {
         }
 
         private void serve(long number) {
-            if (waiting || !wants.contains(number)) return;
+            if (wait != null || !wants.contains(number)) return;
             // Late rows can be of windows before the trio's first.
             long base = failure == null ? baseFor(Math.max(window, source.firstWindow())) : NONE;
             if (compaction == null && base != NONE && awaitsCheckpoint(base)) return;
@@ -409,11 +429,15 @@ final class TrioTable {
         private void awaitRoom() {
             if (compaction != null) compaction.close();
             compaction = null;
-            waiting = true;
-            loop.schedule(WAIT_FOR_ROOM_WINDOWS * Windows.LENGTH_MILLIS * 1_000_000L, () -> {
-                waiting = false;
-                startAgain();
-            });
+            waits++;
+            wait = loop.schedule(WAIT_FOR_ROOM_WINDOWS * Windows.LENGTH_MILLIS * 1_000_000L, this::endWait);
+        }
+
+        private void endWait() {
+            if (wait == null) return;
+            wait.cancel();
+            wait = null;
+            startAgain();
         }
 
         private void startAgain() {

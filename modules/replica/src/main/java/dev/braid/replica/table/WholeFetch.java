@@ -54,6 +54,11 @@ public final class WholeFetch implements TableFetch.Listener {
     }
 
     @Override
+    public void beingPrepared() {
+        progress.run();
+    }
+
+    @Override
     public void partArrived() {
         if (closed) return;
         byte[] rows = Objects.requireNonNull(fetch.poll()).rows();
