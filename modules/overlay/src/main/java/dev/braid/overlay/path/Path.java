@@ -45,6 +45,7 @@ public final class Path {
     private static final long QUEUED_NANOS = 80 * Nanos.MILLI;
     private static final long CUT_SILENCE_NANOS = 1200 * Nanos.MILLI;
     private static final long EXCUSED_NANOS = 5 * Nanos.SECOND;
+    private static final long CUT_MEMORY_NANOS = 10 * Nanos.SECOND;
     private static final long QUEUE_MEMORY_NANOS = 10 * Nanos.SECOND;
 
     final int id;
@@ -85,6 +86,7 @@ public final class Path {
     private long answeredLateAt;
     private long queuedAt;
     private long lostInJamAt;
+    private long cutAt;
     private long sentAt;
     private long upSince;
 
@@ -109,7 +111,7 @@ public final class Path {
 
         feedback = new CongestionDetector(reach, delays, bottleneck, conditions);
         window = new SendWindow(reach);
-        answeredLateAt = now - Nanos.AGES;
+        cutAt = answeredLateAt = now - Nanos.AGES;
         struckAt = answeredSendAt =
                 firstMissAt = lastMissAt = answeredAt = queuedAt = lostInJamAt = sentAt = now - Nanos.AGES;
     }
@@ -133,6 +135,8 @@ public final class Path {
         feedback.answered(now);
         if (delays.roundTripNanos() - delays.leastRoundTripNanos() > QUEUED_NANOS) queuedAt = now;
         answeredAt = now;
+        // What a cut has lost says nothing of the link's room.
+        boolean wasCut = silence.isTooLongForAJam();
         silence.end();
         answeredSendAt = now - delays.newestRoundTripNanos();
         boolean steady = wasMeasured && strikes < 2;
@@ -143,7 +147,7 @@ public final class Path {
             SentPacket packet = overdue.remove();
             if (!ack.covers(packet.sequence)) {
 
-                feedback.lost(packet, steady && ack.lacksOnly(packet.sequence), true, now);
+                if (!wasCut) feedback.lost(packet, steady && ack.lacksOnly(packet.sequence), true, now);
                 continue;
             }
             feedback.arrived(packet, now);
@@ -197,6 +201,8 @@ public final class Path {
 
     /** The same, and the jam loses packets. */
     boolean overrun(long now) {
+        // On a link that comes and goes, the next silence is the next cut.
+        if (now - cutAt < CUT_MEMORY_NANOS) return false;
         return (feedback.nodeState(now) == Congestion.State.OVERFLOWING || bottleneck.rationed(now)) && jammed(now);
     }
 
@@ -268,6 +274,7 @@ public final class Path {
         SentPacket largest = flight.element();
         for (SentPacket packet : flight) if (packet.bytes > largest.bytes) largest = packet;
         silence.add(flight);
+        if (silence.isTooLongForAJam()) cutAt = now;
         feedback.timedOut(flight, now);
         strike(largest, now);
         abandon();

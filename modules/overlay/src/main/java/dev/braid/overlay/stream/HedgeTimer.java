@@ -6,6 +6,7 @@ import dev.braid.overlay.time.Nanos;
 /** Decides when a subscription stops counting on each sender for only a part of a frame. */
 final class HedgeTimer {
     private static final long START_NANOS = 250 * Nanos.MILLI;
+    private static final long DIGEST_NANOS = 250 * Nanos.MILLI;
     private static final long SYMBOL_NANOS = Nanos.SECOND;
     private static final long LONG_NANOS = 3 * Nanos.SECOND;
     private static final int WHOLE_FOR_WINDOWS = 3;
@@ -55,6 +56,12 @@ final class HedgeTimer {
             lostAt = cursor;
             wholeBefore = cursor + WHOLE_FOR_WINDOWS;
         }
+    }
+
+    /** Digests never queue at their sender. So one that is missing shows a fault, also in a jam or in the middle of an earlier frame. */
+    void watchDigests(long cursor, long newest, long seenAt, long now) {
+        if (now - seenAt >= DIGEST_NANOS) senderSet.relieveOneWithout(newest, cursor);
+        else if (senderSet.owingHalfWithout(newest, cursor) != null) alarm.noLaterThan(seenAt + DIGEST_NANOS);
     }
 
     void close() {

@@ -204,6 +204,9 @@ final class RacingSubscription implements FrameStreams.Subscription {
                 cursor,
                 waited > ASK_ALL_NANOS && !subscriptions.jammed() ? SenderSet.ALL : waited > STUCK_NANOS ? 1 : 0,
                 now);
+        if (awaited != null && !small && cursor >= needed())
+            hedgeTimer.watchDigests(
+                    cursor, entries.lastKey(), entries.lastEntry().getValue().seenAt, now);
         boolean hurried = cursor >= needed() && !subscriptions.jammed();
         if (awaited != null) hedgeTimer.watch(cursor, hurried, awaited.seenAt, symbolAt, now);
         tellSenders(waited > STUCK_NANOS, now);

@@ -12,6 +12,7 @@ final class SenderSet {
     static final int ALL = Integer.MAX_VALUE;
 
     private static final int RACERS = 2;
+    private static final int RELIEF_WINDOWS = 3;
     private static final long ALIVE_NANOS = 6 * Nanos.SECOND;
     private static final long LEAST_STAY_NANOS = 5 * Nanos.SECOND;
 
@@ -19,6 +20,11 @@ final class SenderSet {
     private final RacingSubscription race;
     private final List<Racer> racers = new ArrayList<>();
     private List<NodeId> senders = List.of();
+
+    /** A far sender that is counted on for no share before some window. */
+    private @Nullable Racer relieved;
+
+    private long relievedBefore;
 
     SenderSet(Subscriptions subscriptions, RacingSubscription race) {
         this.subscriptions = subscriptions;
@@ -63,9 +69,35 @@ final class SenderSet {
         for (Racer other : racers) {
             if (other == racer || !other.keepsUp(cursor)) continue;
             if (!other.far()) return Share.NONE;
-            if (other.strand % 2 != racer.strand % 2) share = Share.HALF;
+            if (isRelieved(racer, cursor)) return Share.NONE;
+            if (!isRelieved(other, cursor) && other.strand % 2 != racer.strand % 2) share = Share.HALF;
         }
         return share;
+    }
+
+    /**
+     * Gives the half of a far sender that lacks this window to one that has it. Unlike a hedge, that adds no bytes, so it needn't
+     * yield on a narrow link.
+     */
+    void relieveOneWithout(long window, long cursor) {
+        if (owingHalfWithout(window, cursor) instanceof Racer racer) {
+            relieved = racer;
+            relievedBefore = window + RELIEF_WINDOWS;
+        }
+    }
+
+    @Nullable
+    Racer owingHalfWithout(long window, long cursor) {
+        for (Racer racer : racers)
+            if (!racer.hasShown(window)
+                    && racer.keepsUp(cursor)
+                    && share(racer, cursor) == Share.HALF
+                    && hasSource(window)) return racer;
+        return null;
+    }
+
+    private boolean isRelieved(Racer racer, long cursor) {
+        return racer == relieved && cursor < relievedBefore;
     }
 
     /** Whether this node is a sender itself, and has had the window before. */
