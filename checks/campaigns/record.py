@@ -50,7 +50,7 @@ SHARDS = "shard" in sys.argv[2]
 PATH, WRITERS = "/v1/streams/s/batches", 3
 broken, ids, sent, contests, tasks, idle = collections.defaultdict(list), itertools.count(1), [], [], set(), collections.defaultdict(list)
 changes, versions, faults, going = [[] for _ in range(WRITERS)], collections.defaultdict(list), [], [True]
-questions, moves, swapped, unstamped = collections.Counter(), set(), set(), []
+questions, moves, swapped, unstamped = collections.Counter(), set(), {}, []
 bad = lambda promise, *what: broken[promise].append(what)
 rows = lambda a, b, n, keys=400: [{"ts": random.randrange(a, b), "k": random.randrange(keys), "v": next(ids)} for _ in range(n)]
 
@@ -114,9 +114,9 @@ async def deliver(site, habit, batch, order, patience, headers="", sockets=None,
     (unstamped if habit == "keyed" else sent).append(entry)
 
     async def offer(node):
-        entry["offers"].append((node, now()))
+        entry["offers"].append((node, asked_at := now()))
         status, reply = await (sockets[node].send(body) if sockets else post(node, PATH, body, headers))
-        if status not in (0, 429, 503) and (status != 421 or node in c.at[site][:3] and node not in swapped): entry["answers"].append((status, reply, node, now())); done.set()
+        if status not in (0, 429, 503) and (status != 421 or node in c.at[site][:3] and asked_at > swapped.get(node, 0)): entry["answers"].append((status, reply, node, now())); done.set()
 
     for turn, node in enumerate(itertools.cycle(order)):
         task(offer(node))
@@ -303,10 +303,11 @@ def swap_member(site, dice):
     nodes, k = c.at[site], dice.randrange(3)
     faults.append((now(), "swap", [nodes[k]]))
     c.api(f"nodes/{nodes[3]}/undrain", "")
-    swapped.update((nodes[k], nodes[3]))
+    swapped[nodes[k]] = swapped[nodes[3]] = float("inf")  # until when they may answer 421
     if not eventually(lambda: c.api(f"nodes/{nodes[k]}/replace", {"with": nodes[3]})[0] == 200, 90): return bad("recovers", "no replacement")
     eventually(lambda: c.post(nodes[3], {"source": "is-seated", "from": now() - 1, "until": now(), "last": True, "rows": []})[0] != 421)
     nodes[k], nodes[3] = nodes[3], nodes[k]
+    swapped[nodes[k]] = swapped[nodes[3]] = now()
 
 
 async def writer(key):

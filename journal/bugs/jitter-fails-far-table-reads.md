@@ -8,10 +8,10 @@
 Our first fix stopped there, and the script of many tenants failed again: a member can compact its log for longer than 6 s before the first part leaves. It now says so whenever the reader repeats its demand.
 The members' logs showed a third cause. A reader needs room for all the changes since the last checkpoint, and after a large load it had to wait up to a minute for the next. A reader that finds no room now causes a checkpoint at once.
 A member's copy of a table had the same fault, with 20 s for each part. It now counts packets too.
-The CLI waits for rows as long as the node answers a simple question.
+The CLI waits for rows as long as the node answers a simple question. In one run a part of the restore got 429, which ended it, so a backup or restore now asks again for 30 s.
 
 A read can now hold its turn for minutes. So changes that read no rows pass it, and a request that waits behind it is refused at its own deadline.
 
-**Test.** `TenantNeighboursTest.aReadLastsAsLongAsItsPartsComeAndHoldsUpNoInsertion` and `andAsLongAsBusyMembersPrepareIt`, and the two scripts.
+**Test.** `TenantNeighboursTest.aReadLastsAsLongAsItsPartsComeAndHoldsUpNoInsertion` and `andAsLongAsBusyMembersPrepareIt`, `BackupsTest.aPartThatFindsNoRoomIsSentAgain`, and the two scripts.
 
 **Cost.** A `DELETE` by a condition can get 503 at a node that is reading a whole table over a narrow link. A change still has 20 s in all. Jitter [still slows a fetch](../fetches.md#a-second-try-at-jitter).

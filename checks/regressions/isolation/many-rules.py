@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """One customer has a quota of 10,000 rules and writes them, and all are met. Another's alert must stay on time. --control: 30 rules.
---starved: the nodes have small heaps, no optimising compiler and the default quota, which the customer fills."""
+--starved: the nodes have small heaps and no optimising compiler."""
 from rig import *
 
 COUNT, STARVED = 30 if CONTROL else 10_000, "--starved" in sys.argv
@@ -19,7 +19,7 @@ def scenario(c):
         status, reply = c.call("ams-2", "/v1/tables/rules/rows", json.dumps(rules), headers={"Authorization": "Bearer " + token})
         need(status in (200, 422), str(reply))
     written = sum(rule["customer"] == "c8" for rule in c.must("tables/rules/rows")["rows"])
-    need(written >= min(COUNT, 1000 if STARVED else 9000), f"only {written} rules were taken")
+    need(written >= min(COUNT, 9000), f"only {written} rules were taken")
     say(written, "rules")
     time.sleep(70)
     delays = [w["got"] - 1000 * w["window"] - 1000 for w in c.seen["ams-3", "customer_alerts"]]
@@ -28,7 +28,8 @@ def scenario(c):
 
 
 c = Cluster({"ams": 3}, LANTERNET + open(HOME + "/examples/customers.sql").read())
+c.file["tenant_quotas"] = {"rows": 10_000}
+c.save()
 if not STARVED:
-    c.java, c.file["tenant_quotas"] = "-Xmx2g -XX:ActiveProcessorCount=2", {"rows": 10_000}
-    c.save()
+    c.java = "-Xmx2g -XX:ActiveProcessorCount=2"
 c.run(scenario)

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Three agents send through the manual's nginx settings, and one node freezes for 20 s. No row may be lost, and no window late.
---control: no freeze. --direct: the same freeze, with agents that have the nodes' own addresses."""
+--control: no freeze. --direct: the same freeze, with agents that have the nodes' own addresses. --python: probe.py in place of each agent."""
 from rig import *
 
+PYTHON = "--python" in sys.argv
 SQL = "CREATE QUERY q AS SELECT COUNT(*) AS n FROM measurements;"
 NGINX = """daemon off; master_process off; pid nginx.pid; error_log nginx.log; events {}
 http { access_log off; client_body_temp_path t1; proxy_temp_path t2; fastcgi_temp_path t3; uwsgi_temp_path t4; scgi_temp_path t5;
@@ -20,15 +21,16 @@ def scenario(c):
     c.watch("ams-1", "q")
     for name in agents:
         c.processes[name] = subprocess.Popen(
+            [sys.executable, HOME + "/examples/probe.py", name, "measurements", to] if PYTHON else
             [HOME + "/bin/braid", "agent", "--format", "csv", "--stream", "measurements", "--columns", "ts TIMESTAMP NOT NULL, k BIGINT NOT NULL, x BIGINT", "--to", to, "--site", "ams", "--source", name, "--spool", name],
             stdin=subprocess.PIPE, stdout=open(name + ".log", "w"), stderr=subprocess.STDOUT, text=True, bufsize=1,
-            env={**os.environ, "BRAID_TOKEN": c.token, "BRAID_JAVA_OPTS": "-Xmx128m -XX:TieredStopAtLevel=1"})
-        c.processes[name].stdin.write("ts,k,x\n")
+            env={**os.environ, "BRAID_TOKEN": c.token, "BRAID_SITE": "ams", "BRAID_JAVA_OPTS": "-Xmx128m -XX:TieredStopAtLevel=1"})
+        if not PYTHON: c.processes[name].stdin.write("ts,k,x\n")
 
     def feed(seconds):
         nonlocal sent
         for _ in range(20 * seconds):
-            for name in agents: c.processes[name].stdin.write(f"{now()},1,1\n"); sent += 1
+            for name in agents: c.processes[name].stdin.write('{"k": 1, "x": 1}\n' if PYTHON else f"{now()},1,1\n"); sent += 1
             time.sleep(0.05)
 
     feed(12)
@@ -38,7 +40,7 @@ def scenario(c):
     if not CONTROL: say("freezing ams-3 for 20 s"); c.pause("ams-3")
     feed(20); c.resume("ams-3"); feed(6)
     for name in agents: c.processes[name].stdin.close()
-    for name in agents: say(name, "exits", c.processes[name].wait(40), open(name + ".log").read().splitlines()[-1])
+    for name in agents: say(name, "exits", c.processes[name].wait(40), open(name + ".log").read().splitlines()[-1:])
     time.sleep(3); need(c.flowing(), "no windows afterwards")
     for line in [l for l in open("ams-1.log") if "gave up" in l][:3]: print(line, end="")
     counted = sum(w["rows"][0]["n"] for w in windows)

@@ -42,6 +42,9 @@ final class ControlClient {
 
     private static final String SELECT = "select?progress=true";
     private static final Pattern TABLE_ROWS = Pattern.compile("tables/[^/]+/rows");
+    private static final Pattern TABLE_PARTS = Pattern.compile("POST catalog/restore/|GET " + TABLE_ROWS);
+    private static final int MOST_PAUSES = 30;
+    private static final Duration PAUSE_TIME = Duration.ofSeconds(1);
     private static final Duration CONNECT_TIME = Duration.ofSeconds(2);
 
     /** It includes the handshake, which takes a new JVM seconds on a busy machine. */
@@ -145,6 +148,8 @@ final class ControlClient {
     /** Throws the node's reason if it refuses. A change goes to another node only if the first can't have got it. */
     private <T> T exchange(String method, String path, Object body, ReplyReader<T> reader) throws IOException {
         String trouble = "";
+        // A backup or restore is many large requests in a row, and a node may need a moment to find room for the next.
+        int pausesLeft = TABLE_PARTS.matcher(method + " " + path).lookingAt() ? MOST_PAUSES : 0;
         for (int left = addresses.size(); left > 0; left--) {
             String address = addresses.element();
             try {
@@ -156,7 +161,10 @@ final class ControlClient {
                 JsonNode answer = parse(address, response);
                 trouble = Screen.clean(answer.path("error").asText("status " + response.statusCode()));
                 boolean busy = response.statusCode() == 503 || response.statusCode() == 429;
-                if (!busy || !changesNothing(method, path)) throw new MalformedException(trouble);
+                if (response.statusCode() == 429 && pausesLeft-- > 0) {
+                    Thread.sleep(PAUSE_TIME);
+                    left++;
+                } else if (!busy || !changesNothing(method, path)) throw new MalformedException(trouble);
             } catch (ConnectException | UnknownHostException | HttpConnectTimeoutException _) {
                 if (trouble.isEmpty())
                     trouble = "nothing answers at " + String.join(", ", addresses) + "; is the cluster running?";

@@ -23,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The requests into which a backup and a restore are divided, as one mock node sees them. */
 class BackupsTest {
+    private static final String NO_ROOM = "{'error': 'no room'}";
+
     @TempDir
     Path directory;
 
@@ -37,7 +39,7 @@ class BackupsTest {
         node.createContext("/", exchange -> {
             exchange.getRequestBody().readAllBytes();
             requests.add(exchange.getRequestURI().toString());
-            exchange.sendResponseHeaders(200, 0);
+            exchange.sendResponseHeaders(answers.element().equals(NO_ROOM) ? 429 : 200, 0);
             exchange.getResponseBody().write(answers.remove().replace('\'', '"').getBytes(StandardCharsets.UTF_8));
             exchange.close();
         });
@@ -85,6 +87,15 @@ class BackupsTest {
                 list));
         assertThat(backups.take().path("tables")).hasToString("[{\"rows\":[1,2]}]");
         assertThat(requests).containsSequence("/v1/tables/a/rows?page=x", "/v1/tables/a/rows?page=y");
+    }
+
+    @Test
+    void aPartThatFindsNoRoomIsSentAgain() throws IOException {
+        answers.addAll(List.of("{'table_ids': {'a': 'a-1'}}", NO_ROOM, "{'inserted': 1}"));
+
+        JsonNode answer = backups.restore("{\"tables\": [{\"table\": \"a\", \"rows\": [{}]}]}");
+
+        assertThat(answer.findValue("inserted").asInt()).isOne();
     }
 
     @ParameterizedTest
