@@ -27,7 +27,7 @@ final class Delivery {
     private final Nodes nodes;
     private final String query;
     private final Destination.Opener opener;
-    private long earliest;
+    private final long earliest;
 
     /** Where to start while the destination has no window: fixed once read, so that a failed first write leaves no gap. */
     private long first;
@@ -35,6 +35,10 @@ final class Delivery {
     private long newestDelivered = Long.MIN_VALUE;
     private boolean hasGoneBack;
     private int emptyLooks;
+
+    /** Where to go on while the destination stays empty, since its deleted rows have expired. */
+    private OptionalLong afterPurge = OptionalLong.empty();
+
     private boolean wasRefusedByNodes;
 
     /** No window before {@code from} is delivered. It may be {@link WindowReader#NEWEST}. */
@@ -107,6 +111,11 @@ final class Delivery {
     private void copyTo(Destination destination) throws IOException, InterruptedException {
         if (earliest != WindowReader.NEWEST) destination.skipBefore(earliest);
         OptionalLong last = destination.resume();
+        if (destination.purgedUntil().isEmpty()) afterPurge = OptionalLong.empty();
+        if (afterPurge.isPresent()) {
+            destination.skipBefore(afterPurge.getAsLong());
+            last = destination.resume();
+        }
         if (destination.isEmptied() && ++emptyLooks <= LOOKS_FOR_A_RESTORE)
             throw new IOException("the destination has been emptied, so a restore may be about to begin");
         long from = last.isPresent() ? Math.max(earliest, last.getAsLong() + 1) : first;
@@ -125,7 +134,7 @@ final class Delivery {
             }
         } catch (RefusedException e) {
             if (e.status() != 410 || destination.purgedUntil().isEmpty()) throw e;
-            earliest = destination.purgedUntil().getAsLong() + 1;
+            afterPurge = OptionalLong.of(destination.purgedUntil().getAsLong() + 1);
             throw new IOException("the rows that were deleted are no longer kept, and stay missing", e);
         }
     }

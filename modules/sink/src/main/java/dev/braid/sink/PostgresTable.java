@@ -37,6 +37,10 @@ final class PostgresTable implements Destination {
     private static final String HAS_KEY =
             "EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass(?) AND indisunique AND indisvalid)";
 
+    private static final String IS_BEING_WRITTEN = """
+            EXISTS (SELECT FROM pg_locks l JOIN pg_database d ON d.oid = l.database
+                    WHERE datname = current_database() AND relation = to_regclass(?) AND mode = 'RowExclusiveLock')""";
+
     private static final String HAS_TYPED_ROWS = "json_typeof(rows) = 'null'";
 
     /** A query may have had no rows for years, whose windows would take too long to search. */
@@ -95,6 +99,7 @@ final class PostgresTable implements Destination {
         try {
             prepare(table, COLUMNS);
             demandKey(table);
+            demandNoFilling(table);
             last = session.number(
                     "SELECT window_number FROM " + table + " WHERE query = ? ORDER BY 1 DESC LIMIT 1", List.of(query));
             firstBare = OptionalLong.empty();
@@ -103,6 +108,7 @@ final class PostgresTable implements Destination {
             typed.resume();
             demandKey(typed.table);
             mayReadTyped = session.holds("has_table_privilege(?, 'SELECT')", typed.table);
+            if (mayReadTyped) demandNoFilling(typed.table);
             lastTyped = mayReadTyped ? typed.newestWindow() : OptionalLong.empty();
             if (mayReadTyped && last.isPresent()) firstBare = findFirstBare(last.getAsLong());
             return firstBare.isPresent() ? OptionalLong.of(firstBare.getAsLong() - 1) : last;
@@ -148,6 +154,12 @@ final class PostgresTable implements Destination {
     private void demandKey(String name) throws SQLException, IOException {
         if (!session.holds(HAS_KEY, name))
             throw new IOException("PostgreSQL: " + name + " has no primary key, as while it is being restored");
+    }
+
+    /** A restore's rows show only once its COPY has ended. */
+    private void demandNoFilling(String name) throws SQLException, IOException {
+        if (session.holds("NOT EXISTS (SELECT FROM " + name + ") AND " + IS_BEING_WRITTEN, name))
+            throw new IOException("PostgreSQL: " + name + " is empty, and another session is filling it");
     }
 
     private boolean exists(String name) throws SQLException, IOException {

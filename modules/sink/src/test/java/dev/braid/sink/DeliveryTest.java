@@ -64,6 +64,7 @@ class DeliveryTest {
             node.end = 1020;
             var purged = new Destination() {
                 private long from = 5;
+                private long afterPurge;
 
                 @Override
                 public void skipBefore(long window) {
@@ -78,18 +79,22 @@ class DeliveryTest {
 
                 @Override
                 public OptionalLong purgedUntil() {
-                    return OptionalLong.of(1010);
+                    return afterPurge == 0 ? OptionalLong.of(1010) : OptionalLong.empty();
                 }
 
                 @Override
-                public void write(WindowReader.Window window) {
-                    throw new MalformedException("went on at " + window.window());
+                public void write(WindowReader.Window window) throws IOException {
+                    if (afterPurge > 0)
+                        throw new MalformedException("went on at " + afterPurge + " and " + window.window());
+                    afterPurge = window.window();
+                    from = 1004;
+                    throw new IOException("restored");
                 }
 
                 @Override
                 public void close() {}
             };
-            assertThatThrownBy(delivery(node, purged)::run).hasMessage("went on at 1011");
+            assertThatThrownBy(delivery(node, purged)::run).hasMessage("went on at 1011 and 1004");
         }
     }
 
