@@ -20,14 +20,15 @@ No reader can do without refusals, since each of these pairs prints the same byt
 | One reading | The other | The agent |
 | --- | --- | --- |
 | A dead target that is listed twice | A loop of runs that end with their first report | Refuses the second lines. 0.5 guessed the first, and doubled the loop's pings. |
-| A report of 3, a kill, and `-q -c 300` | `-q -c 300` with an early SIGQUIT | Sends 300, and refuses 3. |
+| A report of 3, a kill, and `-q -c 300` | One run whose first 297 pings went to the last agent | Sends 3, and refuses the rest. |
+| A first report whose first target is listed twice, with one ping more the second time | A run of that target alone, and its totals | Takes the second, since every short run ends so. The first reading's report then counts twice, which stays a known issue. |
 | A report of 4, a kill, and `-q -c 7` | One ordinary run | Takes the second, in silence. Refusing would refuse every `-Q`. This stays a known issue. |
 
 | Also tried or weighed | Verdict |
 | --- | --- |
 | Tell bursts apart by when they arrive | ssh, filters and a busy machine split and join them, and files have no such time. |
 | Read the age of the pipeline's fping | It fails for files, and for any other process group. |
-| Take a summary far beyond the reports as all new | Behind `tail -f`, it has a day of pings that the last agent sent. After three equal intervals, none of them is sent. |
+| Take a summary far beyond the reports as all new | Behind `tail -f`, it has a day of pings that the last agent sent. So none of them is sent. |
 | Take all lines after a header for that run's list | With two drawn loops side by side, 1,104 of 40,000 inputs were wrong. Asking that a target keep pace with the first left 9 that miss pings in silence, and about 500 refusals, mostly of lists given twice. |
 | Demand that pace | With `-t` beyond `-p`, real dead targets fall behind, and their totals would count twice. So pace is only evidence. |
 

@@ -8,4 +8,4 @@
 
 **Test.** `FpingTest.aDuplicateReplyIsNoPingButASecondMentionsIs`.
 
-**Cost.** Without `-D`, a duplicate of the first reply with the same time still passes for a second mention. Duplicates also count if the input begins after the first ping, or has only summaries.
+**Cost.** Without `-D`, a duplicate of the first reply with the same time still passes for a second mention. The two have the same bytes, so no reader can count both rightly; `aDuplicateWithTheFirstRepliesTimeAndNoStampIsNoPing` is expected to fail. Duplicates also count if the input begins after the first ping, or has only summaries.

@@ -21,13 +21,13 @@ final class FpingLoops {
     private final Random random;
     private final List<Burst> bursts = new ArrayList<>();
     private final List<String> outcomes = new ArrayList<>();
+    private int timeoutMillis;
+    private int mostPings = Integer.MAX_VALUE;
 
     FpingLoops(Random random) {
         this.random = random;
         for (int loop = random.nextInt(2); loop < 2; loop++) {
-            var hosts = new ArrayList<Host>();
-            for (int host = random.nextInt(3); host < 3; host++)
-                hosts.add(new Host("10.0." + loop + "." + host, oneOf(0.0, 0.0, 0.3, 1.0), oneOf(0, 3, 40, 40)));
+            List<Host> hosts = hosts(loop);
             Host twice = hosts.get(random.nextInt(hosts.size()));
             // FpingTest expects a lossy first target that is listed twice to fail.
             boolean isKnownIssue = twice.equals(hosts.getFirst()) && twice.loss() > 0 && twice.loss() < 1;
@@ -41,6 +41,21 @@ final class FpingLoops {
         }
     }
 
+    /** One whole run, whose timeout may span many pings and reports. */
+    FpingLoops(Random random, int timeoutMillis) {
+        this.random = random;
+        this.timeoutMillis = timeoutMillis;
+        mostPings = oneOf(4, 10, 30, Integer.MAX_VALUE);
+        run(hosts(0), random.nextInt(3000), oneOf(100, 200, 500, 1000), oneOf(1000, 2000, 3000, 5000));
+    }
+
+    private List<Host> hosts(int loop) {
+        var hosts = new ArrayList<Host>();
+        for (int host = random.nextInt(3); host < 3; host++)
+            hosts.add(new Host("10.0." + loop + "." + host, oneOf(0.0, 0.0, 0.3, 1.0), oneOf(0, 3, 40, 40)));
+        return hosts;
+    }
+
     String output() {
         return bursts.stream()
                 .sorted(Comparator.comparingInt(Burst::millis))
@@ -52,20 +67,29 @@ final class FpingLoops {
         return outcomes.stream().sorted().toList();
     }
 
-    /** Returns when SIGINT has ended it. */
+    /** Returns when its count or SIGINT has ended it. */
     private int run(List<Host> hosts, int start, int pingMillis, int reportMillis) {
         int end = start + 500 + random.nextInt(oneOf(3000, 30_000));
         var pings = new ArrayList<List<Ping>>();
         for (Host host : hosts) {
             var own = new ArrayList<Ping>();
-            for (int sent = start + 1 + 10 * pings.size(); sent < end; sent += pingMillis) {
+            for (int sent = start + 1 + 10 * pings.size(); sent < end && own.size() < mostPings; sent += pingMillis) {
                 int rtt = random.nextDouble() < host.loss() ? LOST : 120 + random.nextInt(1 + host.spreadMillis());
-                own.add(new Ping(sent + (rtt == LOST ? pingMillis : rtt), rtt));
+                own.add(new Ping(sent + (rtt == LOST ? Math.max(pingMillis, timeoutMillis) : rtt), rtt));
                 if (own.getLast().knownAtMillis() < end)
                     outcomes.add(NetText.address(host.address()) + (rtt == LOST ? " null" : " answered"));
             }
             pings.add(own);
         }
+        if (pings.getLast().size() == mostPings)
+            end = Math.min(
+                    end,
+                    1
+                            + pings.stream()
+                                    .flatMap(List::stream)
+                                    .mapToInt(Ping::knownAtMillis)
+                                    .max()
+                                    .orElseThrow());
         for (int now = start + reportMillis; now < end; now += reportMillis)
             bursts.add(new Burst(
                     now,

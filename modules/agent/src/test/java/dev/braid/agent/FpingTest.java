@@ -229,11 +229,11 @@ class FpingTest {
         assertThat(complaints).isEmpty();
     }
 
-    /** One quiet run that gets SIGQUIT prints the very same. */
+    /** A killed run and a quiet one print this, and so does one run whose start went to the last agent. */
     @Test
     void pingsThatASummaryFarBeyondTheReportsMayRepeatAreRefused() throws IOException {
         read(header(0) + lost(3) + lost(300));
-        assertThat(rows).hasSize(300);
+        assertThat(rows).hasSize(3);
         assertThat(complaints).singleElement().asString().contains("killed");
     }
 
@@ -291,10 +291,54 @@ class FpingTest {
         assertThat(complaints).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {900, 2000, 2900, 5000, 10_000})
+    void soDoesAnyWholeRunWithALongTimeout(int timeoutMillis) throws IOException {
+        var random = new Random(52);
+        int doubted = 0;
+        for (int draw = 0; draw < 1000; draw++) {
+            var run = new FpingLoops(random, timeoutMillis);
+            assertThat(outcomes(pingsOf(run.output()))).as("%s", run.output()).isEqualTo(run.outcomes());
+            if (!complaints.isEmpty()) doubted++;
+        }
+        assertThat(doubted).as("those that read like quiet runs beside another").isLessThan(5);
+    }
+
     @Test
-    void totalsSendNoPingsFromBeforeTheInputBegan() throws IOException {
-        read(eachSecond(10, _ -> lost(5)) + lost(9000));
-        assertThat(rows).hasSize(50);
+    @ExpectedToFail(because = "Two quiet runs beside the first target's have the same bytes", with = "refused")
+    void aRunThatIsStoppedAfterOneReportWhileATargetAwaitsTimeoutsGetsNoComplaint() throws IOException {
+        read(header(0) + STEADY.replace("1/1/", "3/3/") + lost(1) + STEADY.replace("1/1/", "4/4/") + lost(1));
+        assertThat(complaints).as("refused").isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            because = "A whole run whose first timeouts end after its last report has the same bytes",
+            with = "miscounted")
+    void totalsJustAfterARestartRepeatNoLossOfADeadTarget() throws IOException {
+        read(header(0) + lost(0) + lost(4));
+        assertThat(rows).as("miscounted").isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(because = "A target that is listed twice has the same bytes", with = "miscounted")
+    void aDuplicateWithTheFirstRepliesTimeAndNoStampIsNoPing() throws IOException {
+        read("::2 : [0], 64 bytes, 151 ms (151 avg, 0% loss)\n".repeat(2));
+        assertThat(rows).as("miscounted").hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(because = "A run that began a second earlier has the same bytes", with = "miscounted")
+    void aSigquitInTheFirstSecondOfVersion56CountsNoPingTwice() throws IOException {
+        read(eachSecond(6, i -> STEADY.replace("151", "15" + Math.max(1, i))));
+        assertThat(rows).as("miscounted").hasSize(5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 10})
+    void totalsSendNoPingsFromBeforeTheInputBegan(int reports) throws IOException {
+        read(eachSecond(reports, _ -> lost(5)) + lost(9000));
+        assertThat(rows).hasSize(5 * reports);
         assertThat(complaints).singleElement().asString().contains("lines were lost");
     }
 
@@ -449,6 +493,26 @@ class FpingTest {
         read(stamped(".91194", 0, "1.00", "1.00") + stamped(".91200", 0, "1.00", "1.00") + later);
         assertThat(rows).hasSize(2 + 4 + 2);
         assertThat(complaints).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({".10005, 130, 1", ".10005, 131, 1", ".10105, 130, 2", ".11005, 131, 2"})
+    void soItIsWhereTimesAreWholeMilliseconds(String stamp, String time, int pings) throws IOException {
+        assertThat(pingsOf(stamped(".10000", 0, "130", "130") + stamped(stamp, 0, time, time)))
+                .hasSize(pings);
+    }
+
+    @Test
+    void totalsThatAlternateOrLackTheirFirstLinesCountOnce() throws IOException {
+        IntFunction<String> report = host -> lost(4).replace("::1", "::" + host);
+        IntFunction<String> total = host -> lost(5).replace("::1", "::" + host);
+        String reports = header(0) + report.apply(1) + report.apply(2) + header(0) + report.apply(3) + report.apply(4);
+        assertThat(pingsOf(reports + total.apply(1) + total.apply(3) + total.apply(2) + total.apply(4)))
+                .hasSize(20);
+        assertThat(pingsOf(reports + "::1 :" + total.apply(3) + total.apply(2) + total.apply(4)))
+                .hasSize(18);
+        assertThat(pingsOf(reports + "::3 :::9 : [7], 64 bytes, 1.0 ms\n::4 : - - - - -\n"))
+                .hasSize(17);
     }
 
     private static String stamped(String fraction, int number, String time, String mean) {

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** A table with a header that names the columns, in any order. The header shows the separator, and may follow a title. */
 public final class Csv implements Format {
     private static final int MOST_TITLE_LINES = 20;
+    private static final String SEPARATORS = ",;\t|";
     private static final int MOST_NAMES = 1000;
 
     /** A quote that is never closed holds up this many lines at most. */
@@ -168,7 +169,10 @@ public final class Csv implements Format {
 
         private boolean isNewHeader(List<String> cells) {
             if (tellingPosition < 0) {
-                if (Set.copyOf(namesOf(cells)).equals(Set.copyOf(namesOf(header))))
+                // A title with one column's name passes for a header that leaves the others out.
+                boolean namesAll = namesOf(header).contains("")
+                        && absentFrom(namesOf(cells)).isEmpty();
+                if (namesAll || Set.copyOf(namesOf(cells)).equals(Set.copyOf(namesOf(header))))
                     throw new MalformedException(
                             "it could be a row, or the header again; take it out, and INSERT it if it is a row");
                 return false;
@@ -181,10 +185,11 @@ public final class Csv implements Format {
     private Header findHeader(BufferedReader text) throws IOException {
         List<String> needed = absentFrom(List.of()), missing = needed;
         for (int number = 1; number <= MOST_TITLE_LINES && text.readLine() instanceof String line; number++)
-            for (char separator : ",;\t|".toCharArray()) {
+            for (char separator : SEPARATORS.toCharArray()) {
                 List<String> cells = cells(line, separator), names = namesOf(cells);
                 if (absentFrom(names).size() < missing.size()) missing = absentFrom(names);
-                if (!isHeader(names)) continue;
+                // Names lose their punctuation, so a line that isn't split at its separator could pass for one.
+                if (!isHeader(names) || (cells.size() == 1 && hasSeveralCells(line))) continue;
                 for (Field field : schema.fields())
                     if (Collections.frequency(names, nameOf(field.name())) > 1)
                         throw new MalformedException("line " + number + ": two columns are named " + field.name());
@@ -213,6 +218,12 @@ public final class Csv implements Format {
                 && absent.stream()
                         .map(name -> schema.field(schema.indexOf(name)))
                         .allMatch(field -> field.nullable() && field.type().equals(Type.VARCHAR));
+    }
+
+    private static boolean hasSeveralCells(String line) throws IOException {
+        for (char separator : SEPARATORS.toCharArray())
+            if (cells(line, separator).size() > 1) return true;
+        return false;
     }
 
     /** None if the line is no row with this separator, as a title may not be. */

@@ -55,6 +55,7 @@ final class FpingIntervals {
 
     private final List<Line> held = new ArrayList<>();
     private final Map<Entry, Integer> growths = new HashMap<>();
+    private final Map<Entry, Integer> firstCounts = new HashMap<>();
     private Map<Entry, FpingSummary> last = Map.of();
     private Reading reading = Reading.OPEN;
     private int mostGrowths;
@@ -135,10 +136,6 @@ final class FpingIntervals {
         return doubtfulPings;
     }
 
-    boolean knowsPeriod() {
-        return clock.knowsPeriod();
-    }
-
     /** Gives up the lines that wait for a later report. */
     List<Line> release() {
         List<Line> released = List.copyOf(held);
@@ -157,7 +154,7 @@ final class FpingIntervals {
         if (reading == Reading.ASSUMED_ORDINARY && mostGrowths > 0) throw new Cumulative(assumedPings);
         int growthsBefore = mostGrowths;
         for (Step step : steps)
-            if (step.before().sent() > 0 && step.now().sent() > step.before().sent())
+            if (growsLikeATotal(step))
                 mostGrowths = Math.max(mostGrowths, growths.merge(step.entry(), 1, Integer::sum));
         if (mostGrowths > MOST_GROWTHS) throw new Cumulative(assumedPings);
         standstills = mostGrowths > growthsBefore ? 0 : standstills + 1;
@@ -168,6 +165,12 @@ final class FpingIntervals {
         }
         if (held.size() > MOST_HELD_LINES) return assume();
         return grew || !leaps ? List.of() : releaseAssumed();
+    }
+
+    /** A total gains about its first count in each interval. While timeouts are awaited, an ordinary count can creep up by chance. */
+    private boolean growsLikeATotal(Step step) {
+        int before = step.before().sent();
+        return before > 0 && 3 * (step.now().sent() - before) > firstCounts.computeIfAbsent(step.entry(), _ -> before);
     }
 
     /** Gives up the reports that have long stood still. That is a guess, so it is for when no more input is at hand. */

@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +29,16 @@ final class FpingLedger {
 
     private static final int FIRM_REPORTS = 3;
 
+    /** As with {@code -p 50 -t 5000}. More unreported losses are rather another run's, or from before the input. */
+    private static final int MOST_PINGS_IN_A_TIMEOUT = 100;
+
     /** One entry's pings that no totals have settled. */
     private static final class Account {
         final FpingTally counted = new FpingTally();
+
+        /** A report has followed one with a loss. */
+        boolean hasOutlastedTimeout;
+
         FpingRun run;
         FpingSummary last;
         int reports;
@@ -65,9 +74,13 @@ final class FpingLedger {
         }
 
         boolean fallsShortOf(FpingSummary total) {
-            // Reports that came before the first timeout show no pace, and nothing in them can count twice.
-            if (counted.pings() == 0 && total.received() == 0) return false;
-            return total.sent() - counted.pings() > run.mostUnreportedPings(mostPings);
+            int freshLosses = Math.clamp((long) total.lost() - counted.losses, 0, mostAwaitedTimeouts());
+            return total.sent() - counted.pings() - freshLosses > run.mostUnreportedPings(mostPings);
+        }
+
+        /** Pings that await their timeout are in no report, so the reports understate the pace by as many. */
+        private int mostAwaitedTimeouts() {
+            return !hasOutlastedTimeout ? MOST_PINGS_IN_A_TIMEOUT : counted.replies > 0 ? mostPings : 0;
         }
 
         boolean lastCouldBePartOf(FpingSummary total) {
@@ -83,8 +96,8 @@ final class FpingLedger {
     /** By target and mention. */
     private final Map<Net, NavigableMap<Integer, Account>> accounts = new HashMap<>();
 
-    /** The run whose totals have begun since the last line of any report. */
-    private @Nullable FpingRun totalling;
+    /** The runs whose totals have begun since the last line of any report. */
+    private final Set<FpingRun> totalling = new HashSet<>();
 
     private boolean isReportDamaged;
 
@@ -118,15 +131,22 @@ final class FpingLedger {
         return true;
     }
 
+    boolean couldBeTotalBeside(FpingRun reporting, FpingSummary line) {
+        return oldest(line.target()) instanceof Account account
+                && !account.run.equals(reporting)
+                && account.counted.couldBePartOf(line);
+    }
+
     /** Comes for each line of a report, before its pings count. */
     void reported(FpingRun run, Entry entry, FpingSummary line) {
-        totalling = null;
+        totalling.clear();
         if (oldest(entry.target()) instanceof Account other
                 && !other.run.equals(run)
                 && !other.goesOnIn(run, entry.target())) accounts.remove(entry.target());
         Account account = accounts.computeIfAbsent(entry.target(), _ -> new TreeMap<>())
                 .computeIfAbsent(entry.mention(), _ -> new Account(run, line));
         account.run = run;
+        account.hasOutlastedTimeout |= account.reports > 0 && account.last.lost() > 0;
         account.last = line;
         account.isDamaged = isReportDamaged;
         run.hasLostLines |= isReportDamaged;
@@ -208,7 +228,7 @@ final class FpingLedger {
         assumeOrdinary(run);
         dropRepeats(run);
         forget(run);
-        run.end = new FpingRun.End(0, 0, false);
+        run.end = new FpingRun.End(0, 0, false, false);
         if (run.intervals.release().stream().anyMatch(line -> line.pings().sent() > 0))
             refuse("a run ends before it shows whether its intervals are cumulative");
         if (run.intervals.doubtfulPings() > 0)
@@ -224,7 +244,7 @@ final class FpingLedger {
     private boolean awaits(Account account, FpingSummary total) {
         FpingRun run = account.run;
         if (run.end instanceof FpingRun.End end)
-            return run.equals(totalling)
+            return totalling.contains(run)
                     || run.mayBeSeveral
                     || (account.isFirm() && keepPace(total.sent(), end.sent()));
         return run.first.equals(total.target())
@@ -257,8 +277,8 @@ final class FpingLedger {
         boolean isSure = hasRoom && account.matches(line);
         int fresh = line.sent() - account.counted.pings();
         dropRepeats(run);
-        run.end = new FpingRun.End(line.sent(), fresh, isSure);
-        totalling = run;
+        run.end = new FpingRun.End(line.sent(), fresh, isSure, line.lost() > 0 || line.sent() == 0);
+        totalling.add(run);
         if (!isSure)
             refuse(NO_MATCH
                     + (fresh < 0 ? ". If it is their total, " + -fresh + " rows have repeated earlier pings" : ""));
@@ -279,12 +299,19 @@ final class FpingLedger {
                 if (!account.matches(line)) refuse(NO_MATCH);
             } else {
                 // With a timeout beyond the period, a target that loses pings falls behind.
-                isOwn = account.matches(line) && (hasGrown || line.sent() == 0 || end.fresh() <= 1);
+                boolean isRepeated = line.hasSpread() || (end.mayHaveLagged() && line.received() > 0);
+                isOwn = account.matches(line)
+                        && (hasGrown || line.received() > 0 || line.sent() == 0 || end.fresh() <= 1);
                 int fresh = line.sent() - account.counted.pings();
                 boolean hasGrownAlike =
                         Math.abs(fresh - end.fresh()) <= (hasGrown ? FpingRun.MOST_WOBBLE + end.fresh() / 2 : 0);
-                if (isOwn && !hasPace && !hasGrownAlike && account.reports == 1 && account.counted.pings() > 0)
-                    refuse(NO_MATCH);
+                boolean mayDiffer = line.sent() > end.sent() ? end.mayHaveLagged() : !hasGrown && isRepeated;
+                if (isOwn
+                        && !hasPace
+                        && !mayDiffer
+                        && !hasGrownAlike
+                        && account.reports == 1
+                        && account.counted.pings() > 0) refuse(NO_MATCH);
             }
         }
         if (isOwn) return beyond(account, line);
@@ -315,7 +342,7 @@ final class FpingLedger {
     private static FpingSummary freshOf(Account account, FpingSummary total) {
         FpingTally counted = account.counted;
         // The pings from before the input began may have been sent by the agent's last run.
-        boolean mayBeOld = account.fallsShortOf(total) && account.run.intervals.knowsPeriod();
+        boolean mayBeOld = account.fallsShortOf(total);
         int fresh = mayBeOld ? 0 : Math.max(0, total.sent() - counted.pings());
         int replies = Math.clamp((long) total.received() - counted.replies, 0, fresh);
         List<String> times = counted.replies > 0 && replies > 0

@@ -53,7 +53,8 @@ final class FpingReports {
             open.add(line);
             return;
         }
-        boolean mayLackItsStart = open == null || (open.has(line) && !open.expects(line));
+        boolean mayLackItsStart =
+                open == null || ledger.couldBeTotalBeside(open.run, line) || (open.has(line) && !open.expects(line));
         if (mayLackItsStart && ledger.takesAfterDamage(line)) return;
         if (open == null) summary(line, List.of());
         else open.take(line);
@@ -62,7 +63,8 @@ final class FpingReports {
     /** The final summary of {@code -C}. */
     void everyTime(Net target, List<String> times) throws IOException {
         interrupt(target);
-        summary(FpingSummary.ofEach(target, times), times);
+        FpingSummary line = FpingSummary.ofEach(target, times);
+        if (!ledger.takesAfterDamage(line)) summary(line, times);
     }
 
     /** A line of another kind has come. That of another fping's target may land within a report. */

@@ -21,8 +21,9 @@ final class FpingRun {
      *
      * @param fresh the pings since the last report
      * @param isSure whether it was just what that line would be
+     * @param mayHaveLagged whether it may have waited out timeouts while the other targets were answered
      */
-    record End(int sent, int fresh, boolean isSure) {}
+    record End(int sent, int fresh, boolean isSure, boolean mayHaveLagged) {}
 
     final Net first;
     final FpingIntervals intervals;

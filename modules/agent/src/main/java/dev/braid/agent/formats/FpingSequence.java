@@ -126,11 +126,11 @@ final class FpingSequence {
         if (!ping.mean().equals(ping.time())) return true;
         if (ping.stamp() == null || earlier.stamp() == null) return false;
         BigDecimal time = TextValues.plainNumber(ping.time());
-        BigDecimal sentApartMillis = ping.stamp()
-                .subtract(earlier.stamp())
-                .movePointRight(3)
-                .subtract(time.subtract(TextValues.plainNumber(earlier.time())));
-        return sentApartMillis.abs().add(time.ulp()).doubleValue() < 0.5;
+        BigDecimal slower = time.subtract(TextValues.plainNumber(earlier.time()));
+        BigDecimal sentApartMillis =
+                ping.stamp().subtract(earlier.stamp()).movePointRight(3).subtract(slower);
+        // Times that differ may have been rounded apart. If they are a second mention's, one will soon be faster.
+        return sentApartMillis.abs().subtract(slower.min(time.ulp())).doubleValue() < 0.5;
     }
 
     /** Otherwise it is lines that are missing, as before the input began. */

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.TimeZone;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -132,6 +133,9 @@ public final class TextValues {
         LocalDateTime local = isBareDate ? LocalDate.from(time).atStartOfDay() : LocalDateTime.from(time);
         ZoneId where = named != null ? named : zone;
         List<ZoneOffset> offsets = where.getRules().getValidOffsets(local);
+        if (counts && named != null && offsets.size() == 1 && namesOtherSeason(text, local.atZone(named)))
+            throw new MalformedException(
+                    text + " names a zone that " + named + " doesn't keep on that day; write it with its offset");
         if (offsets.size() == 1 || !counts) return local.atZone(where).toInstant();
         // A pattern with the zone's abbreviation tells CET from CEST.
         List<ZoneOffset> written = offsets.stream()
@@ -143,6 +147,19 @@ public final class TextValues {
         throw new MalformedException(
                 text + " comes twice or never in " + where + ", as the clocks change then; write it with its offset"
                         + (named != null ? "" : ", or give an offset as --zone"));
+    }
+
+    /** The JDK takes EST or CET for a region with summer time, though some places keep them all year. */
+    private static boolean namesOtherSeason(String text, ZonedDateTime time) {
+        TimeZone region = TimeZone.getTimeZone(time.getZone());
+        boolean isSummer = time.getZone().getRules().isDaylightSavings(time.toInstant());
+        String words = " " + text.toUpperCase(Locale.ROOT).replaceAll("[^\\w/]+|(?<=:\\d\\d)", " ") + " ";
+        for (int style : new int[] {TimeZone.SHORT, TimeZone.LONG}) {
+            String other = region.getDisplayName(!isSummer, style, Locale.ENGLISH);
+            if (!other.equals(region.getDisplayName(isSummer, style, Locale.ENGLISH))
+                    && words.contains(" " + other.toUpperCase(Locale.ROOT) + " ")) return true;
+        }
+        return false;
     }
 
     /** Whether a number has as many digits as the pattern's dates, or is one of them without its first 0. */
