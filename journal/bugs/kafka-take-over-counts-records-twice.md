@@ -1,11 +1,11 @@
-# `--take-over` counts Kafka records twice (open)
+# `--take-over` counted Kafka records twice
 
 **Found by** the developers. 62 records were saved twice.
 
-**Cause.** The agent that takes over has only the group's offsets, which lag behind the receipts.
+**Cause.** The agent that took over had only the group's offsets, which lag behind the receipts.
 
-**Fix.** None tried.
+**Fix.** It [finds the rows that are saved](../kafka-take-over.md) beyond those offsets, and passes over them.
 
-**Test.** The script, which is expected to fail.
+**Test.** The script of this name, which failed before; `KafkaInputTest`; and `checks/campaigns/kafka-take-overs.py`.
 
-**Cost.** None.
+**Cost.** A take-over needs a read token and a few seconds. It is refused after an agent of 0.5, or once the batches have expired.

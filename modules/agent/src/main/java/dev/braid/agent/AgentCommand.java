@@ -10,6 +10,7 @@ import dev.braid.agent.sessions.RouteTable;
 import dev.braid.client.BatchSender;
 import dev.braid.client.Nodes;
 import dev.braid.client.RowValues;
+import dev.braid.client.SavedRows;
 import dev.braid.client.SendSchedule;
 import dev.braid.client.StreamWriter;
 import dev.braid.frame.Rows;
@@ -168,7 +169,13 @@ public final class AgentCommand implements Tool {
             var formats = new CopyOnWriteArrayList<Format>();
             try (var writer = new StreamWriter(
                     sender(reached, sent), name, sent, directory, progress.listener(sent, this::flushRoutes))) {
+                var earlier = new EarlierRuns(
+                        SpoolDirectories.beside(directory, input.stream(), name, site),
+                        reached,
+                        input.stream(),
+                        this::log);
                 sendAll(writer, directory, layout, formats, () -> columns.checkNoneIsLeftOut(sent, formats));
+                earlier.finish();
             } finally {
                 hasSummedUp = true;
                 log(progress.summary());
@@ -265,7 +272,7 @@ public final class AgentCommand implements Tool {
                 followedFeed = coverage;
             }
             if (kafka == null) follow(name, format, coverage);
-            else follow(kafka, format, coverage, writer);
+            else follow(kafka, format, coverage, layout, writer);
             if (isRoutesFeed(name)) coverage.lose();
             followedFeed = null;
             return;
@@ -310,11 +317,15 @@ public final class AgentCommand implements Tool {
         socket.follow(format, progress.reporting("a message", true, coverage), coverage);
     }
 
-    private void follow(TopicOptions options, Format format, VouchedInput coverage, StreamWriter writer)
+    private void follow(
+            TopicOptions options, Format format, VouchedInput coverage, RowLayout layout, StreamWriter writer)
             throws IOException, InterruptedException {
         writer.pause();
-        var reader = new TopicReader(
-                options, writer, new TopicFeed(format, progress.reporting("Kafka", true, coverage), coverage));
+        Nodes readers =
+                options.readTokenFile == null ? nodes() : Nodes.fromOptions(nodes, options.readTokenFile, authority);
+        var saved = new SavedRows(writer, readers, layout.sentSchema(), progress::delayed);
+        var feed = new TopicFeed(format, progress.reporting("Kafka", true, coverage), coverage, layout, saved);
+        var reader = new TopicReader(options, writer, saved, feed);
         topic = reader;
         reader.follow();
     }

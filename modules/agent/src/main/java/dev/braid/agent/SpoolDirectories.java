@@ -1,8 +1,10 @@
 package dev.braid.agent;
 
+import dev.braid.client.Leftovers;
 import dev.braid.client.StreamWriter;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -44,24 +46,21 @@ final class SpoolDirectories {
     private static Path claim(
             Path root, String stream, String source, @Nullable String site, List<URI> nodes, Consumer<String> remark)
             throws IOException {
-        String prefix = encode(stream + " " + source + " ");
+        String prefix = prefixOf(stream, source);
         var run = new ArrayList<>(List.of(site == null ? "" : encode(site)));
         nodes.forEach(node -> run.add(encode(node.getAuthority())));
         Path found = root.resolve(prefix + run.get(1));
         Path ofSite = Path.of(found + "@" + run.getFirst());
         boolean mayBeOwn = List.of("", run.getFirst()).contains(siteOf(found));
-        if (site != null && (Files.exists(ofSite) || !mayBeOwn)) {
-            if (mayBeOwn && StreamWriter.hasUnsentBatches(found))
-                remark.accept(found + " holds batches of a run that named no site. To send them, run without --site");
-            found = ofSite;
-        }
+        if (site != null && (Files.exists(ofSite) || !mayBeOwn)) found = ofSite;
         if (!Files.exists(found))
             for (Path earlier : sharingAnAddress(root, prefix, run.subList(1, run.size()))) {
                 String named = siteOf(earlier);
                 if (site != null && named.equals(run.getFirst())) found = earlier;
                 else if (site == null || named.isEmpty())
-                    remark.accept(earlier + " may be this source's spool, but its site isn't known to be this one."
-                            + " To send what it holds, give its address first in --to");
+                    remark.accept(
+                            earlier + " may be this source's spool, but its site isn't known to be this one."
+                                    + " Its batches are sent. To keep its routes or Kafka offsets too, give its address first in --to");
             }
         if (!lastRun(found).equals(run))
             Files.write(
@@ -71,6 +70,33 @@ final class SpoolDirectories {
                     StandardOpenOption.TRUNCATE_EXISTING,
                     StandardOpenOption.SYNC);
         return found;
+    }
+
+    /** The other spools whose batches may be of this run's site. */
+    static List<Leftovers> beside(Path own, String stream, String source, @Nullable String site) throws IOException {
+        var found = new ArrayList<Leftovers>();
+        List<String> run = lastRun(own);
+        String prefix = prefixOf(stream, source);
+        for (Path spool : sharingAnAddress(own.resolveSibling(""), prefix, run.subList(1, run.size()))) {
+            String named = decode(siteOf(spool));
+            if (spool.equals(own) || !StreamWriter.hasUnsentBatches(spool)) continue;
+            if (site != null && !named.isEmpty() && !named.equals(site)) continue;
+            List<String> its = lastRun(spool);
+            Stream<String> addresses = its.size() > 1
+                    ? its.stream().skip(1)
+                    : Stream.of(spool.getFileName().toString().substring(prefix.length()));
+            found.add(new Leftovers(
+                    spool,
+                    named.isEmpty() ? null : named,
+                    addresses
+                            .map(address -> URI.create("http://" + decode(address)))
+                            .toList()));
+        }
+        return found;
+    }
+
+    private static String prefixOf(String stream, String source) {
+        return encode(stream + " " + source + " ");
     }
 
     /** A spool's name has the first address of its first run. */
@@ -96,6 +122,10 @@ final class SpoolDirectories {
         Path file = spool.resolve(LAST_RUN);
         List<String> lines = Files.exists(file) ? Files.readAllLines(file, StandardCharsets.ISO_8859_1) : List.of();
         return lines.isEmpty() ? List.of("") : lines;
+    }
+
+    private static String decode(String text) {
+        return URLDecoder.decode(text, StandardCharsets.UTF_8);
     }
 
     private static String encode(String text) {

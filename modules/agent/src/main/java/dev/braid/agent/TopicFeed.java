@@ -3,13 +3,15 @@ package dev.braid.agent;
 import dev.braid.agent.formats.Format;
 import dev.braid.agent.formats.TextInput;
 import dev.braid.agent.kafka.TopicReader;
+import dev.braid.client.SavedRows;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Treats a topic as a live feed that can stall, but loses nothing by that. */
-record TopicFeed(Format format, Format.Sink sink, VouchedInput coverage) implements TopicReader.Feed {
+record TopicFeed(Format format, Format.Sink sink, VouchedInput coverage, RowLayout layout, SavedRows savedRows)
+        implements TopicReader.Feed {
     @Override
     public void parse(byte[] value, Format.Sink rows) throws IOException {
         TextInput.read(value, format, rows);
@@ -17,7 +19,7 @@ record TopicFeed(Format format, Format.Sink sink, VouchedInput coverage) impleme
 
     @Override
     public void row(List<@Nullable Object> values) throws IOException {
-        sink.row(values);
+        if (!savedRows.strikeOff(layout.sent(values), layout.source(values))) sink.row(values);
     }
 
     @Override

@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.braid.agent.formats.Measurements;
 import dev.braid.agent.formats.RouteChanges;
+import dev.braid.client.RowValues;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Field;
 import dev.braid.frame.JsonRows;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -177,6 +179,29 @@ class AgentProcessTest {
         isRevoked = true;
         assertThat(agent.waitFor()).isEqualTo(2);
         assertThat(directory.resolve("log")).content().contains("401");
+    }
+
+    @Test
+    void aRunThatNamesItsSiteSendsWhatOneThatNamedNoneLeft() throws Exception {
+        schema = Measurements.SCHEMA;
+        Path earlier = SpoolDirectories.find(
+                directory,
+                "measurements",
+                "probe",
+                null,
+                List.of(
+                        URI.create("http://replaced:1"),
+                        URI.create("http://127.0.0.1:" + node.getAddress().getPort())),
+                _ -> {});
+        var rows = new Rows(schema);
+        RowValues.append(rows, List.of(1L, "::1", 77L));
+        Files.writeString(earlier.resolve("columns"), schema.describe());
+        Path batch = Files.write(
+                earlier.resolve("1-2.batch"),
+                Batch.of("probe", 1, 2, false, rows).bytes());
+        assertThat(endInput(start("--format=fping", "--site=ams"))).isZero();
+        assertThat(saved).singleElement().asString().contains("77");
+        assertThat(batch).doesNotExist();
     }
 
     private static Schema gaining(Schema first, String columns) {

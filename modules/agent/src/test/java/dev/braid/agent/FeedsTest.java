@@ -11,6 +11,7 @@ import dev.braid.agent.formats.RouteChanges;
 import dev.braid.agent.formats.TextValues;
 import dev.braid.agent.sessions.BgpRoute;
 import dev.braid.agent.sessions.RouteTable;
+import dev.braid.client.Leftovers;
 import dev.braid.frame.Batch;
 import dev.braid.frame.JsonRows;
 import dev.braid.frame.NetText;
@@ -327,7 +328,8 @@ class FeedsTest {
         Path rtm = spool("p", "rtm", 1);
         Files.createFile(spool("p", null, 1).resolve("1-2.batch"));
         assertThat(spool("p", "rtm", 1)).isEqualTo(rtm);
-        assertThat(remarks).singleElement().asString().contains(ams + " holds batches");
+        assertThat(SpoolDirectories.beside(rtm, "m", "p", "rtm"))
+                .containsExactly(new Leftovers(ams, null, addresses(1)));
         assertThat(spool("p", "ams", 1)).isEqualTo(ams);
     }
 

@@ -117,6 +117,18 @@ class KafkaInputTest {
             admin.alterConsumerGroupOffsets("braid", old).all().get();
             agent = agent("there");
             awaitSaved(agent);
+            produce(0, 2000);
+            Thread.sleep(900);
+            kill(agent);
+            String lost = admin.listConsumerGroupOffsets("braid")
+                    .partitionsToOffsetAndMetadata()
+                    .get()
+                    .get(new TopicPartition("pings", 0))
+                    .metadata()
+                    .split(" ", -1)[2];
+            Files.writeString(directory.resolve("read"), site.token("read"));
+            agent = agent("heir", "--take-over=" + lost, "--read-token-file=read");
+            awaitSaved(agent);
             agent.destroy();
             agent.waitFor();
 

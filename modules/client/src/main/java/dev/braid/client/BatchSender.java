@@ -4,6 +4,8 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -90,6 +92,12 @@ public final class BatchSender {
     /** Sends a batch's rows as a one-off, which overlaps nothing and whose source is never awaited. All share one queue. */
     Receipt relay(Batch batch, Consumer<IOException> trouble) throws RefusedException, InterruptedException {
         return Objects.requireNonNull(relayed.send(batch, () -> true, trouble)).receipt();
+    }
+
+    /** It throws until a receipt has shown the site, unless that was named. */
+    InputStream export(Nodes readers, URI node, long firstWindow, long lastWindow) throws IOException {
+        String path = siteName.addressOf(Objects.requireNonNull(endpoints.get(Backlog.Lane.LIVE)).path);
+        return Replies.bodyOf(readers.open(node, path + "&from=" + firstWindow + "&to=" + lastWindow));
     }
 
     private synchronized SourceQueue queueOf(String source, Backlog.Lane lane) {

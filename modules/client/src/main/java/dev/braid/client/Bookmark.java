@@ -32,6 +32,7 @@ final class Bookmark {
     private final Deque<Step> unsaved = new ArrayDeque<>();
     private String spooled = "";
     private String saved = "";
+    private long savedUntil;
 
     /** Finishes a commit that a crash interrupted, and drops a batch that was never committed. */
     Bookmark(Path directory) throws IOException {
@@ -81,9 +82,16 @@ final class Bookmark {
     }
 
     synchronized String saved() {
-        while (unsaved.peek() instanceof Step step && step.batches().stream().allMatch(Bookmark::isSaved))
+        while (unsaved.peek() instanceof Step step && step.batches().stream().allMatch(Bookmark::isSaved)) {
             saved = unsaved.remove().position();
+            for (Path batch : step.batches()) savedUntil = Math.max(savedUntil, Spool.untilOf(batch));
+        }
         return saved;
+    }
+
+    /** @param settledUntil the end of some batch, which was saved with all before it when this was called */
+    synchronized StreamWriter.Progress progress(long settledUntil) {
+        return new StreamWriter.Progress(saved(), Math.max(savedUntil, settledUntil));
     }
 
     /** In this order, since the file may be renamed meanwhile. */

@@ -50,7 +50,7 @@ final class IngestEndpoint {
     final boolean oneOffs;
     private final Schema schema;
     private final SiteName site;
-    private final String path;
+    final String path;
     private final String columns;
     private final SharedConnections shared = new SharedConnections(this::openWebSocket);
 

@@ -23,7 +23,7 @@ final class OpenBatches {
 
     private static final int MOST_SOURCE_LENGTH = 200;
 
-    private final String source;
+    final String source;
     private final Schema schema;
     private final int jsonBytesPerRow;
     private final Rows own;

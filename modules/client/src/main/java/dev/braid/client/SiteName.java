@@ -30,6 +30,7 @@ final class SiteName {
     private final Nodes nodes;
     private final Map<URI, String> spellings = new ConcurrentHashMap<>();
     private volatile @Nullable String name;
+    private volatile List<URI> listed;
     private boolean wasLearnt;
 
     /** Those of the writers that have begun before the site is known. */
@@ -38,15 +39,21 @@ final class SiteName {
     SiteName(Nodes nodes, @Nullable String name) {
         this.nodes = nodes;
         this.name = name;
+        listed = nodes.addresses();
+    }
+
+    /** The site is that of these addresses, though requests go to only some of them. */
+    void list(List<URI> addresses) {
+        listed = addresses;
     }
 
     HttpURLConnection open(URI node, String path) throws IOException {
         if (name != null) return nodes.open(node, addressOf(path));
         HttpURLConnection connection = nodes.open(node, path);
-        if (nodes.count() > 1)
+        if (listed.size() > 1)
             connection.setRequestProperty(
                     "Braid-Nodes",
-                    nodes.addresses().stream()
+                    listed.stream()
                             .limit(MOST_LISTED_NODES)
                             .map(address -> spellings.getOrDefault(address, address.getAuthority()))
                             .collect(Collectors.joining(",")));
@@ -76,7 +83,7 @@ final class SiteName {
         var spelt = new HashMap<InetSocketAddress, String>();
         for (String address : known.split(",", -1))
             for (InetSocketAddress socket : resolve(URI.create("http://" + address))) spelt.put(socket, address);
-        for (URI own : nodes.addresses())
+        for (URI own : listed)
             for (InetSocketAddress socket : resolve(own))
                 if (spelt.get(socket) instanceof String address) spellings.put(own, address);
     }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
 /** The batches that have no receipt yet, oldest first. One writer at a time may use a directory. */
 class Spool implements AutoCloseable {
     private static final String COLUMNS = "columns";
+    private static final String LOCK = "lock";
     private static final String DRAFT = "draft";
     private static final String SINGLE = ".batch";
 
@@ -42,6 +44,10 @@ class Spool implements AutoCloseable {
 
     /** A file lock belongs to the process, so a second writer here would release the first one's by closing the file. */
     private static final Set<Path> IN_USE = ConcurrentHashMap.newKeySet();
+
+    interface Step {
+        void take() throws IOException;
+    }
 
     final Path directory;
     /** Also holds the end of the newest batch and whether it was a last one, which outlive the batch's own file. */
@@ -60,13 +66,17 @@ class Spool implements AutoCloseable {
         this.directory = Files.createDirectories(directory).toRealPath();
         if (!IN_USE.add(this.directory)) throw inUse();
         try {
-            lock = new RandomAccessFile(directory.resolve("lock").toFile(), "rw");
+            lock = new RandomAccessFile(directory.resolve(LOCK).toFile(), "rw");
         } catch (IOException e) {
             IN_USE.remove(this.directory);
             throw e;
         }
         try {
-            if (lock.getChannel().tryLock() == null) throw inUse();
+            // Another run may be taking a leftover out.
+            for (int tries = 1; lock.getChannel().tryLock() == null; tries++) {
+                if (tries == 100) throw inUse();
+                LockSupport.parkNanos(20_000_000);
+            }
             bookmark = new Bookmark(this.directory);
             enqueueLeftovers();
             recordColumns(schema);
@@ -76,26 +86,47 @@ class Spool implements AutoCloseable {
         }
     }
 
+    /** Takes a brief step under a spool's lock, unless a writer has that. */
+    static boolean whileUnused(Path directory, Step step) throws IOException {
+        Path real = directory.toRealPath();
+        if (!IN_USE.add(real)) return false;
+        try (var file = new RandomAccessFile(real.resolve(LOCK).toFile(), "rw")) {
+            if (file.getChannel().tryLock() == null) return false;
+            step.take();
+            return true;
+        } finally {
+            IN_USE.remove(real);
+        }
+    }
+
     private IOException inUse() {
         return new IOException("another writer is using " + directory + "; give each its own source name");
     }
 
     private void enqueueLeftovers() throws IOException {
-        try (Stream<Path> files = Files.list(directory)) {
-            List<Path> leftovers = files.filter(Spool::isUnsent).sorted().toList();
-            bookmark.await(leftovers);
-            for (Path file : leftovers) {
-                if (isUnwritten(file)) {
-                    Files.delete(file);
-                    continue;
-                }
-                Matcher span = SPAN.matcher(file.getFileName().toString());
-                long until = span.lookingAt() ? Long.parseLong(span.group(1)) : 0;
-                enqueue(file, until);
-                // The lock is seldom synced, so after a power loss it may be older than the files.
-                if (until > coveredUntil()) noteCovered(until, false);
+        List<Path> leftovers = unsentIn(directory);
+        bookmark.await(leftovers);
+        for (Path file : leftovers) {
+            if (isUnwritten(file)) {
+                Files.delete(file);
+                continue;
             }
+            long until = untilOf(file);
+            enqueue(file, until);
+            // The lock is seldom synced, so after a power loss it may be older than the files.
+            if (until > coveredUntil()) noteCovered(until, false);
         }
+    }
+
+    static List<Path> unsentIn(Path directory) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(Spool::isUnsent).sorted().toList();
+        }
+    }
+
+    static long untilOf(Path file) {
+        Matcher span = SPAN.matcher(file.getFileName().toString());
+        return span.lookingAt() ? Long.parseLong(span.group(1)) : 0;
     }
 
     static boolean isUnsent(Path file) {

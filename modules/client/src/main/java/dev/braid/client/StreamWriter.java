@@ -16,7 +16,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +51,11 @@ public final class StreamWriter implements AutoCloseable {
         default void delayed(IOException cause) {}
     }
 
+    /** The rows before a position are saved, in just the batches up to this time. */
+    public record Progress(String position, long untilMillis) {}
+
+    final BatchSender sender;
+
     private final Spool spool;
     private final SpoolSender spoolSender;
     private final InstantSource clock;
@@ -76,6 +80,7 @@ public final class StreamWriter implements AutoCloseable {
 
     StreamWriter(BatchSender sender, String source, Schema schema, Spool spool, Listener listener, InstantSource clock)
             throws IOException {
+        this.sender = sender;
         this.clock = clock;
         this.spool = spool;
         position = spool.bookmark::spooled;
@@ -137,10 +142,8 @@ public final class StreamWriter implements AutoCloseable {
 
     /** Whether this directory has batches that a writer would send. */
     public static boolean hasUnsentBatches(Path spoolDirectory) throws IOException {
-        if (!Files.isDirectory(spoolDirectory)) return false;
-        try (Stream<Path> files = Files.list(spoolDirectory)) {
-            return files.anyMatch(Spool::isUnsent);
-        }
+        return Files.isDirectory(spoolDirectory)
+                && !Spool.unsentIn(spoolDirectory).isEmpty();
     }
 
     /** The columns of the last writer that used this directory, or an empty text. */
@@ -208,6 +211,15 @@ public final class StreamWriter implements AutoCloseable {
     /** The position before which every batch is saved, or an empty text. */
     public String savedPosition() {
         return spool.bookmark.saved();
+    }
+
+    public Progress progress() {
+        return spool.bookmark.progress(savedUntil());
+    }
+
+    /** The batches that are yet to be cut. */
+    public synchronized SavedRows.Tail tail() {
+        return new SavedRows.Tail(open.source, open.from());
     }
 
     /** Every row that was stamped before this time has a receipt. It is zero once a batch was refused or lost. */

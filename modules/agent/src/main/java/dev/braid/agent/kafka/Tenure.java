@@ -3,31 +3,50 @@ package dev.braid.agent.kafka;
 import dev.braid.agent.kafka.ConsumerGroup.Committed;
 import dev.braid.agent.kafka.ConsumerGroup.State;
 import dev.braid.agent.kafka.TopicPosition.Place;
+import dev.braid.client.SavedRows;
+import dev.braid.client.SavedRows.Tail;
 import dev.braid.client.StreamWriter;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** One run's hold on a topic: where it goes on, and that no other agent reads for the same group. See journal/neighbours.md. */
 final class Tenure {
     private final Admin admin;
     private final TopicOptions options;
     private final StreamWriter writer;
+    private final SavedRows savedRows;
+    private final Consumer<MalformedException> complaints;
     private final ConsumerGroup group;
+    private final Map<Integer, Place> endsAtTakeOver = new TreeMap<>();
+    private @Nullable TakeOver takeOver;
 
-    Tenure(Admin admin, TopicOptions options, StreamWriter writer) {
+    /** Earlier batches have the position of the last run, which this one may not have gone on from. */
+    private long begunMillis;
+
+    Tenure(
+            Admin admin,
+            TopicOptions options,
+            StreamWriter writer,
+            SavedRows savedRows,
+            Consumer<MalformedException> complaints) {
+        this.savedRows = savedRows;
+        this.complaints = complaints;
         this.admin = admin;
         this.options = options;
         this.writer = writer;
@@ -36,6 +55,9 @@ final class Tenure {
 
     /** Returns where to go on, which the writer keeps with its batches from now on. Change it only under the writer's lock. */
     TopicPosition begin() throws IOException, ExecutionException, InterruptedException {
+        // An earlier try may have got as far as covering time, which a take-over would mistake for the lost agent's
+        // doing.
+        writer.pause();
         List<Path> refused = writer.refusedBeforePosition();
         // Some may have been saved before they expired, and later batches may have been, so no offset is right by
         // itself.
@@ -54,18 +76,22 @@ final class Tenure {
                 .orElse(new TopicPosition(
                         options.topic, id, options.group, UUID.randomUUID().toString(), new TreeMap<>()));
         Map<Integer, Committed> offsets = group.read(id);
+        var lostTails = new HashSet<List<Tail>>();
+        List<Tail> ownTails = null;
         for (Map.Entry<Integer, Committed> entry : offsets.entrySet()) {
             Committed committed = entry.getValue();
             Place own = position.partitions().get(entry.getKey());
-            boolean spoolKnowsMore =
-                    committed.reader().equals(position.reader()) && own != null && !own.isBefore(committed.place());
-            if (committed.state() == State.READING
-                    && !spoolKnowsMore
-                    && !committed.reader().equals(options.takenOver))
+            boolean isOwn = committed.reader().equals(position.reader());
+            boolean isResumed = isOwn && committed.state() == State.TAKING_OVER;
+            boolean spoolKnowsMore = isOwn && !isResumed && own != null && !own.isBefore(committed.place());
+            boolean isLost = committed.state().mayLag() && !spoolKnowsMore;
+            if (isLost && !isResumed && !committed.reader().equals(options.takenOver))
                 throw new MalformedException("an agent with another spool reads for the group " + options.group
                         + ", or didn't stop cleanly. Use that spool. If it is lost, give --take-over "
-                        + committed.reader() + ", and its last records may count twice");
-            if (own == null || own.isBefore(committed.place()) || committed.state() == State.SET)
+                        + committed.reader());
+            if (isLost) lostTails.add(committed.tails());
+            else if (committed.state().mayLag()) ownTails = committed.tails();
+            if (own == null || isLost || own.isBefore(committed.place()) || committed.state() == State.SET)
                 position.partitions().put(entry.getKey(), committed.place());
         }
         // A partition or topic that was made since the last run has only new records.
@@ -74,17 +100,32 @@ final class Tenure {
             if (!position.partitions().containsKey(partition))
                 position.partitions()
                         .put(partition, place(partition, skipsThePast ? OffsetSpec.latest() : OffsetSpec.earliest()));
+        takeOver = lostTails.isEmpty() ? null : new TakeOver(lostTails, options.group, writer, savedRows);
+        if (takeOver != null)
+            for (int partition : position.partitions().keySet())
+                endsAtTakeOver.put(partition, place(partition, OffsetSpec.latest()));
+        Tail next = writer.tail();
+        List<Tail> tails = takeOver != null ? takeOver.tails : ownTails != null ? ownTails : List.of(next);
+        begunMillis = next.fromMillis();
         // The spool first, or a crash would leave the group held by a reader that no spool knows.
         writer.keepPosition(position::text);
         var saved = new TreeMap<>(position.partitions());
         offsets.forEach((partition, committed) -> saved.put(partition, committed.place()));
-        group.commit(new TopicPosition(options.topic, id, options.group, position.reader(), saved), State.READING);
+        group.commit(
+                new TopicPosition(options.topic, id, options.group, position.reader(), saved),
+                takeOver != null ? State.TAKING_OVER : State.READING,
+                tails);
         return position;
     }
 
     /** Commits what has been saved, and returns how many partitions the topic has. */
     int renew(TopicPosition position) throws IOException, ExecutionException, InterruptedException {
         TopicDescription topic = checkTopic(position);
+        long unmatched = takeOver == null ? 0 : takeOver.check(position, endsAtTakeOver);
+        if (unmatched > 0)
+            complaints.accept(
+                    new MalformedException(unmatched + " rows that the last agent saved, since no record gives them."
+                            + " If it read them with other options or columns, they count twice"));
         commitSaved(position, State.READING);
         return topic.partitions().size();
     }
@@ -109,8 +150,11 @@ final class Tenure {
         if (group.read(position.topicId()).values().stream()
                 .anyMatch(committed -> !committed.reader().equals(position.reader())))
             throw new MalformedException("another agent or program has moved the offsets of " + options.group);
-        TopicPosition saved = TopicPosition.parse(writer.savedPosition()).orElse(null);
-        if (saved != null && saved.reader().equals(position.reader())) group.commit(saved, state);
+        StreamWriter.Progress progress = writer.progress();
+        if (progress.untilMillis() <= begunMillis || (takeOver != null && !takeOver.isDoneAt(progress))) return;
+        TopicPosition saved = TopicPosition.parse(progress.position()).orElse(null);
+        if (saved != null && saved.reader().equals(position.reader()))
+            group.commit(saved, state, List.of(new Tail(writer.tail().source(), progress.untilMillis())));
     }
 
     private TopicDescription describe() throws ExecutionException, InterruptedException {

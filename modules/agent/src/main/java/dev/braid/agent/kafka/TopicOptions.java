@@ -21,9 +21,16 @@ public final class TopicOptions {
     @Option(
             names = "--take-over",
             paramLabel = "READER",
-            description = "Goes on after an agent that is gone with its spool. Its last records may count twice.")
+            description = "Goes on after an agent that is gone with its spool.")
     @Nullable
     String takenOver;
+
+    @Option(
+            names = "--read-token-file",
+            paramLabel = "FILE",
+            description =
+                    "A read token, with which --take-over finds the rows that are saved. Default: the agent's token.")
+    public @Nullable Path readTokenFile;
 
     @Option(names = "--kafka-settings", paramLabel = "FILE", description = "Client properties, such as for TLS.")
     @Nullable

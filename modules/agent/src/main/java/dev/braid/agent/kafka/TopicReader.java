@@ -2,6 +2,7 @@ package dev.braid.agent.kafka;
 
 import dev.braid.agent.formats.Format;
 import dev.braid.agent.kafka.TopicPosition.Place;
+import dev.braid.client.SavedRows;
 import dev.braid.client.StreamWriter;
 import dev.braid.platform.PropertiesFile;
 import dev.braid.wire.MalformedException;
@@ -68,8 +69,13 @@ public final class TopicReader {
     private final Thread renewer;
     private volatile int partitions;
 
-    /** Waits for the brokers. */
-    public TopicReader(TopicOptions options, StreamWriter writer, Feed feed) throws IOException, InterruptedException {
+    /**
+     * Waits for the brokers.
+     *
+     * @param savedRows gets those that the feed must not add again
+     */
+    public TopicReader(TopicOptions options, StreamWriter writer, SavedRows savedRows, Feed feed)
+            throws IOException, InterruptedException {
         this.options = options;
         this.writer = writer;
         this.feed = feed;
@@ -79,7 +85,7 @@ public final class TopicReader {
         settings.putIfAbsent("max.poll.records", "10000");
         settings.putIfAbsent("request.timeout.ms", "10000");
         settings.putIfAbsent("default.api.timeout.ms", settings.getProperty("request.timeout.ms"));
-        tenure = new Tenure(patiently(() -> Admin.create(settings)), options, writer);
+        tenure = new Tenure(patiently(() -> Admin.create(settings)), options, writer, savedRows, feed::skipped);
         position = patiently(tenure::begin);
         partitions = position.partitions().size();
         renewer = Thread.startVirtualThread(renewing);
