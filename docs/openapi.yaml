@@ -267,6 +267,19 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{name}/swap:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    post:
+      summary: Inserts, replaces or deletes one row, if it is still as it was read
+      x-role: analyst
+      requestBody:
+        required: true
+        description: The row before and after. Null stands for no row.
+        content: {application/json: {schema: {type: array, minItems: 2, maxItems: 2, items: {}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
       summary: Gives the cluster's health and warnings

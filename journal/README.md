@@ -12,6 +12,8 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [client-sending](client-sending.md) | When a client sends a batch, and to which node |
 | [agent-vouching](agent-vouching.md) | Gaps and routes after a lost feed, fping's reports, a client's backlog, and odd host names |
 | [connectors-0.6](connectors-0.6.md) | Runs of fping that overlap, types that come with a window, and what a spool may call done |
+| [kafka-take-over](kafka-take-over.md) | How an agent goes on after one that is lost with its spool, and counts nothing twice |
+| [swaps](swaps.md) | A write that holds only if its row is unchanged, in tables that have no leader |
 | [feeds](feeds.md) | What the agent makes of other tools' output |
 | [pieces](pieces.md) | Large batches in pieces: a heap dump, and stamps that need no second copy |
 | [filing](filing.md) | The index in arrays, and where a small batch's time still goes |

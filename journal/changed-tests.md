@@ -401,3 +401,12 @@ These have had no second reader yet.
 | `results/mend-changes-given-windows` | Its first case no longer waits for a node to exit, or restarts any. | `System.exit` ends none now. The trigger and the checks are the same, and its other cases still restart every node. |
 | `MendTest.consolesAgreeAfterAFunction…` | It is no longer expected to fail. | It writes the same note, in another way. |
 | `LargeParsesTest.unusedShares…` | It asks for 77 MiB, where it named a batch of that estimate. | The estimate has moved to `BatchParser`. The assertions are the same. |
+
+## The agent and the customer's page
+
+| Test | Change |
+| --- | --- |
+| `FpingTest.pingsThatASummaryFarBeyondTheReportsMayRepeatAreRefused` | It wants 3 rows and a refusal, where it wanted 300 and a refusal. After a restart of the agent, those 297 [count twice](bugs/restarted-agent-repeats-a-whole-run.md). |
+| `FeedsTest.norAfterARunThatNamedNoSite` | It wants the other spool to be listed for sending, where it wanted a remark. |
+| `CustomerPageTest.norAnEditThatComesBetweenItsReadingAndItsWriting` | No longer expected to fail. The edit comes before any POST to the table, since the page has a new call. |
+| `connectors/dead-target-listed-twice-counts-once` | Judged by a model that didn't loosen it: the refusal stands. With fping 5.1, a loop of `timeout -s INT 1.05 fping -l -p 600 -t 200 -Q 1` printed the very same bytes, so the first form contradicted `fping-loop-counts-twice`. It still fails on silence, or on any other count. |

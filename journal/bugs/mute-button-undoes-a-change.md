@@ -10,4 +10,4 @@
 
 **Test.** `CustomerPageTest.mutingUndoesNoEditAndNoDeletion`, `savingKeepsAnothersMuteAndUndoesNoEdit` and `aNewRuleNeedsANameOfItsOwnAndRegionsThatExist`.
 
-**Cost.** A read before each write. Tables have no conditional write, so a change that lands between that read and the write is still replaced.
+**Cost.** A read before each write. A change between that read and the write took [a further fix](page-loses-a-change-between-read-and-write.md).

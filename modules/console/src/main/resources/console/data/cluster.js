@@ -168,13 +168,13 @@ export class Cluster {
     return this.get(gateway, path, { signal, credentials: 'omit' });
   }
 
-  /** From whichever gateway answers. @param {string} path */
-  async read(path) {
+  /** From whichever gateway answers. @param {string} path @param {(text: string) => any} parse */
+  async read(path, parse = JSON.parse) {
     let failure;
     for (const gateway of this.gateways) {
       try {
         const response = await this.get(gateway, path, { signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
-        return await response.json();
+        return parse(await response.text());
       } catch (error) {
         if (error instanceof Refusal && error.isFinal) throw error;
         failure = error;

@@ -1,5 +1,7 @@
 // The tables and queries of examples/customers.sql.
 
+import { RETRY_MS, sleep } from './events.js';
+import { parseKeepingDigits, withDigitsOf } from './json.js';
 import { overlap, parsePrefix } from './prefixes.js';
 
 /** @import { Cluster } from './cluster.js' */
@@ -17,6 +19,8 @@ export const ALERTS = 'customer_alerts';
 export const HOLDINGS = 'tables/holdings/rows';
 export const RULES = 'tables/rules/rows';
 export const LAST_SECONDS = 10;
+const SWAP = 'tables/rules/swap';
+const MOST_TRIES = 4;
 
 /** @type {[string, Kind][]} */
 const NAMED_KINDS = [
@@ -91,39 +95,49 @@ function isTooLong(text) {
 }
 
 /** @param {Cluster} cluster @param {Rule} rule @param {number | null} until */
-export async function muteRule(cluster, { name }, until) {
-  await write(cluster, { ...existing(await readRule(cluster, name), name), muted_until: until });
+export function muteRule(cluster, { name }, until) {
+  return changeRule(cluster, name, (current) => ({ ...existing(current, name), muted_until: until }));
 }
 
 /** It keeps the rule's muting, and undoes nobody's edit. @param {Cluster} cluster @param {Rule} rule
  * @param {Rule | undefined} before the rule as its form first showed it, unless it is new */
-export async function saveRule(cluster, rule, before) {
-  const current = await readRule(cluster, rule.name);
-  // An earlier try may have got no answer.
-  if (current && haveSameTerms(current, rule)) return;
-  if (current && !before) throw new Error(`you already have a rule named ${rule.name}`);
-  if (before && !haveSameTerms(existing(current, rule.name), before))
-    throw new Error(`${rule.name} has been changed elsewhere. Cancel, and edit it again`);
-  await write(cluster, { ...rule, muted_until: current?.muted_until ?? null });
+export function saveRule(cluster, rule, before) {
+  return changeRule(cluster, rule.name, (current) => {
+    // An earlier try may have got no answer.
+    if (current && haveSameTerms(current, rule)) return current;
+    if (current && !before) throw new Error(`you already have a rule named ${rule.name}`);
+    if (before && !haveSameTerms(existing(current, rule.name), before))
+      throw new Error(`${rule.name} has been changed elsewhere. Cancel, and edit it again`);
+    return { ...rule, muted_until: current?.muted_until ?? null };
+  });
 }
 
 /** @param {Cluster} cluster @param {Rule} rule */
-export async function deleteRule(cluster, rule) {
-  const { customer, name } = rule;
-  if (!haveSameTerms(existing(await readRule(cluster, name), name), rule))
-    throw new Error(`${name} has been changed elsewhere, and was not deleted`);
-  const quoted = (/** @type {string} */ text) => `'${text.replaceAll("'", "''")}'`;
-  await cluster.change(
-    'POST',
-    'sql',
-    `DELETE FROM rules WHERE customer = ${quoted(customer)} AND name = ${quoted(name)}`,
-  );
+export function deleteRule(cluster, rule) {
+  return changeRule(cluster, rule.name, (current) => {
+    if (!haveSameTerms(existing(current, rule.name), rule))
+      throw new Error(`${rule.name} has been changed elsewhere, and was not deleted`);
+    return undefined;
+  });
 }
 
-/** A write replaces the whole row, so it never starts from the page's copy, which may be a minute old.
- * @param {Cluster} cluster @param {string} name @returns {Promise<Rule | undefined>} */
-async function readRule(cluster, name) {
-  return (await cluster.read(RULES)).rows.find((/** @type {Rule} */ rule) => rule.name === name);
+/** The write holds only if the rule is still as it was read. Otherwise the change is decided again.
+ * @param {Cluster} cluster @param {string} name @param {(current: Rule | undefined) => Rule | undefined} decide */
+async function changeRule(cluster, name, decide) {
+  for (let tries = 1; ; tries++) {
+    const { rows } = await cluster.read(RULES, parseKeepingDigits);
+    const current = rows.find((/** @type {Rule} */ rule) => rule.name === name);
+    const next = decide(current);
+    if (next === current) return;
+    try {
+      await cluster.change('POST', SWAP, `[${withDigitsOf(current, current)},${withDigitsOf(current, next)}]`);
+      return;
+    } catch (error) {
+      if (tries === MOST_TRIES || /** @type {{status?: number}} */ (error).status !== 409) throw error;
+      // Two pages that write at once may both be refused.
+      await sleep(Math.random() * RETRY_MS);
+    }
+  }
 }
 
 /** @param {Rule | undefined} rule @param {string} name */
@@ -136,9 +150,4 @@ function existing(rule, name) {
 function haveSameTerms(a, b) {
   const columns = /** @type {(keyof Rule)[]} */ (Object.keys(a));
   return columns.every((column) => column === 'muted_until' || a[column] === b[column]);
-}
-
-/** @param {Cluster} cluster @param {Rule} rule */
-function write(cluster, rule) {
-  return cluster.change('POST', RULES, JSON.stringify([rule]));
 }

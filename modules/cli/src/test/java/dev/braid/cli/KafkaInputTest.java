@@ -117,7 +117,9 @@ class KafkaInputTest {
             admin.alterConsumerGroupOffsets("braid", old).all().get();
             agent = agent("there");
             awaitSaved(agent);
-            produce(0, 2000);
+            try (var _ = producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+                produce(0, 2000);
+            }
             Thread.sleep(900);
             kill(agent);
             String lost = admin.listConsumerGroupOffsets("braid")

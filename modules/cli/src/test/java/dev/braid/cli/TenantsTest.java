@@ -124,6 +124,12 @@ class TenantsTest {
         for (String address : calls("notes", "noted"))
             if (!address.endsWith("noted/windows"))
                 told.add(finalAnswer(token, address, address.endsWith("rows") ? rows : ""));
+        for (String customer : List.of("c1", "secret"))
+            for (String pair : List.of("[null, #]", "[#, null]"))
+                told.add(finalAnswer(
+                        token,
+                        "POST tables/notes/swap",
+                        pair.replace("#", "{\"customer\":\"" + customer + "\",\"name\":\"n1\"}")));
         List<String> changes = List.of(
                 "DELETE FROM notes WHERE name = 'n1'",
                 "DELETE FROM notes WHERE customer = 'secret' AND name = 'n1'",
@@ -216,6 +222,7 @@ class TenantsTest {
                         "GET tables/rules",
                         "GET tables/rules/rows",
                         "POST tables/rules/rows",
+                        "POST tables/rules/swap",
                         "PUT tables/rules/rows");
     }
 

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,10 @@ public final class JsonRows {
 
     private interface Content {
         void write(JsonGenerator json) throws IOException;
+    }
+
+    private interface Element {
+        void read(JsonParser json) throws IOException;
     }
 
     private JsonRows() {}
@@ -41,19 +46,33 @@ public final class JsonRows {
      */
     public static Rows read(byte[] array, Schema schema) {
         var rows = new Rows(schema);
+        readArray(array, json -> readObject(json, rows));
+        return rows;
+    }
+
+    /** The same, but each row comes apart, and a null gives no row. */
+    public static List<Rows> readEach(byte[] array, Schema schema, int most) {
+        var each = new ArrayList<Rows>();
+        readArray(array, json -> {
+            if (each.size() == most) throw new MalformedException("there may be only " + most);
+            each.add(new Rows(schema));
+            if (json.currentToken() != JsonToken.VALUE_NULL) readObject(json, each.getLast());
+        });
+        return each;
+    }
+
+    private static void readArray(byte[] array, Element element) {
         try (JsonParser json = JSON.createParser(array)) {
             if (json.nextToken() != JsonToken.START_ARRAY)
                 throw new MalformedException("the rows must be a JSON array");
-            while (json.nextToken() != JsonToken.END_ARRAY) {
-                int row = rows.size();
+            for (int row = 0; json.nextToken() != JsonToken.END_ARRAY; row++) {
                 try {
-                    readObject(json, rows);
+                    element.read(json);
                 } catch (MalformedException e) {
                     throw new MalformedException("row " + (row + 1) + ": " + e.getMessage());
                 }
             }
             if (json.nextToken() != null) throw new MalformedException("something follows the rows");
-            return rows;
         } catch (JsonProcessingException e) {
             throw new MalformedException("the rows are " + JsonSyntax.problem(e));
         } catch (IOException e) {

@@ -33,6 +33,7 @@ public final class ChangeOrder {
     private final long writer;
     private final long date;
     private final List<Integer> keyColumns;
+    private final long concurrentFromNumber;
     private final long laterFromNumber;
     private final Set<Digest> laterKeys = new HashSet<>();
     private final Set<String> tenantsThatDeletedLater = new HashSet<>();
@@ -48,6 +49,7 @@ public final class ChangeOrder {
                 .toList();
         date = numberAt(arrivedMillis + doubtMillis);
         number = numberAt(arrivedMillis + Math.min(doubtMillis, CONCURRENT_MILLIS - 1));
+        concurrentFromNumber = numberAt(arrivedMillis - CONCURRENT_MILLIS);
         laterFromNumber = numberAt(arrivedMillis + CONCURRENT_MILLIS);
     }
 
@@ -106,6 +108,11 @@ public final class ChangeOrder {
 
     long number() {
         return number;
+    }
+
+    /** One that puts a change before those that race with it, if the least allows. */
+    long earlyNumber(long least) {
+        return Math.min(number, Math.max(least, concurrentFromNumber));
     }
 
     /** The latest that the request can have arrived, as a number. */

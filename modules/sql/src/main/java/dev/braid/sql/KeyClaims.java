@@ -26,7 +26,9 @@ final class KeyClaims {
     private static final long NUMBER = 0;
 
     /** What a step means here. A release ends all of its writer's claims, and is saved with that one's changes. */
-    private static final long TENANTS_CLAIM = 0, RELEASE = 1, ADMINS_CLAIM = 2;
+    private static final long TENANTS_CLAIM = 0, RELEASE = 1, ADMINS_CLAIM = 2, SWAPS_CLAIM = 3;
+
+    private static final long SWAPS_REACH_MILLIS = TenantView.RECENT_WINDOWS * Windows.LENGTH_MILLIS;
 
     private record Claim(long writer, long step, String tenant) {}
 
@@ -64,15 +66,14 @@ final class KeyClaims {
 
     /** Takes saved changes. If they have this writer's claims, it adds the release to {@code changes}. */
     void follow(Rows saved, Rows changes) {
-        if (table.tenantColumn() == null) return;
         for (int row = 0; row < saved.size(); row++) {
             if (saved.longs(TableDefinition.NUMBER).get(row) != NUMBER) continue;
             long itsWriter = saved.longs(WRITER).get(row);
             long step = saved.longs(STEP).get(row);
             if (step == RELEASE) released.add(itsWriter);
-            else
+            else if (step != SWAPS_CLAIM || saved.longs(0).get(row) >= millis - SWAPS_REACH_MILLIS)
                 byKey.computeIfAbsent(keyOf(saved, row), _ -> new HashSet<>())
-                        .add(new Claim(itsWriter, step, tenantOf(saved, row)));
+                        .add(new Claim(itsWriter, step, step == SWAPS_CLAIM ? "" : tenantOf(saved, row)));
             if (itsWriter == writer && !hasClaimed) {
                 hasClaimed = true;
                 add(saved, row, RELEASE, changes);
@@ -105,6 +106,23 @@ final class KeyClaims {
         return isOpposed;
     }
 
+    /** Whether no other swap is under way with this row's key. */
+    boolean claimForSwap(Rows changes, int row) {
+        Set<Claim> claims = byKey.getOrDefault(keyOf(changes, row), Set.of());
+        if (!claims.contains(new Claim(writer, SWAPS_CLAIM, ""))) add(changes, row, SWAPS_CLAIM, wanted);
+        return !isBeingSwapped(changes, row);
+    }
+
+    boolean isBeingSwapped(Rows changes, int row) {
+        return !byKey.isEmpty()
+                && byKey.getOrDefault(keyOf(changes, row), Set.of()).stream()
+                        .anyMatch(claim -> claim.step() == SWAPS_CLAIM && isUnderWay(claim));
+    }
+
+    private boolean isUnderWay(Claim claim) {
+        return claim.writer() != writer && !released.contains(claim.writer());
+    }
+
     private static int[] insertionsOf(Rows changes, int firstRow) {
         return IntStream.range(firstRow, changes.size())
                 .filter(row -> changes.longs(TableDefinition.LIVE).get(row) != 0)
@@ -113,8 +131,8 @@ final class KeyClaims {
 
     /** Tenants that share an edit see each other's rows. */
     private boolean opposes(Claim claim, Claim own) {
-        return claim.writer() != writer
-                && !released.contains(claim.writer())
+        return isUnderWay(claim)
+                && claim.step() != SWAPS_CLAIM
                 && !claim.tenant().equals(own.tenant());
     }
 

@@ -57,6 +57,7 @@ public final class TableEdit implements TableView {
     private final ChangeOrder changeOrder;
     private final KeyClaims claims;
     private final NamedRows namedRows;
+    private final Swaps swaps;
     private @Nullable Rows found;
     private @Nullable Map<String, Amount> deletedKeys;
     private Amount deletedBefore = Amount.NONE;
@@ -79,6 +80,7 @@ public final class TableEdit implements TableView {
         changeOrder = new ChangeOrder(
                 table, writer, arrivedMillis, Math.min(doubtMillis, Windows.endMillis(window) - arrivedMillis));
         namedRows = new NamedRows(table);
+        swaps = new Swaps(table);
         claims = new KeyClaims(table, window, writer);
         recentWrites = new RecentWrites(table, arrivedMillis, writer);
         changes = new Rows(table.changes());
@@ -112,6 +114,7 @@ public final class TableEdit implements TableView {
         batch.appendTo(saved);
         changeOrder.follow(batch, saved);
         claims.follow(saved, changes);
+        swaps.follow(batch);
         recentWrites.follow(saved);
         frames.add(frameOf(batch));
     }
@@ -119,6 +122,11 @@ public final class TableEdit implements TableView {
     /** Takes a later deletion that has yet to be saved, and may not see these changes. */
     public void giveWayTo(Intent deletion) {
         changeOrder.giveWayTo(deletion);
+    }
+
+    /** Takes an intent whose changes the reading lacks. */
+    public void addUnderWay(Intent intent) {
+        if (intent.writer() != writer) swaps.follow(intent);
     }
 
     /** Gives how many rows it inserts or deletes. Throws {@link QueryLimitException} if it must read a table that is too large. */
@@ -135,6 +143,9 @@ public final class TableEdit implements TableView {
             }
             case TableChange.Delete(QueryPlan selection) -> {
                 return delete(select(selection), null);
+            }
+            case TableChange.Swap swap -> {
+                return swap(swap, rows());
             }
             case TableChange.DeleteKey(Rows key) -> {
                 if (!namedRows.knows(key)) namedRows.find(List.of(change), () -> select(table.plan()), changes);
@@ -154,13 +165,14 @@ public final class TableEdit implements TableView {
     }
 
     <T> T wholeOrNothing(Supplier<T> statements) {
-        int before = changes.size();
+        int before = changes.size(), claimsBefore = claims.wanted.size();
         try {
             T result = statements.get();
             if (changeOrder.isOvertaken(changes, before)) throw new OvertakenException();
             return result;
         } catch (RuntimeException e) {
             changes.truncate(before);
+            claims.wanted.truncate(claimsBefore);
             throw e;
         } finally {
             namedRows.forget();
@@ -196,7 +208,7 @@ public final class TableEdit implements TableView {
         return claims.wanted.size() == 0 ? null : batchOf(claims.wanted, DATE_OF_CLAIMS);
     }
 
-    /** Whether the edit must be made again later, since a tenant has claimed one of its keys and not finished. */
+    /** Whether the edit must be made again later, since a tenant or a swap has claimed one of its keys and not finished. */
     public boolean awaitsTenant() {
         return awaitsTenant;
     }
@@ -269,7 +281,10 @@ public final class TableEdit implements TableView {
 
     /** A deletion takes the place of the very row that was seen, so it can't undo an insertion that raced with it. */
     int delete(Rows selected, @Nullable String tenant) {
-        for (int row = 0; row < selected.size(); row++) repeat(selected, row, false, changes);
+        for (int row = 0; row < selected.size(); row++) {
+            repeat(selected, row, false, changes);
+            awaitsTenant |= claims.isBeingSwapped(changes, changes.size() - 1);
+        }
         long whose = tenant == null ? ChangeOrder.OF_ANYONE : ChangeOrder.OF_ITS_TENANT;
         ChangeOrder.addKeyless(changes, table, window, writer, whose, tenant);
         return selected.size();
@@ -282,6 +297,25 @@ public final class TableEdit implements TableView {
         for (int column = 0; column < table.columns().size(); column++)
             changes.column(TableDefinition.FIRST_COLUMN + column).addFrom(key.column(column), 0);
         return wasThere ? 1 : 0;
+    }
+
+    /** @param seen the rows that its sender may see */
+    int swap(TableChange.Swap swap, Rows seen) {
+        swaps.check(swap, seen);
+        begin(
+                changes,
+                changeOrder.earlyNumber(swaps.leastNumber(swap, changes)),
+                writer,
+                -changes.size(),
+                !swap.deletes());
+        for (int column = 0; column < table.columns().size(); column++) {
+            Column values = changes.column(TableDefinition.FIRST_COLUMN + column);
+            if (swap.deletes() && !table.key().contains(column)) values.addNull();
+            else values.addFrom(swap.either().column(column), 0);
+        }
+        if (!claims.claimForSwap(changes, changes.size() - 1))
+            throw new Swaps.ConflictException("another request is changing the same row");
+        return 1;
     }
 
     /** Adds a change with a row's own order. One that is not live has only the key. */

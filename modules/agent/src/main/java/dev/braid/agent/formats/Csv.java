@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** A table with a header that names the columns, in any order. The header shows the separator, and may follow a title. */
 public final class Csv implements Format {
     private static final int MOST_TITLE_LINES = 20;
-    private static final String SEPARATORS = ",;\t|";
+    private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
     private static final int MOST_NAMES = 1000;
 
     /** A quote that is never closed holds up this many lines at most. */
@@ -185,7 +185,7 @@ public final class Csv implements Format {
     private Header findHeader(BufferedReader text) throws IOException {
         List<String> needed = absentFrom(List.of()), missing = needed;
         for (int number = 1; number <= MOST_TITLE_LINES && text.readLine() instanceof String line; number++)
-            for (char separator : SEPARATORS.toCharArray()) {
+            for (char separator : SEPARATORS) {
                 List<String> cells = cells(line, separator), names = namesOf(cells);
                 if (absentFrom(names).size() < missing.size()) missing = absentFrom(names);
                 // Names lose their punctuation, so a line that isn't split at its separator could pass for one.
@@ -221,8 +221,7 @@ public final class Csv implements Format {
     }
 
     private static boolean hasSeveralCells(String line) throws IOException {
-        for (char separator : SEPARATORS.toCharArray())
-            if (cells(line, separator).size() > 1) return true;
+        for (char separator : SEPARATORS) if (cells(line, separator).size() > 1) return true;
         return false;
     }
 

@@ -2,7 +2,6 @@ package dev.braid.cli.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.testing.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,15 +67,12 @@ class CustomerPageTest extends ScriptedSite {
     }
 
     @Test
-    @ExpectedToFail(
-            because = "A table has no write that holds only if its row is unchanged",
-            with = "the edit after the reading")
     void norAnEditThatComesBetweenItsReadingAndItsWriting() {
         openWithRules("edge");
         run("""
     const send = window.fetch;
     void (window.fetch = (url, options) => {
-      if (options?.method === 'POST' && String(url).includes('rules/rows')) site.put({name: 'edge', threshold: 20});
+      if (options?.method === 'POST' && String(url).includes('tables/rules/')) site.put({name: 'edge', threshold: 20});
       return send(url, options);
     })""");
         press("edge", "Mute 1 h");

@@ -97,8 +97,15 @@
     return Response.json({ queries: name ? [{ name, columns: [], stages: [] }] : [], definitions: [], ...site.effects });
   }
 
-  function table(name, user, { method, body }) {
-    if (method === 'POST') JSON.parse(body).forEach(site.put);
+  function table(name, call, user, { method, body }) {
+    if (method === 'POST' && call === 'rows') JSON.parse(body).forEach(site.put);
+    if (call === 'swap') {
+      const [before, after] = JSON.parse(body);
+      if (JSON.stringify(site.rules().find((rule) => rule.name === (after ?? before).name) ?? null) !== JSON.stringify(before))
+        return Response.json({ error: 'the row is no longer as it was read' }, { status: 409 });
+      if (after) site.put(after);
+      else site.remove(before.name);
+    }
     return Response.json({ rows: name === 'rules' ? site.rules().filter(({ customer }) => customer === user) : [{ prefix: '10.0.0.0/16' }] });
   }
 
@@ -120,7 +127,7 @@
     if (user === 'wrong' && options.method !== 'DELETE') return Response.json({ error: 'wrong token' }, { status: 401 });
     if (what === 'session' && options.method === 'POST') localStorage.setItem('site.login', user);
     if (what === 'session' && options.method === 'DELETE' && user !== 'staff') site.expire();
-    if (what === 'tables') return table(name, user, options);
+    if (what === 'tables') return table(name, windows, user, options);
     if (what === 'sql') site.remove(/name = '(.*)'/.exec(options.body)[1]);
     if (what === 'select') return answer(options.body);
     if (what === 'windows')

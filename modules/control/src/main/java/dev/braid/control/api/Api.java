@@ -29,6 +29,7 @@ public final class Api {
             "GET tables/*/rows",
             "POST tables/*/rows",
             "PUT tables/*/rows",
+            "POST tables/*/swap",
             "POST sql",
             "POST queries");
 
@@ -219,6 +220,7 @@ public final class Api {
         add("GET tables/*/rows?page", Where.HERE, tables::rows);
         add("POST tables/*/rows?dry_run", Where.HERE, tables::load);
         add("PUT tables/*/rows?dry_run", Where.HERE, tables::load);
+        add("POST tables/*/swap", Where.HERE, tables::swap);
 
         var status = new StatusPages(context);
         add("GET status", Where.PLACER_IF_ANY, status::status);

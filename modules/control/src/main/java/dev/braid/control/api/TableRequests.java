@@ -14,6 +14,7 @@ import dev.braid.control.table.TableAccess;
 import dev.braid.control.table.TablePages;
 import dev.braid.frame.JsonRows;
 import dev.braid.frame.Rows;
+import dev.braid.frame.SameRows;
 import dev.braid.operators.plan.Outline;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.TableChange;
@@ -217,6 +218,36 @@ final class TableRequests {
                 }));
     }
 
+    void swap(Call call) {
+        withTable(
+                call,
+                table -> work.run(
+                        call,
+                        () -> parseSwap(call.request().body(), table),
+                        swap -> apply(call, List.of(new Edit(table, List.of(swap))), ApiJson.object(), call::answer)));
+    }
+
+    private static TableChange parseSwap(byte[] json, KeyedTable table) {
+        try {
+            List<Rows> pair = JsonRows.readEach(json, table.definition().columns(), 2);
+            long keys = pair.stream()
+                    .filter(row -> row.size() > 0)
+                    .map(row -> SameRows.digestOf(row, 0, table.definition().key()))
+                    .distinct()
+                    .count();
+            if (pair.size() < 2 || keys != 1)
+                throw new MalformedException(
+                        "give the row as it was and as it is to be, with one key, or null for one of them");
+            return new TableChange.Swap(pair.getFirst(), pair.getLast());
+        } catch (MalformedException e) {
+            throw unreadable(table, e);
+        }
+    }
+
+    private static Refusal unreadable(KeyedTable table, MalformedException cause) {
+        return new Refusal(400, table.name() + " was not changed; " + cause.getMessage());
+    }
+
     TableBackups backups() {
         return new TableBackups(context, placer, work, access);
     }
@@ -225,7 +256,7 @@ final class TableRequests {
         try {
             return JsonRows.read(json, table.definition().columns());
         } catch (MalformedException e) {
-            throw new Refusal(400, table.name() + " was not changed; " + e.getMessage());
+            throw unreadable(table, e);
         }
     }
 

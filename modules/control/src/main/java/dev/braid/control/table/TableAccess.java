@@ -104,9 +104,12 @@ public final class TableAccess {
         Intent intent(long writer, long arrivedMillis, long doubtMillis) {
             String tenant = caller.tenant() instanceof Caller.Tenant own ? own.name() : null;
             boolean inserts = changes.stream()
-                    .anyMatch(change -> change instanceof TableChange.Insert || change instanceof TableChange.Fill);
+                    .anyMatch(change -> change instanceof TableChange.Insert
+                            || change instanceof TableChange.Fill
+                            || change instanceof TableChange.Swap);
             // A tenant's deletion by a key may be made as one by a condition.
             boolean deletes = changes.stream()
+                    .filter(change -> !(change instanceof TableChange.Swap))
                     .anyMatch(change -> tenant == null ? change instanceof TableChange.Delete : change.deletes());
             return new Intent(writer, arrivedMillis, doubtMillis, inserts, deletes, tenant);
         }

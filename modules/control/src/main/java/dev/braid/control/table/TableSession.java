@@ -9,11 +9,13 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.JsonRows;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.operators.QueryLimitException;
+import dev.braid.operators.plan.TableChange;
 import dev.braid.operators.plan.TableDefinition;
 import dev.braid.platform.Loop;
 import dev.braid.sql.Amount;
 import dev.braid.sql.ChangeOrder;
 import dev.braid.sql.Intent;
+import dev.braid.sql.Swaps;
 import dev.braid.sql.TableEdit;
 import dev.braid.sql.TableView;
 import dev.braid.sql.TenantParts;
@@ -258,13 +260,14 @@ final class TableSession {
             parts.forEach(edit::addPart);
             edit.addDeletedKeys(deletedKeys);
             changes.saved().forEach(edit::addSaved);
+            changes.underWay().forEach(edit::addUnderWay);
             overtakers.forEach(edit::giveWayTo);
             List<TableAccess.Outcome> computed = requests.stream()
                     .map(request -> request.caller().payFor(node.loop(), () -> serve(request, edit, window)))
                     .toList();
             if (edit.claims() instanceof Batch claims) return () -> claim(claims, changes.arrivedMillis());
             if (edit.awaitsTenant())
-                return () -> retry("a tenant's insertion of the same key has not ended", this::read);
+                return () -> retry("a tenant's insertion or a swap of the same key has not ended", this::read);
             Batch batch = edit.batch();
             if (batch.bytes().length <= Batch.MAX_BYTES) return () -> begin(batch, computed);
             return () -> fail(new Refusal(
@@ -288,6 +291,8 @@ final class TableSession {
                     : new TableAccess.Done(window + 1, view.applyAll(request.changes()), null);
         } catch (TableEdit.OvertakenException e) {
             return new TableAccess.Refused(refusal(503, e));
+        } catch (Swaps.ConflictException e) {
+            return new TableAccess.Refused(refusal(409, e));
         } catch (TenantView.TooSoonException e) {
             return new TableAccess.Refused(refusal(429, e));
         } catch (TenantView.ForbiddenException e) {
@@ -307,6 +312,13 @@ final class TableSession {
 
     private void claim(Batch claims, long arrivedMillis) {
         saveAhead(claims, _ -> claimedAtMillis = OptionalLong.of(claimedAtMillis.orElse(arrivedMillis)));
+    }
+
+    private long claimWindows() {
+        boolean swaps = requests.stream()
+                .flatMap(request -> request.changes().stream())
+                .anyMatch(TableChange.Swap.class::isInstance);
+        return swaps ? Swaps.MOST_WINDOWS : CLAIM_WINDOWS;
     }
 
     /** Saves a batch that changes no row, and then makes the edit again. */
@@ -334,7 +346,7 @@ final class TableSession {
     private void save(Batch batch) {
         if (done) return;
         long window = Windows.of(batch.from());
-        if (claimedAtMillis.isPresent() && window > Windows.of(claimedAtMillis.getAsLong()) + CLAIM_WINDOWS) {
+        if (claimedAtMillis.isPresent() && window > Windows.of(claimedAtMillis.getAsLong()) + claimWindows()) {
             giveUp();
             return;
         }

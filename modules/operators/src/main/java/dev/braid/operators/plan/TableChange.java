@@ -23,6 +23,18 @@ public sealed interface TableChange {
     /** @param key one row, which is null but for its key */
     record DeleteKey(Rows key) implements TableChange {}
 
+    /** Puts one row, or none, in place of just that one, or of none. The two have the same key. */
+    record Swap(Rows before, Rows after) implements TableChange {
+        public Rows either() {
+            return after.size() > 0 ? after : before;
+        }
+
+        @Override
+        public boolean deletes() {
+            return after.size() == 0;
+        }
+    }
+
     default boolean deletes() {
         return this instanceof Delete || this instanceof DeleteKey;
     }
