@@ -21,6 +21,11 @@ A drain can't refuse, since it is also what one does to a slow node. It waits fo
 
 `checks/campaigns/disks.py` draws an operator's steps on real nodes, and destroys each disk that the commands release. On 0.5, seed 31 loses kept results within 25 steps.
 
+At d4c1b238 these campaigns held too, once each: `restores.py` (200 tables over links of 150 ms, with kills), `recovered-catalog.py`, and `stopped-upgrade.py` from 0.5.
+
+Three of the testers' leads are no loss or wrong answer, by reading. A raw refill and the log's copy share a narrow link, and the guards wait for both. A long `HOP` keeps input longer, never shorter.
+A raw row keeps the `-0.0` that was sent, which questions compare and group as 0.
+
 ## Results wait for history
 
 The first idea was to hold a query's results from the first window that is in no file. On an empty disk that is 30 days ago, and the node would try to compute all of them again.

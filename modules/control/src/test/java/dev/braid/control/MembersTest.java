@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.world.Machine;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -248,11 +249,44 @@ class MembersTest {
 
     @Test
     void twoRecoveriesAtOnceEndInOneCatalog() {
+        List<Peer> live = loseAllMembers();
+        recoverAtBothEndsOf(live);
+        rig.run(2);
+        assertThat(live.stream().map(peer -> peer.control.catalog().members()).distinct())
+                .hasSize(1);
+        revoke(live.getFirst().id, "one");
+        revoke(live.getLast().id, "two");
+        rig.run(5);
+        for (Peer peer : live)
+            assertThat(peer.control.catalog().revokedTokens()).containsExactly("one", "two");
+    }
+
+    @Test
+    @ExpectedToFail(
+            because = "two forced recoveries that can't hear each other each form a catalog",
+            with = "could not find.*\"(one|two)\"")
+    void neitherLosesWhatItAgreedBeforeTheyMet() {
+        List<Peer> live = loseAllMembers();
+        var apart =
+                live.subList(0, 2).stream().map(peer -> rig.machine(peer.id)).toList();
+        Runnable heal = rig.world.network().cut(apart::contains, machine -> !apart.contains(machine));
+        recoverAtBothEndsOf(live);
+        revoke(live.getFirst().id, "one");
+        revoke(live.getLast().id, "two");
+        heal.run();
+        rig.run(20);
+        assertThat(live.getFirst().control.catalog().revokedTokens()).contains("one", "two");
+    }
+
+    private List<Peer> loseAllMembers() {
         rig = Rig.formed(1, Maps.topology(7, 3, 1));
         List<NodeId> lost = members();
         lost.forEach(member -> rig.machine(member).kill());
         rig.run(10);
-        List<Peer> live = rig.live();
+        return rig.live();
+    }
+
+    private void recoverAtBothEndsOf(List<Peer> live) {
         List<Integer> statuses = new ArrayList<>();
         for (List<Peer> pair : List.of(live.subList(0, 2), live.reversed().subList(0, 2))) {
             String body = "{\"members\": [\"" + pair.getFirst().id + "\", \"" + pair.getLast().id + "\"]}";
@@ -266,14 +300,6 @@ class MembersTest {
         }
         rig.await("both answers", 40, () -> statuses.size() == 2);
         assertThat(statuses).containsOnly(200);
-        rig.run(2);
-        assertThat(live.stream().map(peer -> peer.control.catalog().members()).distinct())
-                .hasSize(1);
-        revoke(live.getFirst().id, "one");
-        revoke(live.getLast().id, "two");
-        rig.run(5);
-        for (Peer peer : live)
-            assertThat(peer.control.catalog().revokedTokens()).containsExactly("one", "two");
     }
 
     private Rig.Answer recover(NodeId at, String... names) {
