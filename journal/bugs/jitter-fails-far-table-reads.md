@@ -10,8 +10,8 @@ The members' logs showed a third cause. A reader needs room for all the changes 
 A member's copy of a table had the same fault, with 20 s for each part. It now counts packets too.
 The CLI waits for rows as long as the node answers a simple question. In one run a part of the restore got 429, which ended it, so a backup or restore now asks again for 30 s.
 
-A read can now hold its turn for minutes. So changes that read no rows pass it, and a request that waits behind it is refused at its own deadline.
+A read can now last minutes. So changes that read no rows pass it, and [its turn ends after 6 s](slow-read-shuts-out-other-tables.md).
 
 **Test.** `TenantNeighboursTest.aReadLastsAsLongAsItsPartsComeAndHoldsUpNoInsertion` and `andAsLongAsBusyMembersPrepareIt`, `BackupsTest.aPartThatFindsNoRoomIsSentAgain`, and the two scripts.
 
-**Cost.** A `DELETE` by a condition can get 503 at a node that is reading a whole table over a narrow link. A change still has 20 s in all. Jitter [still slows a fetch](../fetches.md#a-second-try-at-jitter).
+**Cost.** A change still has 20 s in all. Jitter [still slows a fetch](../fetches.md#a-second-try-at-jitter).

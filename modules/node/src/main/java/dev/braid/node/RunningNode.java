@@ -4,6 +4,7 @@ import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.SecretFile;
 import dev.braid.cluster.SecretPermissions;
+import dev.braid.control.Caller;
 import dev.braid.control.Control;
 import dev.braid.gateway.Backend;
 import dev.braid.gateway.Gateway;
@@ -228,7 +229,15 @@ public final class RunningNode implements AutoCloseable {
                 loop::execute, self, member.results(), control::catalog, control::isCurrent, loop::wallMillis);
         var tables = new Tables(name -> {
             var page = new CompletableFuture<byte[]>();
-            var request = new Control.Request("GET", List.of("tables", name, "rows"), Map.of(), new byte[0]);
+            var request = new Control.Request(
+                    "GET",
+                    List.of("tables", name, "rows"),
+                    Map.of(),
+                    new byte[0],
+                    Caller.NODE,
+                    () -> true,
+                    Control.Turn.ALONE,
+                    page::isCancelled);
             loop.execute(() -> control.handle(request, response -> page.complete(response.json())));
             return page;
         });

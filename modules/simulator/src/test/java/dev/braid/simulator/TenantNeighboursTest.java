@@ -69,6 +69,9 @@ class TenantNeighboursTest extends TableScenario {
         List<Control.Response> read = Requests.begin(cluster, operatorsNode, "GET tables/rules/rows", "");
         world.runFor(Duration.ofSeconds(7));
         assertThat(send("POST sql", insert("b", 1))).isEqualTo(200);
+        assertThat(send("POST sql", "CREATE TABLE small (k BIGINT PRIMARY KEY); INSERT INTO small VALUES (1)"))
+                .isEqualTo(200);
+        assertThat(send("GET tables/small/rows", "")).isEqualTo(200);
         assertThat(read).isEmpty();
         world.runUntil(() -> !read.isEmpty(), Duration.ofSeconds(120));
         assertThat(Requests.json(read.getFirst()).path("rows")).hasSize(2000);

@@ -41,6 +41,11 @@ public final class TableAccess {
 
     private static final int MOST_TENANTS_AT_ONCE = 32;
 
+    /** A read can take minutes, but keeps others waiting only for this long. */
+    private static final long READS_TURN_NANOS = Seconds.nanos(6);
+
+    private static final int MOST_LONG_READS = 3;
+
     public record Parts(
             Loop loop,
             Ingest ingest,
@@ -129,8 +134,13 @@ public final class TableAccess {
     /** The {@link Request#soleTenant} of each session that is under way, which may be null. */
     private final Set<@Nullable String> busy = new HashSet<>();
 
-    /** That can take minutes, so it is not among the busy ones, and changes that read no rows pass it. */
-    private boolean isReadingWhole;
+    /** The read of a whole table whose turn it is. Changes that read no rows pass it. */
+    private @Nullable Request wholeRead;
+
+    /** Those that go on after their turn. */
+    private int longReads;
+
+    private Loop.Timer turnsEnd = () -> {};
 
     public TableAccess(Parts node) {
         this.node = node;
@@ -203,7 +213,7 @@ public final class TableAccess {
     private boolean mayBegin(Request request) {
         String tenant = request.soleTenant();
         if (busy.contains(tenant)) return false;
-        return tenant == null ? !(isReadingWhole && request.readsRows()) : busy.size() < MOST_TENANTS_AT_ONCE;
+        return tenant == null ? wholeRead == null || !request.readsRows() : busy.size() < MOST_TENANTS_AT_ONCE;
     }
 
     private void begin(Request first) {
@@ -222,17 +232,28 @@ public final class TableAccess {
             others.remove();
         }
 
-        if (first.isWholeRead()) isReadingWhole = true;
+        if (first.isWholeRead()) wholeRead = first;
         else busy.add(first.soleTenant());
 
         long deadlineNanos =
                 group.stream().mapToLong(Request::deadlineNanos).min().orElseThrow();
-        new TableSession(node, tenantReads, checks, first.table(), group, deadlineNanos, outcomes -> {
-            if (first.isWholeRead()) isReadingWhole = false;
-            else busy.remove(first.soleTenant());
+        var session = new TableSession(node, tenantReads, checks, first.table(), group, deadlineNanos, outcomes -> {
+            if (!first.isWholeRead()) busy.remove(first.soleTenant());
+            else if (first.equals(wholeRead)) {
+                wholeRead = null;
+                turnsEnd.cancel();
+            } else longReads--;
             for (int i = 0; i < group.size(); i++) group.get(i).reply().accept(outcomes.get(i));
             node.loop().defer(this::next);
         });
+        if (first.equals(wholeRead)) turnsEnd = node.loop().schedule(READS_TURN_NANOS, () -> endTurn(session));
+    }
+
+    private void endTurn(TableSession session) {
+        wholeRead = null;
+        if (++longReads > MOST_LONG_READS)
+            session.fail(new Refusal(503, "this node has too many slow reads of tables under way; try again later"));
+        next();
     }
 
     /** Their callers may have given up by the time that they would be saved. */

@@ -428,7 +428,7 @@ final class TableSession {
         else awaitingCheck = () -> end(answers);
     }
 
-    private void fail(Refusal refusal) {
+    void fail(Refusal refusal) {
         end(Collections.nCopies(requests.size(), new TableAccess.Refused(refusal)));
     }
 

@@ -72,10 +72,13 @@ public record Tables(Function<String, CompletableFuture<byte[]>> page) {
 
     private byte[] rowsOf(KeyedTable table) throws IOException, InterruptedException {
         byte[] json;
+        CompletableFuture<byte[]> answer = page.apply(table.name());
         try {
-            json = page.apply(table.name()).get(WAIT_SECONDS, TimeUnit.SECONDS);
+            json = answer.get(WAIT_SECONDS, TimeUnit.SECONDS);
         } catch (ExecutionException | TimeoutException _) {
             throw unavailable(table, "the nodes that keep it gave no answer");
+        } finally {
+            answer.cancel(false);
         }
         try (JsonParser in = JSON.createParser(json)) {
             in.nextToken();
