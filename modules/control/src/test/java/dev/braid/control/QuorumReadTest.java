@@ -13,7 +13,8 @@ class QuorumReadTest {
         for (Peer peer : rig.live()) {
             if (peer.id.equals(rig.placer())) continue;
             Runnable heal = rig.isolate(peer.id.name());
-            rig.requestAt(rig.placer(), "POST", "revocations", "{\"token\": \"" + peer.id + "\"}");
+            Rig.Answer revoked = rig.requestAt(rig.placer(), "POST", "revocations", "{\"token\": \"" + peer.id + "\"}");
+            assertThat(revoked.status()).as("%s", revoked).isEqualTo(200);
             assertThat(confirmedAt(peer)).isEqualTo("unconfirmed");
             heal.run();
             assertThat(confirmedAt(peer)).contains(peer.id.name());

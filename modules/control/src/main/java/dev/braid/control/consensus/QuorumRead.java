@@ -55,7 +55,10 @@ public final class QuorumRead {
                 poll.needed.putIfAbsent(received.from(), received.body().varint());
             settle();
         });
-        store.watch(this::settle);
+        // Callers read the catalog through the store's other watchers, so those go first.
+        store.watch(() -> {
+            if (!polls.isEmpty()) loop.defer(this::settle);
+        });
     }
 
     /** The reply comes once, and is false if too few members answer. */
