@@ -346,7 +346,6 @@ Independent testers (models) read these changes. They found the others as strict
 | --- | --- |
 | `SinkTest.assertALostTailLeavesNoGap` | As strict. It now awaits the commit's marker before it copies the log, which on a busy machine it had copied too early. |
 | `FpingTest`, a target that is listed twice, and a killed run | Both inputs can be read in two ways. The tests, and `connectors/dead-target-listed-twice-counts-once`, now demand the right rows, or a refusal by name and no wrong row. A short cumulative run must be refused too. |
-| `SharedTableTest.queriesWithAnyAllowedLatenessSeeTheTable` | Looser. It got a longer retention after it met a 409, and no longer covers a waiting reader at 60 s. Its earlier form has yet to be put back. |
 | `FpingTest`, a target that is listed twice | Looser: 2 rows for 4. `connectors/dead-target-listed-twice-counts-once` shows the bug that this hides, and is expected to fail. |
 | `SharedTableTest.queriesWithAnyAllowedLatenessSeeTheTable` | Looser. It got a longer retention after it met a 409, and no longer covers a waiting reader at 60 s. Its earlier form is back, and [the 409 is gone](bugs/waiting-reader-is-refused-a-table.md). |
 | `TextCheck`, `PostgresTest`, the wait in `ReleasedDataTest.request` | Slightly looser, and justified. |
@@ -380,6 +379,19 @@ These judgements are model-labelled, by a model that wrote none of the changes. 
 | --- | --- | --- |
 | `ChangeOrderTest.pipelinedChangesFollowEachOtherButLoseToANewerOne` | All five requests arrive 3 s before the newer one, where each arrived 3 s before its own turn | The last counted as older only if the first four took under 2.25 s. The demands are the same. |
 | `DrawnChangesTest` | Always draws deletions by a condition | Stricter |
+| `AbandonedDropTest` | Four kinds of object, and the cut heals just after the new one is made | Stricter |
+
+## Blind spots in the checks of tables
+
+| Test | What it now demands |
+| --- | --- |
+| The simulator's replacements | Half are forced. One that keeps its tables must not be refused for emptying one, and an unforced one that empties a table must be refused. Old seeds draw other runs. |
+| `tables/waiting-reader-fills-latest-from-young-panes` | No choice of outcome. With raw history the reader must be taken, and agree. Without, it must be refused. |
+| `TextCheck` | An unanswered script excuses one start of each of its queries, after it was sent. Later versions must go on with that one's tables and input. |
+| `ShareCheck` | A checkpoint counts only if it is marked whole. |
+| `LateRowsTest`, for `ReferenceRun`'s use of `LatePaths` | The reference shares the whole engine, so only fixed answers can judge the paths. Of 26 faults planted in `LatePaths`, 12 passed this test. With 16 more cases, 5 do. Those concern a group with no key, an `OFFSET`, a full join with nothing computed after it, and twice a table on a join's left. |
+| `SharedTableTest` | It has the very text that it had in 0.5. |
+| `TableQueriesTest`, keys that come and go | It can't return, since it tested the forgetting that lost rows. `LargeStateTest.deletedKeysLeaveALatestTable` makes its demand, and is [expected to fail](bugs/known-n43-latest-keeps-every-key.md). |
 
 ## Three tests that shrank, and a raised limit
 

@@ -147,6 +147,8 @@ So the state must tell any two such sets apart: a bit for each key and second, f
 | Judge the late rows alone | The table would show a count of 1 for a second that had 3. |
 | Keep each group's newest second, and pass only later rows | A backlog that follows a probe's live rows is older, and would still be left out. And it needs a row for every group that ever failed, which a `HAVING` is there to avoid: tables that fit today would stop their queries. |
 
+The argument was checked again, and holds. The script's own key has had no row at all, but telling that takes the second option's row for every group.
+
 Neither was built. A filter on the `LATEST` in place of the `HAVING` takes late rows, and so does `allowed_lateness`.
 
 ## Deleted keys

@@ -10,4 +10,6 @@
 
 **Test.** `MissingJarTest`.
 
-**Cost.** A further step before the query runs again. **What is left:** where the old text can never run, as after a lost table or with a function that crashes the JVM, those windows are [still skipped](../mends.md#the-gap-closed). So they are if only other nodes than the placer lack the jar.
+**Cost.** A further step before the query runs again. **What is left:** where the old text can never run, as after a lost table or with a function that crashes the JVM, those windows are [still skipped](../mends.md#the-gap-closed).
+
+That proof was checked again. It holds as long as a result is shown before two disks have it. Storing it first would end the doubt, for a sync and a round trip in every window, and a console node with no live mate could show nothing. That was not built.

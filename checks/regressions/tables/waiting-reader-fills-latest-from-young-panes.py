@@ -1,24 +1,29 @@
 #!/usr/bin/env python3
-"""A query reads a LATEST of a long window's counts, and a later one with an allowed lateness reads the same. No row is late, so both must show one table,
-unless the later one is refused because the input has expired.
+"""A query reads a LATEST of a long window's counts, and a later one with an allowed lateness reads the same. No row is late, so both must show one table.
+The log has expired, and raw history has the rows. Over a stream that has none, the later reader must be refused.
 --control allows no lateness."""
 from rig import *
 
 TEXT = """CREATE QUERY %s AS WITH totals AS (
-  SELECT THIS_SECOND() AS ts, k, COUNT(*) AS n FROM HOP(TABLE s, DESCRIPTOR(ts), INTERVAL '5' SECOND, INTERVAL '2' HOUR) GROUP BY k)
+  SELECT THIS_SECOND() AS ts, k, COUNT(*) AS n FROM HOP(TABLE %s, DESCRIPTOR(ts), INTERVAL '5' SECOND, INTERVAL '2' HOUR) GROUP BY k)
 SELECT k, n FROM LATEST(TABLE totals, DESCRIPTOR(ts), DESCRIPTOR(k));"""
 
-c = Cluster({"a": 3}, "CREATE STREAM s (ts TIMESTAMP NOT NULL, k BIGINT);" + TEXT % "first_reader").form()
+c = Cluster({"a": 3}, "CREATE STREAM s (ts TIMESTAMP NOT NULL, k BIGINT) WITH (retention = '1 d'); CREATE STREAM brief (ts TIMESTAMP NOT NULL, k BIGINT);"
+            + TEXT % ("first_reader", "s") + TEXT % ("brief_reader", "brief")).form()
 c.must("retention", {"retention_s": 60}, "PUT")
-Probe(c, c.nodes, "p", lambda: [{"k": 1}], "s")
-c.await_expiry("a", "s", this_window() + 10)
+for stream in c.streams:
+    Probe(c, c.nodes, "p", lambda: [{"k": 1}], stream)
+c.await_expiry("a", "brief", this_window() + 10)
 c.must("retention", {"retention_s": 600}, "PUT")
 time.sleep(10)
-status, reply = c.api("queries", TEXT % ("later_reader" + " WITH (allowed_lateness = '2 s')" * (not CONTROL)))
-if status == 409 and not CONTROL:
-    need("no longer kept" in str(reply), reply)
-    conclude(len(c.must("queries")["queries"]) != 1 and "the refused query exists")
-need(status == 200, reply)
+later = "later_reader" + " WITH (allowed_lateness = '2 s')" * (not CONTROL)
+if not CONTROL:
+    status, reply = c.api("queries", TEXT % (later, "brief"))
+    if status != 409 or "no longer kept" not in str(reply) or len(c.must("queries")["queries"]) != 2:
+        bug(f"a reader whose input has gone got {status} {reply}")
+status, reply = c.api("queries", TEXT % (later, "s"))
+if status != 200:
+    bug(f"a reader whose input is in raw history got {status} {reply}")
 window = this_window() + 40
 events = {name: c.windows("a-1", name, window, window)[window] for name in ("first_reader", "later_reader")}
 say(events, c.problems())

@@ -107,6 +107,67 @@ class LateRowsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT ts, n, tag FROM r QUALIFY ROW_NUMBER() OVER (PARTITION BY n ORDER BY ts) = 1",
+                "SELECT ts, n, tag FROM r QUALIFY ROW_NUMBER() OVER (PARTITION BY n ORDER BY tag DESC) = 1",
+                "SELECT ts, n, tag FROM r QUALIFY ROW_NUMBER() OVER (PARTITION BY n ORDER BY ts DESC) = 2",
+                "SELECT ts, n, tag FROM r QUALIFY ROW_NUMBER() OVER (ORDER BY ts DESC) = 1",
+                "SELECT ts, 1 AS n, tag FROM (SELECT ts, tag FROM r ORDER BY ts DESC LIMIT 1 OFFSET 1)",
+                "SELECT THIS_SECOND() AS ts, 1 AS n, MAX(tag) AS tag FROM r",
+                "SELECT THIS_SECOND() AS ts, n, tag FROM LAGGED(TABLE r, DESCRIPTOR(ts), INTERVAL '1' SECOND)",
+                "SELECT THIS_SECOND() AS ts, n, tag FROM SESSION(TABLE r, DESCRIPTOR(ts), DESCRIPTOR(n), INTERVAL '1' SECOND, INTERVAL '2' SECOND)",
+                "SELECT r.ts, r.n, r.tag FROM r JOIN r o ON o.n = r.n",
+                "SELECT o.ts, o.n, o.tag FROM r JOIN r o ON o.n = r.n"
+            })
+    void lateRowsPassNothingThatDependsOnTheirSecondsOtherRows(String view) {
+        start(view, "");
+        next(onTime(0.1, 1, "a"), onTime(0.2, 1, "z"), onTime(0.9, 2, "z"));
+        next();
+        String before = next();
+
+        next(late("ams", 0.5, 1, "late"), late("ams", 0.6, 1, "later"), late("ams", 0.7, 3, "late"));
+
+        for (int window = 0; window < 4; window++) assertThat(next()).isEqualTo(before);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"r JOIN %s t", "%s t JOIN r"})
+    void aLateRowIsJoinedWithATableOnEitherSide(String join) {
+        String table = "LATEST((SELECT ts, n FROM r WHERE tag = 'known'), DESCRIPTOR(ts), DESCRIPTOR(n))";
+        start("SELECT r.ts, r.n, r.tag FROM " + join.formatted(table) + " ON t.n = r.n", "");
+        next(onTime(0, 1, "known"));
+        next();
+
+        next(late("ams", 1, 1, "late"), late("ams", 1, 2, "late"));
+
+        assertThat(next()).isEqualTo("[[1, late]]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            COALESCE(a.n, b.n) AS n, %s      |                             | false | [[1, ab], [2, a-], [3, -b]]
+            COALESCE(b.n, a.n) AS n, MAX(%s) | GROUP BY COALESCE(b.n, a.n) | false | [[1, ab], [2, a-], [3, -b]]
+            COALESCE(a.n, b.n) AS n, %s      |                             | true  | [[1, ab], [2, ab]]
+            COALESCE(a.n, b.n) AS n, %s      | WHERE b.n IS NULL           | false | []
+            """)
+    void aLateRowPassesAFullJoinUnlessThatDependsOnItsPartner(
+            String columns, String rest, boolean plannedBy05, String expected) {
+        usesFormerPlan = plannedBy05;
+        start(
+                "SELECT THIS_SECOND() AS ts, " + columns.formatted("COALESCE(a.tag, '-') || COALESCE(b.tag, '-')")
+                        + " AS tag FROM (SELECT n, tag FROM r WHERE tag = 'a') a FULL JOIN (SELECT n, tag FROM r WHERE tag = 'b') b ON a.n = b.n "
+                        + (rest == null ? "" : rest),
+                "");
+        next(onTime(0, 2, "a"), onTime(0, 2, "b"));
+        next(onTime(1, 1, "a"), onTime(1, 1, "b"));
+
+        next(late("ams", 1.5, 1, "a"), late("ams", 1, 2, "a"), late("syd", 1, 3, "b"));
+
+        assertThat(next()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aLateRowPassesASubqueryOnATable(boolean plannedBy05) {
         usesFormerPlan = plannedBy05;

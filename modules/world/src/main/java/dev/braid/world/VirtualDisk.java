@@ -51,8 +51,14 @@ public final class VirtualDisk {
 
     /** Every file's present bytes, as a backup would take them. */
     public SortedMap<String, byte[]> copy() {
+        return copy("");
+    }
+
+    public SortedMap<String, byte[]> copy(String prefix) {
         var copy = new TreeMap<String, byte[]>();
-        files.forEach((name, file) -> copy.put(name, file.content()));
+        files.forEach((name, file) -> {
+            if (name.startsWith(prefix)) copy.put(name, file.content());
+        });
         return copy;
     }
 

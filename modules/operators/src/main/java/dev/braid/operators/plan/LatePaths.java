@@ -49,7 +49,7 @@ public final class LatePaths {
         /** The same, of the input that gives this range of the columns. */
         Use within(int from, int to) {
             return new Use(
-                    time - from,
+                    time < to ? time - from : -1,
                     tested.get(from, to),
                     keys.get(from, to),
                     sources.stream().map(source -> source.get(from, to)).toList());
@@ -169,7 +169,7 @@ public final class LatePaths {
                 edge(stage, input).lagWindows() == 0 && traceProducer(edge(stage, input), use, path);
             case Operator.Filter(int input, Expr condition) ->
                 trace(stage, input, use.testing(columnsOf(condition)), path);
-            case Operator.Project(int input, List<Expr> columns) -> trace(stage, input, use.before(columns), path);
+            case Operator.Project(int input, List<Expr> columns) -> traceColumns(stage, input, columns, use, path);
             case Operator.Aggregate aggregate -> traceAggregate(stage, aggregate, use, path);
             case Operator.Merge merge -> !merge.keys().isEmpty() && trace(stage, merge.input(), use, path);
             case Operator.Finish(int input) -> trace(stage, input, use, path);
@@ -187,6 +187,32 @@ public final class LatePaths {
                         && traceUnpaired(stage, sequence.input(), use, path);
             default -> false;
         };
+    }
+
+    /** A full join of streams passes the rows of both sides, if what is tested would be the same with a partner. */
+    private boolean traceColumns(int stage, int input, List<Expr> columns, Use use, Path path) {
+        if (!(operators(stage).get(input) instanceof Operator.Join join && join.kind() == Operator.JoinKind.FULL))
+            return trace(stage, input, use.before(columns), path);
+        if (!path.table.lateLookUps()
+                || isTable(stage, join.left())
+                || isTable(stage, join.right())
+                || !use.tested().stream().allMatch(column -> isKeyOfEitherSide(stage, join, columns.get(column))))
+            return false;
+        path.places.add(new Place(stage, input));
+        path.makesFragments = true;
+        Use pairs = use.before(columns);
+        int width = width(stage, join.left());
+        boolean left = traceBranches(stage, List.of(join.left()), pairs.within(0, width), path);
+        return traceBranches(stage, List.of(join.right()), pairs.within(width, Integer.MAX_VALUE), path) || left;
+    }
+
+    private boolean isKeyOfEitherSide(int stage, Operator.Join join, Expr column) {
+        int width = width(stage, join.left());
+        return column instanceof Expr.Call call
+                && call.op() == Op.COALESCE
+                && call.args().stream().allMatch(Expr.Ref.class::isInstance)
+                && join.match().keys().stream()
+                        .anyMatch(key -> columnsOf(call).equals(setOf(List.of(key.left(), width + key.right()))));
     }
 
     private boolean traceBranches(int stage, List<Integer> inputs, Use use, Path path) {
@@ -216,7 +242,7 @@ public final class LatePaths {
         var grouped = new BitSet();
         grouped.set(0, keys);
         if (use.time() >= keys) path.finalColumns.or(summedColumns(aggregate, columns.get(use.time()), use));
-        return trace(stage, aggregate.input(), use.testing(grouped).before(columns), path);
+        return traceColumns(stage, aggregate.input(), columns, use.testing(grouped), path);
     }
 
     /**

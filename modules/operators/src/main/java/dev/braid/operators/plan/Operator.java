@@ -77,7 +77,7 @@ public sealed interface Operator {
      * For each key, the first row by {@code order} of all the windows up to this one, unless that
      * row makes {@code deleted} true. Its history is unbounded. A join looks into the state, or into an index of it.
      *
-     * @param lateLookUps whether late rows reach it through conditions on subqueries over tables
+     * @param lateLookUps whether late rows reach it through conditions on subqueries over tables, and through full joins
      */
     record Latest(
             int input,

@@ -237,6 +237,8 @@ final class GraphBuilder {
                 tables.put(index, table);
                 yield add(table, input);
             }
+            case Operator.Join join
+            when ofTables != null && join.kind() == Operator.JoinKind.FULL -> unpaired(index, join);
             case Operator.Join join -> join(join, neededColumns.of(index));
             case Operator.JoinAggregate join -> joinAggregate(join);
             case Operator.Latest latest -> {
@@ -267,6 +269,24 @@ final class GraphBuilder {
                                 .map(this::node)
                                 .toArray(OperatorNode[]::new));
         };
+    }
+
+    /** The late rows of both sides of a full join, each with nulls for the other. */
+    private OperatorNode unpaired(int index, Operator.Join join) {
+        var sides = new ArrayList<OperatorNode>();
+        if (passesLateRows(join.left())) sides.add(padded(join.left(), 0, types(index)));
+        if (passesLateRows(join.right()))
+            sides.add(padded(join.right(), types(join.left()).size(), types(index)));
+        return add(new OperatorNode() {}, sides.toArray(OperatorNode[]::new));
+    }
+
+    private OperatorNode padded(int input, int firstColumn, List<Type> all) {
+        var columns = new ArrayList<Expr>();
+        for (Type type : all) {
+            int own = columns.size() - firstColumn;
+            columns.add(own >= 0 && own < types(input).size() ? new Expr.Ref(own, type) : new Expr.Literal(null, type));
+        }
+        return add(new StepNode(new RowStep.Project(new Evaluator(columns, context)), Chunk.EMPTY), node(input));
     }
 
     private RowStep withNoRowBefore(List<Type> types, Succession.Lag lag) {

@@ -10,23 +10,30 @@ import dev.braid.cluster.Trio;
 import dev.braid.ingest.SealedLog;
 import dev.braid.operators.plan.Stage;
 import dev.braid.operators.plan.TableBranch;
+import dev.braid.replica.store.WindowStore;
 import dev.braid.replica.table.TableName;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.simulator.cluster.Violation;
+import dev.braid.world.Machine;
+import dev.braid.world.World;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
  * {@link TableCheck} for the tables that trios keep: a member has its trio's share if its log goes back to the table's beginning, or to a
- * checkpoint on its disk.
+ * whole checkpoint on its disk.
  */
 public final class ShareCheck {
     private static final Duration STEP = Duration.ofSeconds(2);
+
+    /** Where a checkpoint says that all its parts are stored. */
+    private static final int MARKER = 9;
 
     private final SimulatedCluster cluster;
     private final Map<Map.Entry<NodeId, String>, Long> lastKeptFrom = new HashMap<>();
@@ -98,8 +105,22 @@ public final class ShareCheck {
         String directory = "tables/" + share + "/";
         return cluster.machine(member).disk().names().stream()
                 .filter(file -> file.startsWith(directory))
-                .anyMatch(file ->
-                        Long.parseLong(file.substring(directory.length(), file.lastIndexOf('/'))) >= oldestKept);
+                .map(file -> Long.parseLong(file.substring(directory.length(), file.lastIndexOf('/'))))
+                .anyMatch(window -> window >= oldestKept && isWhole(member, directory + window));
+    }
+
+    /** Reads a copy, so that the run goes on as it would have. */
+    private boolean isWhole(NodeId member, String checkpoint) {
+        var offline = new World(0);
+        var isMarked = new AtomicBoolean();
+        Machine reader = offline.add(
+                member.name(),
+                cluster.catalog().topology().node(member).peer(),
+                platform -> isMarked.set(new WindowStore(platform, checkpoint).has(MARKER)));
+        reader.disk().restore(cluster.machine(member).disk().copy(checkpoint + "/"));
+        reader.start();
+        offline.runFor(STEP);
+        return isMarked.get();
     }
 
     private long firstSeal(TableName share) {

@@ -9,7 +9,9 @@ import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.simulator.cluster.Violation;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,25 +23,37 @@ import org.jspecify.annotations.Nullable;
 public final class TextCheck {
     private record Text(long id, String name, String sql, long firstWindow, long inputFromWindow) {}
 
+    /**
+     * A script that may have taken effect at any window, but only once, and only after it was sent.
+     *
+     * @param begun by each query's name, the version that is taken for its work
+     */
+    private record Unanswered(int number, String script, long newestIdBefore, Map<String, Text> begun) {}
+
     private final SimulatedCluster cluster;
     private final List<Text> acknowledged = new ArrayList<>();
 
-    /** Scripts that may have taken effect at any window. */
-    private final List<String> unacknowledged = new ArrayList<>();
+    private final List<Unanswered> unacknowledged = new ArrayList<>();
+    private int sent;
 
     /** Call once the cluster has formed. */
     public TextCheck(SimulatedCluster cluster) {
         this.cluster = cluster;
-        for (Query query : cluster.catalog().queries())
-            acknowledged.add(
-                    new Text(query.id(), query.name(), query.sql(), query.firstWindow(), query.inputFromWindow()));
+        for (Query query : cluster.catalog().queries()) acknowledged.add(textOf(query));
+    }
+
+    private static Text textOf(Query query) {
+        return new Text(query.id(), query.name(), query.sql(), query.firstWindow(), query.inputFromWindow());
     }
 
     /** Notes a script as it is sent. The result takes its answer, if that is a success. */
     public Consumer<JsonNode> sent(String script) {
-        unacknowledged.add(script);
+        long newestId =
+                cluster.catalog().queries().stream().mapToLong(Query::id).max().orElse(-1);
+        var open = new Unanswered(sent++, script, newestId, new HashMap<>());
+        unacknowledged.add(open);
         return answer -> {
-            unacknowledged.remove(script);
+            unacknowledged.remove(open);
             for (JsonNode query : answer.path("queries"))
                 acknowledged.add(new Text(
                         query.path("id").asLong(),
@@ -59,23 +73,32 @@ public final class TextCheck {
     }
 
     private void check(Query version, long window) {
-        if (unacknowledged.stream().anyMatch(script -> script.contains(version.sql()))) return;
-        Text text = acknowledgedFor(version.name(), window);
+        if (!(breach(version, window, acknowledgedFor(version.name(), window)) instanceof Violation violation)) return;
+        for (Unanswered open : unacknowledged)
+            if (version.id() > open.newestIdBefore() && open.script().contains(version.sql())) {
+                Text text = open.begun().computeIfAbsent(version.name(), _ -> textOf(version));
+                if (breach(version, window, text) == null) return;
+            }
+        throw violation;
+    }
+
+    private @Nullable Violation breach(Query version, long window, @Nullable Text text) {
         String what = version.name() + " window " + window + " came from version " + version.id();
         if (text == null || !text.sql().equals(version.sql()))
-            throw new Violation("wrong-text", what + ", `" + version.sql() + "`, and not from " + text);
+            return new Violation("wrong-text", what + ", `" + version.sql() + "`, and not from " + text);
         Query original = cluster.asCreated(text.id());
         if (!continues(tablesOf(version), tablesOf(original)))
-            throw new Violation(
+            return new Violation(
                     "wrong-history", what + ", with " + tablesOf(version) + ", and not " + tablesOf(original));
         // A version that goes on from a baseline reads its input from there, which must change no window's look-back.
         boolean hasSameInput = version.inputFromWindow() == text.inputFromWindow()
                 || (version.hasUnboundedHistory()
                         && window >= Math.max(version.wholeFromWindow(), original.wholeFromWindow()));
-        if (!hasSameInput)
-            throw new Violation(
-                    "wrong-history",
-                    what + ", with input from " + version.inputFromWindow() + ", and not from " + text);
+        return hasSameInput
+                ? null
+                : new Violation(
+                        "wrong-history",
+                        what + ", with input from " + version.inputFromWindow() + ", and not from " + text);
     }
 
     private boolean continues(List<Table> tables, List<Table> first) {

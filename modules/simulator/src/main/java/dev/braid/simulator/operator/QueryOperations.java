@@ -84,10 +84,14 @@ public final class QueryOperations {
         String query = client.dice
                 .one(List.of("region_health WITH (%s)", "anomalies WITH (regional_feeds = 'standby', %s)"))
                 .formatted(lateness());
-        client.request(
-                "replace query",
-                "POST queries?force=true",
-                "CREATE OR REPLACE QUERY " + query + " AS " + client.dice.one(BODIES));
+        replaceKeepingTables("replace query", "CREATE OR REPLACE QUERY " + query + " AS " + client.dice.one(BODIES));
+    }
+
+    private void replaceKeepingTables(String operation, String script) {
+        client.request(operation, "POST queries?force=" + client.random.nextBoolean(), script, _ -> {}, error -> {
+            if (error.contains("would start empty"))
+                throw new Violation("bad-answer", script + " empties no table, and got: " + error);
+        });
     }
 
     private String lateness() {
@@ -108,7 +112,15 @@ SELECT COUNT(*) AS targets, SUM(n) AS %s FROM LATEST(TABLE counts, DESCRIPTOR(ts
 
     private void renameColumn() {
         String filter = client.dice.one(List.of("", "", " WHERE FAMILY(target) = 4"));
-        client.request("replace a table's query", "POST queries", newest("total" + client.random.nextInt(100), filter));
+        String script = newest("total" + client.random.nextInt(100), filter);
+        boolean exists = client.cluster.catalog().queries().stream()
+                .anyMatch(query -> query.name().equals("newest"));
+        if (!exists || client.random.nextInt(4) > 0) replaceKeepingTables("replace a table's query", script);
+        else
+            client.request(
+                    "empty a table unforced", "POST queries", script.replace("rtt_us > 0", "rtt_us > 1"), answer -> {
+                        throw new Violation("bad-answer", "a replacement that empties a table got " + answer);
+                    });
     }
 
     private void sliceTable() {

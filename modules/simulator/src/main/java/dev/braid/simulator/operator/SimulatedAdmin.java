@@ -57,6 +57,10 @@ final class SimulatedAdmin {
 
     /** The line is a method and a path, with one parameter at most: {@code POST queries?from=-3}. */
     void request(String operation, String line, String body, Consumer<JsonNode> confirmed) {
+        request(operation, line, body, confirmed, _ -> {});
+    }
+
+    void request(String operation, String line, String body, Consumer<JsonNode> confirmed, Consumer<String> refused) {
         SimulatedCluster.Running node =
                 cluster.running(dice.one(cluster.topology.nodes()).id());
         if (node == null) return;
@@ -78,7 +82,10 @@ final class SimulatedAdmin {
                 if (answered[0] || response.status() == 500)
                     throw new Violation("bad-answer", line + " at " + node.id() + " got, or got again, " + answer);
                 answered[0] = true;
-                if (response.status() >= 300) return;
+                if (response.status() >= 300) {
+                    refused.accept(answer.path("error").asText());
+                    return;
+                }
                 acknowledged.accept(answer);
                 cluster.census.add(parts[0].equals("GET") ? "read" : Census.CONFIRMED, operation);
                 cluster.world.afterNanos(0, () -> confirmed.accept(answer));

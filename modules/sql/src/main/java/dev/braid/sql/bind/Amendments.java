@@ -2,6 +2,7 @@ package dev.braid.sql.bind;
 
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Op;
+import dev.braid.operators.plan.Operator.JoinKind;
 import dev.braid.operators.plan.Operator.Ranking;
 import dev.braid.operators.plan.Succession;
 import dev.braid.sql.algebra.Exprs;
@@ -41,7 +42,7 @@ public final class Amendments {
             case Rel.Sequence sequence
             when sequence.succession() instanceof Succession.Lag lag -> withTimeAge(sequence, lag);
             case Rel.Latest(Rel input, var keys, int time, var deleted, var _) ->
-                new Rel.Latest(input, keys, time, deleted, hasSubqueryOnTable(input));
+                new Rel.Latest(input, keys, time, deleted, needsLateLookUps(input));
             case Rel.Join join when hasLateRows -> AsOfBinder.forLateRows(join);
             case Calc(Rel input, List<Expr> filters, List<Expr> columns)
             when hasLateRows -> new Calc(input, Lists.map(filters, filter -> withClosedRank(input, filter)), columns);
@@ -62,9 +63,10 @@ public final class Amendments {
                 new Succession.Lag(lag.column(), lag.offset(), lag.rangeWindows(), Math.max(0, age)));
     }
 
-    private static boolean hasSubqueryOnTable(Rel rel) {
+    private static boolean needsLateLookUps(Rel rel) {
         if (rel instanceof Rel.Join join && !join.calls().isEmpty() && RelLineage.isTable(join.right())) return true;
-        return !(rel instanceof Rel.Latest) && rel.inputs().stream().anyMatch(Amendments::hasSubqueryOnTable);
+        if (rel instanceof Rel.Join join && join.kind() == JoinKind.FULL) return true;
+        return !(rel instanceof Rel.Latest) && rel.inputs().stream().anyMatch(Amendments::needsLateLookUps);
     }
 
     /** Only a ranking with a limit of 1 lets late rows pass, and the optimizer takes its limit from the constant. */
