@@ -39,9 +39,10 @@ but each took 2 to 3 s, and nine storms of `KeyedTableTest` then had too few ack
 The row above on announcing was wrong: an `INSERT` can save its announcement *during* its reading, so it takes no longer. The timing rules are gone, and these replace them.
 
 - A request that inserts, or deletes by a condition, saves an *intent* two windows ahead, and renews it each second. Its changes may go only into windows up to that one. So the intent of a dead node lapses with a seal, and nobody need look far back.
-- A `DELETE` reads after its intent is saved. It waits for each `INSERT` that arrived 750 ms or more before it, and whose intent stands.
+- A `DELETE` reads after its intent is saved. It waits for each `INSERT` that arrived 750 ms or more before it, and whose intent stands. An admin's intent shows its rows if there are 100 at most, and an admin's plain condition that selects none of them doesn't wait.
 - An `INSERT` whose intent is saved within a second of its arrival need do no more. Every `DELETE` that must follow it arrives later than that, and sees it.
 - Any other `INSERT` reads after its intent is saved, and gives way to a later `DELETE`'s intent or trace. Each has written before it reads, so one of them sees the other.
+- At a node, plain `INSERT`s wait behind no `DELETE`, and for 250 ms at most behind each other.
 - If an intent lapses before its renewal, the request reads and computes again.
 
 An intent is dated by its node's clock, and saved again if the trio's shows that to be over 125 ms wrong.

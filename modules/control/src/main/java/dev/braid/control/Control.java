@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's view of the catalog, and its door to the cluster's operations. */
 public interface Control {
+    String TABLE_IN_DOUBT =
+            "this node knows no such table, but can't reach most of the catalog's members; nothing was changed, so try another node";
+
     /**
      * An operator's request. The path is what follows {@code /v1/}, split at slashes; the body is JSON or SQL.
      *

@@ -2,7 +2,6 @@ package dev.braid.gateway;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.braid.catalog.KeyedTable;
 import dev.braid.control.Caller;
 import dev.braid.control.Control;
 import dev.braid.frame.Schema;
@@ -18,11 +17,13 @@ import dev.braid.history.postgres.Visit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a client of PostgreSQL's protocol what its token would get from {@code POST /v1/select} and {@code POST /v1/sql}. */
 record PostgresAdmission(
@@ -50,13 +51,23 @@ record PostgresAdmission(
 
             @Override
             public Schema columnsOf(String name) {
+                if (knownColumnsOf(name) instanceof Schema columns) return columns;
+                var isCurrent = new CompletableFuture<Boolean>();
+                loop.execute(() -> control.backend().control().confirmCatalog(isCurrent::complete));
+                if (!isCurrent.join()) throw unanswered(503, Control.TABLE_IN_DOUBT);
+                if (knownColumnsOf(name) instanceof Schema columns) return columns;
+                throw unanswered(404, "no table with a primary key is named " + name);
+            }
+
+            private @Nullable Schema knownColumnsOf(String name) {
                 return onLoop(() -> {
-                    Caller caller = quotas.callerOf(reader(text));
-                    if (control.backend().catalog().findTable(name) instanceof KeyedTable table
-                            && caller.sees(table.tenantColumn()))
-                        return table.definition().columns();
-                    throw new HttpError(404, "no table with a primary key is named " + name);
-                });
+                            Caller caller = quotas.callerOf(reader(text));
+                            return Optional.ofNullable(
+                                            control.backend().catalog().findTable(name))
+                                    .filter(table -> caller.sees(table.tenantColumn()));
+                        })
+                        .map(table -> table.definition().columns())
+                        .orElse(null);
             }
 
             @Override

@@ -13,10 +13,12 @@ import dev.braid.ingest.SaveOutcome;
 import dev.braid.node.shell.Sockets;
 import dev.braid.platform.Heap;
 import dev.braid.platform.HeapUse;
+import dev.braid.testing.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -301,6 +303,27 @@ class UnrulyClientsTest {
         assertThat(node.member.turns.getLast().waitedNanos()).isLessThan(System.nanoTime() - sentNanos);
         assertThat(node.member.turns.getLast().connection())
                 .isEqualTo(node.member.turns.getFirst().connection());
+    }
+
+    @Test
+    @ExpectedToFail(because = "A node can't date bytes that it has no room to read", with = "the last request's age")
+    void soIsOneBehindALongPipeline() throws Exception {
+        node = new TestNode(directory);
+        Wire wire = connect().request("GET", "/v1/held", READ, "");
+        TestNode.await("the first waits", () -> node.member.heldReply != null);
+        var sent = new FutureTask<>(() -> {
+            for (int i = 0; i < 100; i++) wire.request("GET", "/v1/nodes?padding=" + "x".repeat(3000), READ, "");
+            return true;
+        });
+        Thread.startVirtualThread(sent);
+        Thread.sleep(1000);
+        long releasedNanos = System.nanoTime();
+        node.onLoop(() -> node.member.heldReply.accept(new Control.Response(200, new byte[0])));
+        for (int i = 0; i <= 100; i++) assertThat(wire.reply().status()).isEqualTo(200);
+        assertThat(sent.get()).isTrue();
+        assertThat(node.member.turns.getLast().waitedNanos())
+                .as("the last request's age")
+                .isGreaterThan(System.nanoTime() - releasedNanos);
     }
 
     @Test

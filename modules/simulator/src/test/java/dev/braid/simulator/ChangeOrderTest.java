@@ -140,6 +140,52 @@ class ChangeOrderTest extends TableScenario {
         assertThat(answers).extracting(Control.Response::status).containsExactly(503);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatMissedACreationDoesNotDenyTheTable(boolean asTenant) {
+        Runnable heal = cutOff();
+        sql("CREATE TABLE notes (c VARCHAR PRIMARY KEY) WITH (tenant_column = 'c')");
+        Caller caller = asTenant ? new Caller("c7", false, new Caller.Tenant("c7", 4, _ -> {})) : Caller.NODE;
+        assertThat(statusesAt("notes", caller)).containsExactly(503, 503);
+        heal.run();
+        assertThat(statusesAt("notes", caller)).containsExactly(200, 200);
+        assertThat(statusesAt("none", caller)).containsExactlyInAnyOrder(asTenant ? 404 : 400, 404);
+    }
+
+    private List<Integer> statusesAt(String table, Caller caller) {
+        byte[] insert = ("INSERT INTO " + table + " VALUES ('c7')").getBytes(StandardCharsets.UTF_8);
+        var statuses = new ArrayList<Integer>();
+        var node = cluster.running(troubled);
+        for (var request : List.of(
+                new Control.Request("POST", List.of("sql"), Map.of(), insert, caller, () -> true),
+                new Control.Request(
+                        "GET", List.of("tables", table, "rows"), Map.of(), new byte[0], caller, () -> true)))
+            node.loop()
+                    .schedule(0, () -> node.member().control().handle(request, reply -> statuses.add(reply.status())));
+        world.runFor(Duration.ofSeconds(10));
+        return statuses;
+    }
+
+    @Test
+    void aPausedInsertHoldsUpOnlyADeleteOfItsRows() {
+        for (int millis = 20; millis <= 140; millis += 40) {
+            Requests.begin(cluster, troubled, "POST sql", "INSERT INTO owners VALUES (2, 11)");
+            world.runFor(Duration.ofMillis(millis));
+            cluster.machine(troubled).pause();
+            world.runFor(Duration.ofSeconds(1));
+            long firstMillis = world.millis();
+            sql("DELETE FROM owners WHERE v = 30");
+            assertThat(world.millis() - firstMillis).isLessThan(1500);
+            Requests.begin(cluster, sound, "POST sql", "DELETE FROM owners WHERE v = 11");
+            world.runFor(Duration.ofMillis(100));
+            long sentMillis = world.millis();
+            sql("INSERT INTO owners VALUES (3, 30)");
+            assertThat(world.millis() - sentMillis).isLessThan(1000);
+            cluster.machine(troubled).resume();
+            assertThat(rowsAfter(10)).isEqualTo("1=10 3=30");
+        }
+    }
+
     @Test
     void aDeleteReadsAFixedTableAsItStandsAtItsOwnPlaceInTheScript() {
         String step =

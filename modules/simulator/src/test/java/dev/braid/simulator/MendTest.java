@@ -370,6 +370,21 @@ public class MendTest extends TableScenario {
     }
 
     @Test
+    @ExpectedToFail(
+            because = "Neither the table's earlier states nor their input are kept",
+            with = "the keys that windows count")
+    void andHaveTheTablesRowsAllTheSame() {
+        windowsThatLookBackBeyondATablesBaselineComeMarkedPartial(true);
+        long keys = numberIn(deliveries.of("q").lastEntry().getValue());
+        assertThat(deliveries.of("q").values().stream()
+                        .filter(ResultWindow::partial)
+                        .map(MendTest::numberIn)
+                        .distinct())
+                .as("the keys that windows count")
+                .containsExactly(keys);
+    }
+
+    @Test
     void everyNodeStaysReadyWhileAMendCatchesUp() {
         start("measurements");
         stopQuery();

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param earliestMillis when its request can have arrived
  * @param tenant whose rows it concerns, or null for anyone's
+ * @param rows all that its writer will insert, or null if it doesn't say
  */
 public record Intent(
         long writer,
@@ -28,12 +29,16 @@ public record Intent(
         long doubtMillis,
         boolean inserts,
         boolean deletes,
-        @Nullable String tenant) {
+        @Nullable String tenant,
+        @Nullable Rows rows) {
     /** Requests that arrive a second apart keep their order, if neither's date is further off than this. */
     public static final long MOST_ERROR_MILLIS = (1000 - ChangeOrder.CONCURRENT_MILLIS) / 2;
 
     private static final String SOURCE = "intent", END_SOURCE = "intent-end";
     private static final long INSERTS = 1, DELETES = 2, OF_ITS_TENANT = 4;
+
+    /** One of the rows, as a deletion that every change to its key beats. */
+    private static final long PREVIEW = 8;
 
     /** Whether this is a deletion that is also meant for the other's rows. */
     public boolean comesAfter(Intent other) {
@@ -57,7 +62,28 @@ public record Intent(
                     | (intent.tenant == null ? 0 : OF_ITS_TENANT);
             ChangeOrder.addKeyless(rows, table, window, intent.doubtMillis, kind, intent.tenant);
         }
+        if (intents.getFirst().rows instanceof Rows previews) addPreviews(previews, window, rows);
         return batch(SOURCE, new Digest(intents.getFirst().writer, intents.getFirst().earliestMillis), window, rows);
+    }
+
+    private static void addPreviews(Rows previews, long window, Rows changes) {
+        long[] head = {Windows.startMillis(window), ChangeOrder.TRACE_NUMBER, 0, PREVIEW, 0};
+        for (int row = 0; row < previews.size(); row++)
+            for (int column = 0; column < changes.schema().size(); column++)
+                if (column < head.length) changes.longs(column).add(head[column]);
+                else changes.column(column).addFrom(previews.column(column - head.length), row);
+    }
+
+    private static @Nullable Rows previewsIn(Rows changes, TableDefinition table) {
+        var previews = new Rows(table.columns());
+        for (int row = 0; row < changes.size(); row++)
+            for (int column = 0; column < table.columns().size() && isPreview(changes, row); column++)
+                previews.column(column).addFrom(changes.column(TableDefinition.FIRST_COLUMN + column), row);
+        return previews.size() == 0 ? null : previews;
+    }
+
+    private static boolean isPreview(Rows changes, int row) {
+        return changes.longs(KeyClaims.STEP).get(row) == PREVIEW;
     }
 
     /** Lets a writer's intents up to {@code window} lapse with an earlier one. */
@@ -93,7 +119,9 @@ public record Intent(
                 continue;
             var rows = new Rows(table.changes());
             batch.appendTo(rows);
-            for (int row = 0; row < rows.size(); row++) intents.add(of(id, rows, row, table));
+            Rows previews = previewsIn(rows, table);
+            for (int row = 0; row < rows.size(); row++)
+                if (!isPreview(rows, row)) intents.add(of(id, rows, row, table, previews));
         }
         return List.copyOf(intents);
     }
@@ -102,7 +130,7 @@ public record Intent(
         return Objects.requireNonNull(batch.oneOff()).id();
     }
 
-    private static Intent of(Digest id, Rows rows, int row, TableDefinition table) {
+    private static Intent of(Digest id, Rows rows, int row, TableDefinition table, @Nullable Rows previews) {
         long kind = rows.longs(KeyClaims.STEP).get(row);
         return new Intent(
                 id.high(),
@@ -110,9 +138,11 @@ public record Intent(
                 rows.longs(KeyClaims.WRITER).get(row),
                 (kind & INSERTS) != 0,
                 (kind & DELETES) != 0,
-                (kind & OF_ITS_TENANT) == 0 ? null : ChangeOrder.tenantOf(table, rows, row));
+                (kind & OF_ITS_TENANT) == 0 ? null : ChangeOrder.tenantOf(table, rows, row),
+                previews);
     }
 
+    /** For a tenant's reading, so without the rows. */
     public void write(WireWriter out) {
         out.i64(writer).i64(earliestMillis).varint(doubtMillis);
         out.bool(inserts).bool(deletes).bool(tenant != null);
@@ -120,6 +150,6 @@ public record Intent(
     }
 
     public static Intent read(WireReader in) {
-        return new Intent(in.i64(), in.i64(), in.varint(), in.bool(), in.bool(), in.bool() ? in.text() : null);
+        return new Intent(in.i64(), in.i64(), in.varint(), in.bool(), in.bool(), in.bool() ? in.text() : null, null);
     }
 }

@@ -129,6 +129,18 @@ public final class TableEdit implements TableView {
         if (intent.writer() != writer) swaps.follow(intent);
     }
 
+    /** False only if none of these statements' conditions could select a row of that insertion. */
+    public boolean mayDeleteRowsOf(Intent insertion, List<TableChange> statements) {
+        if (!(insertion.rows() instanceof Rows rows)) return true;
+        var insertions = new Rows(table.changes());
+        insert(rows, insertions);
+        List<byte[]> alone = List.of(frameOf(batchOf(insertions)));
+        return statements.stream()
+                .anyMatch(statement -> statement instanceof TableChange.Delete(QueryPlan selection)
+                        && (!TableReader.isPlainFilter(selection)
+                                || select(selection, alone).size() > 0));
+    }
+
     /** Gives how many rows it inserts or deletes. Throws {@link QueryLimitException} if it must read a table that is too large. */
     public int apply(TableChange change) {
         int before = changes.size();
@@ -272,10 +284,14 @@ public final class TableEdit implements TableView {
     }
 
     private void insert(Rows rows) {
+        insert(rows, changes);
+    }
+
+    private void insert(Rows rows, Rows into) {
         for (int row = 0; row < rows.size(); row++) {
-            begin(changes, changeOrder.number(), writer, -changes.size(), true);
+            begin(into, changeOrder.number(), writer, -into.size(), true);
             for (int column = 0; column < table.columns().size(); column++)
-                changes.column(TableDefinition.FIRST_COLUMN + column).addFrom(rows.column(column), row);
+                into.column(TableDefinition.FIRST_COLUMN + column).addFrom(rows.column(column), row);
         }
     }
 

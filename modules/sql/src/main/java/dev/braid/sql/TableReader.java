@@ -110,7 +110,7 @@ final class TableReader {
     }
 
     /** Whether it judges each row by itself. */
-    private static boolean isPlainFilter(QueryPlan selection) {
+    static boolean isPlainFilter(QueryPlan selection) {
         return selection.stages().stream()
                 .flatMap(stage -> Program.decode(stage.program()).operators().stream())
                 .allMatch(operator -> operator instanceof Operator.Scan

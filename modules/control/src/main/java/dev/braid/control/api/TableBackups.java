@@ -64,7 +64,14 @@ record TableBackups(ApiContext context, TableRequests.ToPlacer placer, PlanningQ
             backup.remove("tables");
             Control.Request sent = call.request();
             var rest = new Control.Request(
-                    sent.method(), sent.path(), sent.parameters(), bytesOf(backup), sent.caller(), sent.allowed());
+                    sent.method(),
+                    sent.path(),
+                    sent.parameters(),
+                    bytesOf(backup),
+                    sent.caller(),
+                    sent.allowed(),
+                    sent.turn(),
+                    sent.abandoned());
             placer.accept(
                     rest,
                     response -> call.attempt(() -> {

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -126,6 +127,14 @@ final class TableRequests {
 
     /** It is planned on the tenant's tables alone, so no condition or error can tell of anything else. */
     void tenantsScript(Call call) {
+        Consumer<Control.Response> reply = response -> {
+            if (response.status() == 404) onceCurrent(call, () -> planForTenant(call));
+            else call.reply().accept(response);
+        };
+        planForTenant(new Call(call.id(), call.request(), reply, call.arrival(), call.deadlineNanos()));
+    }
+
+    private void planForTenant(Call call) {
         String sql = PlanningQueue.scriptOf(call);
         ClusterState state = context.state();
         work.run(
@@ -153,9 +162,13 @@ final class TableRequests {
         return definitions.texts(places);
     }
 
+    private static @Nullable KeyedTable findVisible(Call call, ClusterState state, String name) {
+        KeyedTable table = state.catalog().findTable(name);
+        return table != null && call.caller().sees(table.tenantColumn()) ? table : null;
+    }
+
     private static KeyedTable visibleTable(Call call, ClusterState state, String name) {
-        if (state.catalog().findTable(name) instanceof KeyedTable table
-                && call.caller().sees(table.tenantColumn())) return table;
+        if (findVisible(call, state, name) instanceof KeyedTable table) return table;
         throw new Refusal(404, "no table with a primary key is named " + name);
     }
 
@@ -277,7 +290,19 @@ final class TableRequests {
     }
 
     private void awaitTables(Call call, List<String> names, Runnable then) {
-        context.await(call, () -> names.stream().allMatch(this::isDeclared), CATALOG_SECONDS, then);
+        BooleanSupplier areKnown = () -> names.stream().allMatch(this::isDeclared);
+        context.await(call, areKnown, CATALOG_SECONDS, () -> {
+            if (areKnown.getAsBoolean()) then.run();
+            else onceCurrent(call, then);
+        });
+    }
+
+    /** A client that is told of no such table tries no other node. */
+    private void onceCurrent(Call call, Runnable then) {
+        context.quorumRead().confirm(isCurrent -> {
+            if (isCurrent) call.attempt(then);
+            else call.refuse(new Refusal(503, Control.TABLE_IN_DOUBT));
+        });
     }
 
     private boolean isDeclared(String name) {
@@ -286,9 +311,11 @@ final class TableRequests {
     }
 
     private void withTable(Call call, Consumer<KeyedTable> then) {
+        Runnable find = () -> then.accept(visibleTable(call, context.state(), call.name()));
         // The wait would tell a tenant which names are hidden, and which unused.
-        List<String> awaited = call.caller().tenant() == null ? List.of(call.name()) : List.of();
-        awaitTables(call, awaited, () -> then.accept(visibleTable(call, context.state(), call.name())));
+        if (call.caller().tenant() == null) awaitTables(call, List.of(call.name()), find);
+        else if (findVisible(call, context.state(), call.name()) == null) onceCurrent(call, find);
+        else find.run();
     }
 
     /** Changes are planned on what stood before the script. The placer then applies its other statements, and in doing so checks them all. */

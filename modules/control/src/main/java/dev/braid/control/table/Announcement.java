@@ -4,7 +4,9 @@ import dev.braid.catalog.KeyedTable;
 import dev.braid.cluster.Topology;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.frame.Batch;
+import dev.braid.frame.Rows;
 import dev.braid.ingest.SaveOutcome;
+import dev.braid.operators.plan.TableChange;
 import dev.braid.operators.plan.TableDefinition;
 import dev.braid.platform.Loop;
 import dev.braid.sql.ChangeOrder;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Announcement {
     private static final long NO_WINDOW = Long.MIN_VALUE;
+    private static final int MOST_ROWS = 100;
     private static final long RENEWAL_NANOS = Seconds.nanos(1);
 
     /** Every deletion that is promised to come after an insertion arrives, and so reads, at least this much later. */
@@ -39,6 +42,10 @@ final class Announcement {
     /** By this node's clock, unless the trio's has shown that to be wrong. */
     private long arrivedMillis;
 
+    /** By how much that may still be ahead of the trio's clock. */
+    private long aheadMillis;
+
+    private @Nullable OpenChanges clockReading;
     private List<Intent> intents = List.of();
     private long sentThrough = NO_WINDOW, savedThrough = NO_WINDOW, wantedThrough = NO_WINDOW;
     private long standsSinceNanos;
@@ -66,23 +73,50 @@ final class Announcement {
     private void date(long millis) {
         arrivedMillis = millis;
         savedThrough = NO_WINDOW;
+        sentThrough = Math.min(sentThrough, Windows.of(trioMillis() + MOST_LEAD_MILLIS));
+        Rows rows = insertedRows();
         intents = requests.stream()
                 .filter(request -> request.caller().tenant() == null
                         || table.definition().tenantAccess() == TableDefinition.TenantAccess.CHANGE)
-                .map(request -> request.intent(writer, millis, arrival.doubtMillis()))
+                .map(request -> request.intent(writer, millis, arrival.doubtMillis(), rows))
                 .filter(intent -> intent.inserts() || intent.deletes())
                 .distinct()
                 .toList();
     }
 
-    /** Takes the span in which the first request arrived by the trio's clock. */
-    void checkDate(long fromMillis, long byMillis) {
-        long error = Math.max(fromMillis - arrivedMillis, arrivedMillis - byMillis);
-        if (!isDateChecked && error > Intent.MOST_ERROR_MILLIS) {
-            date(fromMillis);
+    /** Null unless they are few. Each leaves its key in the table for a while, which no tenant's quota would count. */
+    private @Nullable Rows insertedRows() {
+        var all = new Rows(table.definition().columns());
+        for (TableAccess.Request request : requests) {
+            if (!request.isSmall() || request.caller().tenant() != null) return null;
+            for (TableChange change : request.changes())
+                if (change instanceof TableChange.Insert(Rows rows) && all.size() + rows.size() <= MOST_ROWS)
+                    for (int row = 0; row < rows.size(); row++) all.addFrom(rows, row);
+                else if (!change.deletes()) return null;
+        }
+        return all;
+    }
+
+    /** Compares this node's clock with the trio's, as a reading that began then has found it. */
+    void checkDate(OpenChanges.Found found, long sinceNanos) {
+        if (isDateChecked) return;
+        isDateChecked = true;
+        long ahead = arrivedMillis - found.arrivedMillis(),
+                wayMillis = (node.loop().nanos() - sinceNanos) / 1_000_000;
+        if (Math.max(-ahead, ahead - wayMillis) <= Intent.MOST_ERROR_MILLIS)
+            aheadMillis = Math.clamp(ahead, 0, MOST_LEAD_MILLIS - LEAST_LEAD_MILLIS);
+        else {
+            date(found.arrivedMillis());
             renew();
         }
-        isDateChecked = true;
+    }
+
+    /** A refusal for a wrong clock may come as any other, and name no time. */
+    private void readClock() {
+        long sinceNanos = node.loop().nanos();
+        if (!isDateChecked && clockReading == null)
+            clockReading = new OpenChanges(
+                    node, table, arrival.earliestNanos(), 0, trouble, () -> {}, found -> checkDate(found, sinceNanos));
     }
 
     boolean deletes() {
@@ -138,10 +172,10 @@ final class Announcement {
         renewal.cancel();
         // A large batch holds up the renewals behind it.
         long lead = requests.getFirst().isSmall() ? LEAST_LEAD_MILLIS + elapsedMillis() / 2 : MOST_LEAD_MILLIS;
-        long window = Math.max(wantedThrough, Windows.of(trioMillis() + Math.min(lead, MOST_LEAD_MILLIS)));
-        long dateMillis = arrivedMillis,
-                sentBefore = sentThrough,
-                sentNanos = node.loop().nanos();
+        long window =
+                Math.max(wantedThrough, Windows.of(trioMillis() + Math.min(lead, MOST_LEAD_MILLIS - aheadMillis)));
+        long dateMillis = arrivedMillis, sentNanos = node.loop().nanos();
+
         sentThrough = Math.max(sentThrough, window);
         isSending = true;
         save(Intent.batchOf(intents, table.definition(), window), outcome -> {
@@ -154,12 +188,12 @@ final class Announcement {
                 case SaveOutcome.Saved receipt -> {
                     if (dateMillis == arrivedMillis) extend(window, receipt);
                 }
-                case SaveOutcome.OutOfTime(var _, long serverMillis) -> {
-                    sentThrough = sentBefore;
-                    date(serverMillis - elapsedMillis());
-                }
+                case SaveOutcome.OutOfTime(var _, long serverMillis) -> date(serverMillis - elapsedMillis());
                 case SaveOutcome.Overloaded(String reason) -> trouble.accept(reason);
-                case SaveOutcome.Unavailable(String reason) -> trouble.accept(reason);
+                case SaveOutcome.Unavailable(String reason) -> {
+                    trouble.accept(reason);
+                    readClock();
+                }
                 case SaveOutcome.Overlaps _ -> throw new IllegalStateException("a one-off overlaps nothing");
             }
             goOn(sentNanos);
@@ -188,6 +222,7 @@ final class Announcement {
     /** The intents lapse by themselves, as they must if the changes may yet be saved. */
     void stop() {
         hasEnded = true;
+        if (clockReading != null) clockReading.cancel();
         renewal.cancel();
     }
 

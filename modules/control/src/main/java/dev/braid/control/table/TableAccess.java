@@ -6,6 +6,7 @@ import dev.braid.control.Caller;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.messaging.ControlChannel;
 import dev.braid.control.messaging.Seconds;
+import dev.braid.frame.Rows;
 import dev.braid.ingest.Ingest;
 import dev.braid.operators.plan.TableChange;
 import dev.braid.platform.Heap;
@@ -39,6 +40,10 @@ public final class TableAccess {
     /** Larger requests, and reads of a whole table, go alone. */
     private static final int SMALL_BYTES = 16 << 10;
 
+    /** Far from the trio, an insertion that waited for the one before it to end would count as held up. */
+    private static final long INSERTS_TURN_NANOS = Seconds.nanos(0.25);
+
+    private static final int MOST_INSERTING = 12;
     private static final int MOST_TENANTS_AT_ONCE = 32;
 
     /** A read can take minutes, but keeps others waiting only for this long. */
@@ -87,6 +92,11 @@ public final class TableAccess {
             return isRead() && soleTenant() == null;
         }
 
+        /** It waits for no other request, and must not wait behind one that does, or it would count as held up. */
+        private boolean onlyInserts() {
+            return !readsRows();
+        }
+
         /** The tenant whose part of the table is all that it needs, since no other's row can have one of its keys. */
         @Nullable
         String soleTenant() {
@@ -102,11 +112,12 @@ public final class TableAccess {
                     // An admin may wait for a tenant, so no tenant may wait with an admin.
                     && (caller.tenant() == null) == (other.caller.tenant() == null)
                     && isRead() == other.isRead()
+                    && onlyInserts() == other.onlyInserts()
                     && isSmall()
                     && other.isSmall();
         }
 
-        Intent intent(long writer, long arrivedMillis, long doubtMillis) {
+        Intent intent(long writer, long arrivedMillis, long doubtMillis, @Nullable Rows rows) {
             String tenant = caller.tenant() instanceof Caller.Tenant own ? own.name() : null;
             boolean inserts = changes.stream()
                     .anyMatch(change -> change instanceof TableChange.Insert
@@ -116,7 +127,7 @@ public final class TableAccess {
             boolean deletes = changes.stream()
                     .filter(change -> !(change instanceof TableChange.Swap))
                     .anyMatch(change -> tenant == null ? change instanceof TableChange.Delete : change.deletes());
-            return new Intent(writer, arrivedMillis, doubtMillis, inserts, deletes, tenant);
+            return new Intent(writer, arrivedMillis, doubtMillis, inserts, deletes, tenant, rows);
         }
 
         boolean isSmall() {
@@ -141,6 +152,9 @@ public final class TableAccess {
     private int longReads;
 
     private Loop.Timer turnsEnd = () -> {};
+
+    /** When each session that only inserts began. They are not among the busy ones. */
+    private final List<Long> inserting = new ArrayList<>();
 
     public TableAccess(Parts node) {
         this.node = node;
@@ -211,9 +225,23 @@ public final class TableAccess {
 
     /** Sessions that may hold a whole table take turns. So do one tenant's, so that each counts the rows of the last. */
     private boolean mayBegin(Request request) {
+        if (request.onlyInserts())
+            return inserting.isEmpty()
+                    || (request.isSmall()
+                            && inserting.size() < MOST_INSERTING
+                            && node.loop().nanos() - inserting.getLast() >= INSERTS_TURN_NANOS);
         String tenant = request.soleTenant();
         if (busy.contains(tenant)) return false;
-        return tenant == null ? wholeRead == null || !request.readsRows() : busy.size() < MOST_TENANTS_AT_ONCE;
+        return tenant == null
+                ? wholeRead == null && (request.isRead() || !followsAWaitingInsertion(request))
+                : busy.size() < MOST_TENANTS_AT_ONCE;
+    }
+
+    /** A deletion that passed it would get it refused. */
+    private boolean followsAWaitingInsertion(Request request) {
+        return waiting.stream()
+                .anyMatch(other ->
+                        other.arrival().latestNanos() - request.arrival().latestNanos() < 0 && other.onlyInserts());
     }
 
     private void begin(Request first) {
@@ -232,13 +260,18 @@ public final class TableAccess {
             others.remove();
         }
 
-        if (first.isWholeRead()) wholeRead = first;
+        long beganNanos = node.loop().nanos();
+        if (first.onlyInserts()) {
+            inserting.add(beganNanos);
+            node.loop().schedule(INSERTS_TURN_NANOS, this::next);
+        } else if (first.isWholeRead()) wholeRead = first;
         else busy.add(first.soleTenant());
 
         long deadlineNanos =
                 group.stream().mapToLong(Request::deadlineNanos).min().orElseThrow();
         var session = new TableSession(node, tenantReads, checks, first.table(), group, deadlineNanos, outcomes -> {
-            if (!first.isWholeRead()) busy.remove(first.soleTenant());
+            if (first.onlyInserts()) inserting.remove(Long.valueOf(beganNanos));
+            else if (!first.isWholeRead()) busy.remove(first.soleTenant());
             else if (first.equals(wholeRead)) {
                 wholeRead = null;
                 turnsEnd.cancel();

@@ -23,9 +23,11 @@ import dev.braid.sql.TenantView;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +86,7 @@ final class TableSession {
     /** The earlier insertions that were under way at the last reading. */
     private List<Intent> awaited = List.of();
 
+    private final Set<Long> unrelatedWriters = new HashSet<>();
     private boolean hasWaited;
     private long readSinceNanos;
     private Amount deletedKeys = Amount.NONE;
@@ -193,9 +196,10 @@ final class TableSession {
 
     /** @param parts null if the earlier rows have yet to be read */
     private void take(OpenChanges.Found changes, @Nullable List<byte[]> parts) {
-        if (claimedAtMillis.isEmpty())
-            announcement.checkDate(changes.arrivedMillis(), changes.arrivedMillis() + elapsedMillis());
-        awaited = announcement.earlier(changes.underWay());
+        if (claimedAtMillis.isEmpty()) announcement.checkDate(changes, readSinceNanos);
+        awaited = announcement.earlier(changes.underWay()).stream()
+                .filter(intent -> !unrelatedWriters.contains(intent.writer()))
+                .toList();
         if (hasWaited && !awaited.isEmpty()) awaitInsertions();
         else if (parts != null) compute(changes, parts);
         else readEarlierRows(changes);
@@ -241,12 +245,13 @@ final class TableSession {
         revoked = requests.stream()
                 .filter(request -> !request.allowed().getAsBoolean())
                 .toList();
-        List<Intent> overtakers = announcement.overtakers(changes.underWay());
-        patience.compute(Loop.Priority.PROTECTED_QUERY, () -> edit(changes, parts, overtakers));
+        List<Intent> earlier = awaited, overtakers = announcement.overtakers(changes.underWay());
+        patience.compute(Loop.Priority.PROTECTED_QUERY, () -> edit(changes, parts, earlier, overtakers));
     }
 
     /** Gives the step to take on the loop. */
-    private Runnable edit(OpenChanges.Found changes, List<byte[]> parts, List<Intent> overtakers) {
+    private Runnable edit(
+            OpenChanges.Found changes, List<byte[]> parts, List<Intent> earlier, List<Intent> overtakers) {
         long window = changes.window();
         var room = TableRoom.withFrames(node.loop().heap(), parts);
         try (room) {
@@ -269,7 +274,16 @@ final class TableSession {
             if (edit.awaitsTenant())
                 return () -> retry("a tenant's insertion or a swap of the same key has not ended", this::read);
             Batch batch = edit.batch();
-            if (batch.bytes().length <= Batch.MAX_BYTES) return () -> begin(batch, computed);
+            List<Long> unrelated = earlier.stream()
+                    .filter(intent -> !mayDeleteRowsOf(intent, edit))
+                    .map(Intent::writer)
+                    .toList();
+            if (batch.bytes().length <= Batch.MAX_BYTES)
+                return () -> {
+                    unrelatedWriters.addAll(unrelated);
+                    if (batch.rowCount() > 0 && unrelated.size() < earlier.size()) awaitInsertions();
+                    else begin(batch, computed);
+                };
             return () -> fail(new Refusal(
                     413, "these changes take over " + (Batch.MAX_BYTES >> 20) + " MiB; make fewer at once"));
         } catch (QueryLimitException | MalformedException e) {
@@ -277,6 +291,12 @@ final class TableSession {
         } catch (Batch.Unreadable e) {
             return () -> fail(refusal(503, e));
         }
+    }
+
+    private boolean mayDeleteRowsOf(Intent insertion, TableEdit edit) {
+        return requests.stream()
+                .anyMatch(request ->
+                        request.caller().tenant() != null || edit.mayDeleteRowsOf(insertion, request.changes()));
     }
 
     /** One request's refusal is its own: the others go on, and never see its reason. */
@@ -338,7 +358,6 @@ final class TableSession {
         outcomes = computed;
         if (batch.rowCount() == 0) answer(outcomes);
         else if (node.hasJustWoken().getAsBoolean()) fail(Refusal.afterStall());
-        else if (!awaited.isEmpty() && !computed.isEmpty()) awaitInsertions();
         else saveFrom(computedFor, batch);
     }
 

@@ -54,7 +54,8 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
         try {
             return answerByOwnCatalog(asked, wanted);
         } catch (Unanswered refusal) {
-            if (refusal.why() != Unanswered.Cause.UNKNOWN_NAME) throw refusal;
+            if (refusal.why() != Unanswered.Cause.UNKNOWN_NAME && refusal.why() != Unanswered.Cause.NOT_VISIBLE)
+                throw refusal;
             seat.leave();
             if (!sites.areAllKnown()) throw doubting("name", refusal);
             if (relations.requireReady().version() == version) throw refusal;
