@@ -8,6 +8,7 @@ import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -173,5 +174,21 @@ class FencingTest {
         site.machine(1).start();
         assertThat(site.run(10_000).export(1, Windows.of(now) - 1, Windows.of(now)))
                 .noneMatch(saved -> saved.batch().digest().equals(batch.digest()));
+    }
+
+    @Test
+    void aMemberThatIsCutOffInItsTriosFirstMomentIsFencedOffAndStopsNoExport() {
+        var young = new TestSite(1).unsharded();
+        young.world.machines().forEach(Machine::start);
+        young.world.runUntil(
+                () -> IntStream.range(0, 3)
+                        .allMatch(node ->
+                                young.ingest(node) != null && young.ingest(node).ready()),
+                Duration.ofSeconds(5));
+        young.isolate(2);
+        long now = young.run(2000).world.millis();
+        young.save(0, TestSite.batch("a", now, now + 1, true, 1));
+        assertThat(young.tryExport(1, young.firstWindow, young.window())).hasValue(1);
+        assertThat(young.run(15_000).ingest(0).trios().getFirst().fenced()).containsExactly(young.ids.get(2));
     }
 }

@@ -111,6 +111,11 @@ public final class HistoryMerge {
         doubtBefore = doubtBefore == Long.MAX_VALUE ? liveFrom : Math.max(doubtBefore, liveFrom);
     }
 
+    /** Whether the merge of the live windows has brought all of this peer's history too. */
+    void mergedAtStart(TrioPeer peer, boolean wholly) {
+        mergedOnce[peer.slot()] = wholly;
+    }
+
     void doWithout(TrioPeer peer) {
         mergedOnce[peer.slot()] = true;
         refill.doWithout(peer);

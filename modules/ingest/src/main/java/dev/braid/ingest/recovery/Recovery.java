@@ -190,6 +190,7 @@ public final class Recovery {
     public void mergeAgainFrom(TrioPeer peer) {
         if (ready) return;
         merged[peer.slot()] = false;
+        history.mergedAtStart(peer, false);
         readyTicket = 0;
     }
 
@@ -457,13 +458,17 @@ public final class Recovery {
         history.due(peer, first);
         mergedFrom = Math.max(mergedFrom, first);
         var purpose = ready ? CopyReconciler.Purpose.LIVE : CopyReconciler.Purpose.MERGE;
-        reconciler.compare(peer, purpose, first, CopyReconciler.ALL_LATER, result -> {
+        // A new trio has next to no history, and would otherwise depend on every member until that was merged.
+        boolean takesHistory = !ready && skippedTo <= ledger.firstWindow() + Ledger.LIVE_SEALED_WINDOWS;
+        long from = takesHistory ? Math.min(first, ledger.oldestKept() - Ledger.MARGIN_WINDOWS) : first;
+        reconciler.compare(peer, purpose, from, CopyReconciler.ALL_LATER, result -> {
             side.running = false;
             side.retryAtNanos = loop.nanos() + RETRY_NANOS;
             if (result == CopyReconciler.Result.FAILED || !side.equals(sides[peer.slot()])) return;
             // The peer's votes can be taken on only now that their batches are here.
             if (!ready && !inherit(peer)) return;
             merged[peer.slot()] = true;
+            if (takesHistory) history.mergedAtStart(peer, true);
             peer.caughtUp(true);
             roster.skippedTo(skippedTo);
         });
