@@ -10,11 +10,10 @@ Two members can acknowledge a batch that the third never sees. If both then go b
 | Go on, and mark the windows in doubt | Rejected on paper. A sound move would give wrong counts, and a restore would still change windows. |
 | The log notes that its process was told to end | Not enough. `CopyModel` stops both, copies them, starts them, saves a batch and restores them. |
 | That, and no peer has met a later run | Not enough. Fencers start again without the third. |
-| **That, with no fence on the copy** | Built |
+| That, with no fence on the copy | Built first, and [wrong](bugs/cold-backups-pass-for-a-move.md). My model had no `stop-waiting`. |
+| **That, if the peer has been up ever since** | Built |
 
 The node still has no orderly shutdown. It runs on while the note is synced, and then dies as before.
-
-A peer notes a run as it is greeted, and the start doesn't wait for that sync, since a stuck disk would then hold up its neighbour's restart. The model takes the two for one step.
 
 ## A backup that is written into the log's own files
 
@@ -46,5 +45,7 @@ The table trio gets no such mark, since that order would cost every row of every
 | --- | --- |
 | Snapshots, if the placer or the catalog's majority went back with them, as in a cluster of one site | No machine has a trace of the lost time |
 | The last second or two before the trio stopped, or a trio that is back before the placer has missed it | Only a note before each seal would cover them, and a site that is cut off could then seal nothing |
+| Snapshots at a site that starts while it is cut off | [It must seal with no word from the placer](bugs/snapshots-start-before-the-catalog.md) |
+| Backups of two stopped members that were then told to go on without a third which was only cut off | All three see just what they would in a move |
 | `rsync --inplace --delete` | It leaves the same names and creation times as a snapshot |
-| Two members that were killed, or had fenced the third off, and then move | The copies have the bytes of backups. `stop-waiting` ends that wait. |
+| Two members that were killed, or whose third was down, and then move | The copies have the bytes of backups. `stop-waiting` ends that wait. |

@@ -6,6 +6,7 @@ import dev.braid.frame.Batch;
 import dev.braid.testing.ExpectedToFail;
 import dev.braid.world.Machine;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,9 +55,53 @@ class RestoredFilesTest {
         assertAllIsWell();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void soDoTwoMembersThatWereStopped(boolean thirdRestarts) {
+    @Test
+    void soDoTwoMembersThatWereStopped() {
+        stopAndMoveTwo(false);
+    }
+
+    @Test
+    @ExpectedToFail(because = "They may have been told to go on without it meanwhile", with = "ingest-history-lost")
+    void alsoIfTheThirdRestartsMeanwhile() {
+        stopAndMoveTwo(true);
+    }
+
+    @Test
+    void backupsOfTwoThatWereThenToldToGoOnAloneStopTheTrio() {
+        stopTwo();
+        site.machine(2).kill();
+        var backups = site.world.machines().stream()
+                .map(machine -> machine.disk().copy())
+                .toList();
+        for (int node = 0; node < 2; node++) site.machine(node).start();
+        for (int node = 0; node < 2; node++) site.run(3000).stopWaiting(node);
+        assertThat(SavingTest.late(site.run(3000).save(0, batch()))).isEmpty();
+        stopTwo();
+        for (int node = 0; node < 2; node++) site.machine(node).disk().restoreFiles(backups.get(node));
+        restartAll();
+        assertThat(site.warnings(0)).containsExactly("ingest-history-lost");
+    }
+
+    @Test
+    void soDoesARestoreInPlaceThatLeavesLaterSegments() {
+        site.keepWindows = 240;
+        site.publish();
+        site.run(2000).machine(2).kill();
+        var backups = site.world.machines().stream()
+                .map(machine -> machine.disk().copy())
+                .toList();
+        while (IntStream.range(0, 2)
+                .anyMatch(node -> site.machine(node).disk().names().stream()
+                                .filter(name -> name.endsWith(".v1"))
+                                .count()
+                        < 2L * site.shards)) site.run(5000);
+        site.run(3000).world.machines().forEach(Machine::kill);
+        for (int node = 0; node < 2; node++) site.machine(node).disk().restoreInPlace(backups.get(node));
+        restartAll();
+        assertThat(site.warnings(0)).containsExactly("ingest-history-lost");
+    }
+
+    private void stopAndMoveTwo(boolean thirdRestarts) {
         for (int round = 0; round < 2; round++) {
             stopTwo();
             if (thirdRestarts) site.machine(2).losePower();

@@ -5,7 +5,6 @@ import dev.braid.ingest.link.TrioPeer;
 import dev.braid.ingest.link.TrioPeers;
 import dev.braid.ingest.store.Fence;
 import dev.braid.ingest.store.Reach;
-import dev.braid.ingest.store.Runs;
 import dev.braid.ingest.store.Store;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a log that was moved to another volume from a backup, whose original may have gone on. A copy is taken for moved if all three
- * are copies, or if its run was stopped and both other members have met no later one. {@code CopyModel} has the argument.
+ * are copies, or if its run was stopped and a member that has been up since then has met no later one. {@code CopyModel} has the argument.
  */
 public final class Provenance {
     /** Sent by ordinal. */
@@ -27,16 +26,20 @@ public final class Provenance {
     /**
      * What a member says of its log as a session begins.
      *
-     * @param isFenced its member may have started again without one of its peers
+     * @param run names its process. For a copy, it names the stopped one, unless that may have started again without a peer, and is otherwise 0.
+     * @param oneMet the last run of one of its peers that its present process has met
      */
-    record Word(Kind kind, Runs runs, boolean isFenced) {
+    record Word(Kind kind, int run, int oneMet, int otherMet) {
         static Word read(WireReader in) {
-            return new Word(in.oneOf(Kind.values()), Runs.read(in), in.bool());
+            return new Word(in.oneOf(Kind.values()), in.i32(), in.i32(), in.i32());
         }
 
         void write(WireWriter out) {
-            runs.write(out.u8(kind.ordinal()));
-            out.bool(isFenced);
+            out.u8(kind.ordinal()).i32(run).i32(oneMet).i32(otherMet);
+        }
+
+        boolean vouchesFor(Word copy) {
+            return copy.run != 0 && (oneMet == copy.run || otherMet == copy.run);
         }
     }
 
@@ -49,10 +52,10 @@ public final class Provenance {
     private final int[] metRuns = new int[2];
     private Kind kind;
     private Reach.Origin origin;
-    private Runs runs;
+    private int stoppedRun;
     private boolean hasMovedWhole;
 
-    /** @param changed writes {@link #origin} and {@link #runs} to the log */
+    /** @param changed writes {@link #origin} and {@link #stoppedRun} to the log */
     Provenance(TrioPeers peers, Store store, int run, Runnable changed) {
         this.peers = peers;
         this.store = store;
@@ -60,15 +63,14 @@ public final class Provenance {
         this.changed = changed;
         Reach noted = store.reach();
         origin = noted == null ? Reach.Origin.UNKNOWN : noted.origin();
-        runs = noted == null ? Runs.UNKNOWN : noted.runs();
         kind = store.wasOverwritten() ? Kind.OVERWRITTEN : store.isCopyOf(origin) ? Kind.COPY : Kind.OWN;
-        if (kind == Kind.OWN) runs = runs.withOwn(run, false);
+        if (kind == Kind.COPY && noted != null) stoppedRun = noted.stoppedRun();
         wasFenced = store.fence().phase() != Fence.Phase.LIFTED;
     }
 
     /** The process is about to end. */
     public void noteStop() {
-        if (kind == Kind.OWN) runs = runs.withOwn(run, true);
+        if (kind == Kind.OWN) stoppedRun = run;
         changed.run();
     }
 
@@ -76,18 +78,7 @@ public final class Provenance {
         Word word = Word.read(in);
         if (heard[peer.slot()] == null) heard[peer.slot()] = word;
         hasMovedWhole |= kind == Kind.COPY && isCopy(heard[0]) && isCopy(heard[1]);
-        if (word.kind != Kind.OWN) return;
-        metRuns[peer.slot()] = word.runs.own();
-        // A peer may have the other slot after a restart, so the runs go by the order of the names.
-        int first = peers.get(0).id().compareTo(peers.get(1).id()) < 0 ? 0 : 1;
-        var met = new Runs(
-                runs.own(),
-                runs.wasStopped(),
-                metRuns[first] == 0 ? runs.ofOnePeer() : metRuns[first],
-                metRuns[1 - first] == 0 ? runs.ofTheOther() : metRuns[1 - first]);
-        if (met.equals(runs)) return;
-        runs = met;
-        changed.run();
+        if (word.kind == Kind.OWN) metRuns[peer.slot()] = word.run;
     }
 
     void tell(TrioPeer peer) {
@@ -103,8 +94,8 @@ public final class Provenance {
         if (kind == Kind.OWN) return;
         kind = Kind.OWN;
         origin = Reach.Origin.UNKNOWN;
-        runs = runs.withOwn(run, false);
-        store.moveBookmark();
+        stoppedRun = 0;
+        store.renewBookmark();
         changed.run();
         for (TrioPeer peer : peers) if (peer.isOpen()) tell(peer);
     }
@@ -118,8 +109,8 @@ public final class Provenance {
         return origin;
     }
 
-    Runs runs() {
-        return runs;
+    int stoppedRun() {
+        return stoppedRun;
     }
 
     /** @param awaitsBoth whether a peer that is yet to be heard will be */
@@ -133,16 +124,16 @@ public final class Provenance {
 
     private boolean mayBeOld(Word word, @Nullable Word second, @Nullable Word third, boolean awaitsBoth) {
         if (word.kind != Kind.COPY) return word.kind == Kind.OVERWRITTEN;
-        boolean allAreCopies = true, isLastRun = word.runs.wasStopped() && !word.isFenced;
+        boolean allAreCopies = true, isLastRun = false;
         for (Word other : new @Nullable Word[] {second, third}) {
             allAreCopies &= other == null ? awaitsBoth : isCopy(other);
-            isLastRun &= other != null && other.runs.lastMet(word.runs);
+            isLastRun |= other != null && other.vouchesFor(word);
         }
         return !hasMovedWhole && !allAreCopies && !isLastRun;
     }
 
     private Word ownWord() {
-        return new Word(kind, runs, wasFenced);
+        return new Word(kind, kind == Kind.OWN ? run : wasFenced ? 0 : stoppedRun, metRuns[0], metRuns[1]);
     }
 
     private static boolean isCopy(@Nullable Word word) {

@@ -250,6 +250,6 @@ public final class Refill {
     }
 
     private Reach reach() {
-        return new Reach(lacksBefore, closedByAllBefore, lostBefore, provenance.origin(), provenance.runs());
+        return new Reach(lacksBefore, closedByAllBefore, lostBefore, provenance.origin(), provenance.stoppedRun());
     }
 }

@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param closedByAllBefore each of the three members has had every earlier window closed on its disk
  * @param lostBefore two disks that are gone may have sealed any earlier window
  * @param origin where this member last knew its log to be current
+ * @param stoppedRun names the process that wrote this, if that had been told to end, or is 0
  */
-public record Reach(long lacksBefore, long closedByAllBefore, long lostBefore, Origin origin, Runs runs) {
+public record Reach(long lacksBefore, long closedByAllBefore, long lostBefore, Origin origin, int stoppedRun) {
     /** A segment's number, and its file's {@linkplain dev.braid.platform.Disk#birth birth}. */
     public record Origin(long segment, long birth) {
         public static final Origin UNKNOWN = new Origin(0, 0);
@@ -22,13 +23,13 @@ public record Reach(long lacksBefore, long closedByAllBefore, long lostBefore, O
         if (in.remaining() == 0) return null;
         long lacksBefore = in.varint(), closedByAllBefore = in.varint();
         // Release 0.5 wrote no more.
-        if (in.remaining() == 0) return new Reach(lacksBefore, closedByAllBefore, 0, Origin.UNKNOWN, Runs.UNKNOWN);
+        if (in.remaining() == 0) return new Reach(lacksBefore, closedByAllBefore, 0, Origin.UNKNOWN, 0);
         return new Reach(
                 lacksBefore,
                 closedByAllBefore,
                 in.varint(),
                 new Origin(in.varint(), in.i64()),
-                in.remaining() == 0 ? Runs.UNKNOWN : Runs.read(in));
+                in.remaining() == 0 ? 0 : in.i32());
     }
 
     void write(WireWriter out) {
@@ -37,6 +38,6 @@ public record Reach(long lacksBefore, long closedByAllBefore, long lostBefore, O
                 .varint(lostBefore)
                 .varint(origin.segment)
                 .i64(origin.birth);
-        runs.write(out);
+        if (stoppedRun != 0) out.i32(stoppedRun);
     }
 }

@@ -178,6 +178,12 @@ public final class Store {
         return wasOverwritten;
     }
 
+    /** Takes the log as it is for whole. */
+    public void renewBookmark() {
+        bookmark.delete();
+        moveBookmark();
+    }
+
     public void moveBookmark() {
         bookmark.moveTo(log.active(), log.active().syncedEnd);
     }
@@ -548,6 +554,7 @@ public final class Store {
             if (!all.hasNext() || !segment.finished || segment.lastPage() >= Math.max(0, page)) continue;
             all.remove();
             openSegments.close(segment);
+            bookmark.delete(segment);
             disk.delete(segment.name);
             segment.isDeleted = true;
             pieces.forget(segment);

@@ -4,8 +4,8 @@ import java.util.Set;
 
 /**
  * Explores every order in which two members stop, crash, move to new volumes and go back to backups, both at once too. They may
- * acknowledge one batch that the third never gets, and neither may then be ready without it. The third keeps its disk, and notes a
- * run in the step in which that merges from it.
+ * acknowledge one batch that the third never gets, and neither may then be ready without it. The third keeps its disk. An operator
+ * tells the two to go on without it only while it is down.
  */
 final class CopyModel extends Search<CopyModel.State> {
     /** A condition of the protocol, which the model can drop to show that it is needed. */
@@ -15,6 +15,7 @@ final class CopyModel extends Search<CopyModel.State> {
         CURRENT_ONLY_IF_NO_LATER_RUN_IS_KNOWN,
         /** Fencers can start again without the third. */
         CURRENT_ONLY_WITHOUT_A_FENCE,
+        THE_THIRD_VOUCHES_ONLY_UNTIL_IT_DIES,
         A_BOOKMARK_SHOWS_AN_OVERWRITTEN_LOG,
         /** An assumption, which no rule within a trio can replace. */
         NO_SNAPSHOTS_OF_VOLUMES
@@ -34,6 +35,10 @@ final class CopyModel extends Search<CopyModel.State> {
     record Member(Phase phase, Log log, boolean isCopy, Log backup, int runs, int knownRun) {
         Member with(Phase newPhase, Log newLog, boolean copy) {
             return new Member(newPhase, newLog, copy, backup, Math.max(runs, newLog.run), knownRun);
+        }
+
+        Member known(int run) {
+            return new Member(phase, log, isCopy, backup, runs, run);
         }
 
         Member noting(boolean fenced, boolean holds) {
@@ -104,6 +109,10 @@ final class CopyModel extends Search<CopyModel.State> {
         var merged = new Member(Phase.READY, log, false, me.backup, run, log.fenced ? me.knownRun : run);
         boolean isBookmarked = isOwn(me, state.oneIsBookmarked) ? state.oneIsBookmarked : log.holds;
         reach(new State(merged, mate, state.acknowledged, isBookmarked, state.otherIsBookmarked));
+        boolean forgets = has(Rule.THE_THIRD_VOUCHES_ONLY_UNTIL_IT_DIES);
+        Member forced = merged.known(forgets ? -1 : me.knownRun);
+        reach(new State(
+                forced, forgets ? mate.known(-1) : mate, state.acknowledged, isBookmarked, state.otherIsBookmarked));
     }
 
     private boolean mayBeOld(Member member, boolean isBookmarked) {
