@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""Clients of a read token ask `ok-to-stop` as fast as they can, and hang up. Windows must stay on time. --control: one client."""
+"""Clients of a read token ask `ok-to-stop` as fast as they can, and hang up. Windows must stay on time. --control: one client.
+With --streams they ask for replays of all queries."""
 from rig import *
 
 c = Cluster({"ams": 3}, NUMBERS + "".join(f"CREATE QUERY q{i} AS SELECT MOD(x, {i + 2}) AS g, COUNT(*) AS n FROM measurements GROUP BY 1;\n" for i in range(40))).form()
@@ -11,10 +12,12 @@ time.sleep(10)
 
 
 def ask(node, clients):
+    replays = ",".join(f"q{i}:{first - 8}" for i in range(40))
+    path = f"windows?queries={replays}" if "--streams" in sys.argv else f"ok-to-stop?nodes={node}"
     try:
         sockets = [socket.create_connection(("127.0.0.1", c.ports[node]), 5) for _ in range(clients)]
         for each in sockets:
-            each.sendall(f"GET /v1/ok-to-stop?nodes={node} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\n\r\n".encode())
+            each.sendall(f"GET /v1/{path} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\n\r\n".encode())
         time.sleep(0.1)
     except OSError:
         pass
