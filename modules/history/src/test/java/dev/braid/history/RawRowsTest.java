@@ -143,6 +143,14 @@ class RawRowsTest {
             cluster.standingApart = "c";
 
             await(() -> spansAt("c", "a").equals(List.of(new Span(START, START + HOUR))));
+
+            cluster.standingApart = "d";
+            cluster.moveSeat("a", "a", "b", "d");
+            Thread.sleep(2000);
+            assertThat(spansAt("c", "a")).as("until its heir has them").contains(new Span(START, START + HOUR));
+            cluster.start("d");
+            await(() -> !spansAt("c", "a").contains(new Span(START, START + HOUR)));
+            assertThat(spansAt("d", "a")).contains(new Span(START, START + HOUR));
         }
     }
 

@@ -39,6 +39,7 @@ public final class PieceExchange {
     private final Archives archives;
     private final NodeId self;
     private final Map<Shelf, Long> wantedFrom = new ConcurrentHashMap<>();
+    private final Map<Shelf, Boolean> isKeeper = new ConcurrentHashMap<>();
 
     /** When each node that has lost its seat last said that it has files of a shelf. */
     private final Map<Shelf, Map<NodeId, Long>> offeredAtNanos = new ConcurrentHashMap<>();
@@ -57,6 +58,9 @@ public final class PieceExchange {
         calls.serve(
                 PeerRequests.Kind.LACKING,
                 (in, reply) -> reply.accept(listOf(lackingHere(Shelf.read(in), Span.read(in)))));
+        calls.serve(
+                PeerRequests.Kind.IS_KEEPER,
+                (in, reply) -> reply.accept(new WireWriter().bool(isKeeper.getOrDefault(Shelf.read(in), true))));
         calls.serve(PeerRequests.Kind.OFFER, (in, reply) -> {
             Shelf shelf = Shelf.read(in);
             Span wanted = Span.read(in).since(wantedFrom.getOrDefault(shelf, 0L));
@@ -78,6 +82,16 @@ public final class PieceExchange {
     /** Offers of earlier windows are declined. */
     public void wantFrom(Shelf shelf, long window) {
         wantedFrom.put(shelf, window);
+    }
+
+    public void noteKeeper(Shelf shelf, boolean isOne) {
+        isKeeper.put(shelf, isOne);
+    }
+
+    /** True unless the peer says that it needn't have every file. */
+    public boolean mayBeKeeper(NodeId peer, Shelf shelf) throws InterruptedException {
+        WireReader reply = calls.ask(peer, PeerRequests.Kind.IS_KEEPER, shelf.writeTo(new WireWriter()), SHORT_WAIT);
+        return reply == null || reply.bool();
     }
 
     public Stream<NodeId> offering(Shelf shelf) {

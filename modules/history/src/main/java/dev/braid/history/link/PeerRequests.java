@@ -38,7 +38,8 @@ public final class PeerRequests implements AutoCloseable {
         PART,
         QUESTION,
         ORDER_BYTES,
-        ORDER_END
+        ORDER_END,
+        IS_KEEPER
     }
 
     /** Answers requests of one kind, on a thread that all kinds share. */

@@ -211,6 +211,7 @@ public final class RowKeeper {
         Archive archive = archives.of(past.shelf());
         archive.deleteIf(past::hasLost);
         peers.wantFrom(past.shelf(), past.kept().from() - Holding.EXPIRY_SLACK_WINDOWS);
+        peers.noteKeeper(past.shelf(), past.isKeeper());
         archive.scrub();
         long lastBlock = past.blockStart(past.kept().to() - STANDBY_WINDOWS);
         if (!hasMadeARound.containsKey(past.shelf())) {
@@ -234,8 +235,9 @@ public final class RowKeeper {
         writers.remove(shelf);
         if (archives.of(shelf).pieces().isEmpty()) return null;
         var wanted = new ArrayList<Span>();
-        for (NodeId keeper : RowPast.keepersOf(trio))
-            wanted.addAll(peers.offer(keeper, shelf, Span.ALWAYS.since(expiredBefore(shelf))));
+        for (NodeId member : trio.members())
+            if (RowPast.keepersOf(trio).contains(member) || peers.mayBeKeeper(member, shelf))
+                wanted.addAll(peers.offer(member, shelf, Span.ALWAYS.since(expiredBefore(shelf))));
         archives.of(shelf).deleteIf(piece -> wanted.stream().noneMatch(piece.span()::overlaps));
         return null;
     }
