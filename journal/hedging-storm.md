@@ -192,3 +192,4 @@ With the same seed, that probe's unexcused late windows went from 60 to none.
 So a second node that dies within about ten receipts of the budget's end costs a probe 400 ms, where it cost 50.
 
 In one run of `checks/campaigns/overloaded-probes.py`, a trio on one core fell 21 s behind 30 such probes, said `stale`, and was on time 43 s after the load fell. No window was wrong, and no row late. We did not run that without the budget.
+After the heap got its loans, a run on a busy machine fell 21 s behind too, and took 44 s, with the same outcome.

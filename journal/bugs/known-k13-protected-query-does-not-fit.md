@@ -5,11 +5,23 @@
 **The site stage.** A burst of 3 s, in which one trio's groups take over half of a node's heap, stalls a protected query even after the load has gone. The stage is tried again every 5 s, and is paused again at the same window.
 Restarting the nodes with a larger heap gets it through with every window right.
 
-**Why it is not fixed.** We tried no fix in code, and have no proof that none exists. These are the ways that we weighed:
+**Why it is not fixed.** One fix was built and failed, and we have no proof that none exists. Two were only weighed:
 
 - Letting a lone protected stage take more of the heap only moves the threshold, and risks the node's ingest.
 - Computing the window's batches in several parts doesn't help by itself. The frame is canonical, so its groups must be merged and sorted as a whole.
-- What would work is an external sort: `GroupNode` packs its groups into sorted dense runs when it is short of room, and merges them as it writes the frame. Rows that are sorted or joined need the same. We had no time to build and test that.
+
+**The attempt.** We expected an external sort to work, and [built it](../../experiments/packed-groups.patch). `GroupNode` packs its groups into sorted runs once they take a sixteenth of the heap, and merges those as it writes the frame.
+We ran bursts of seven sizes, each twice the last, with one seed. These were the most rows in a batch with which the query got through, with every window right:
+
+| Heap | As it is | Packed |
+| --- | --- | --- |
+| 600 KiB | 500 | 500 |
+| 2,400 KiB | 1,000 | 2,000 |
+
+So it moves the threshold by a factor of two at best, on these tiny heaps, and the test's burst of 4,000 still stalls. Beyond that the site stage was paused again, and in two runs so were later stages.
+The packed runs and the frame are still in the heap, and a frame is unpacked whole to divide it among slices. A cure would keep groups and frames on disk in every stage. We left the patch out, since it adds a second way to compute every aggregate.
+
+One real form of this is fixed. A stage that read one column of a wide batch [asked for the room of all](../heap-shares.md#loans), and stayed paused on a busy heap of 256 MiB.
 
 **Crowded slices.** We ran an unprotected query on nine nodes with 8 MiB heaps at three loads, for 105 s each. No node got two slices, so that form did not show.
 A kindred one did, at the two higher loads: at the most slices allowed, both replicas of a slice stayed paused while another node held no slice at all. We did not check whether that node had room.

@@ -8,7 +8,7 @@
 
 **Fix.** [Loans](../heap-shares.md#loans).
 
-**Tests.** `isolation/queries-shut-out-large-batch` and `full-heap.py` failed before. The new cases of `HeapTest`, `LargeParsesTest` and `MemoryBudgetTest` were written with the fix.
+**Tests.** `isolation/queries-shut-out-large-batch` and `full-heap.py` failed before, the second in one run of two. The new cases of `HeapTest`, `LargeParsesTest` and `MemoryBudgetTest` were written with the fix.
 
-**Cost.** On a full heap, a large batch pauses queries, protected ones too. In the script they were past it about 6 s after it was sent.
+**Cost.** On a full heap, a large batch pauses queries, protected ones too. In the script they were past it 5 to 21 s after it was sent.
 At 256 MiB, 12 MiB more are assured, which snapshots and replies can't have. Exports get 503 sooner beside large queries.

@@ -195,7 +195,8 @@ final class ExportEndpoint {
 
         /** The exports' own turns bound their sum, so a line waits here only while the heap is short. */
         private boolean takeRoomOrRetry(long bytes) {
-            if (room.limitBytes() >= Math.min(room.heldBytes() + bytes, room.mostBytes())) {
+            if (room.limitBytes() >= Math.min(room.heldBytes() + bytes, room.mostBytes())
+                    && loop.heap().couldHold(bytes)) {
                 room.add(bytes);
                 roomRetries = 0;
                 return true;

@@ -76,6 +76,11 @@ public final class Heap {
         return freeBytes(HeapUse.Rank.STATE) < 0;
     }
 
+    /** Whether so much more would fit at all, in the collector's room too. */
+    public boolean couldHold(long more) {
+        return takenBytes + unmeasuredBytes() + more <= 95 * onePercent;
+    }
+
     /** What the buffers hold, less the part of the caches that they should have given up. */
     public long countedBytes() {
         long all = heldByUse.values().stream().mapToLong(AtomicLong::get).sum();
@@ -122,10 +127,13 @@ public final class Heap {
         return rank.linePercent * onePercent - takenBytes;
     }
 
+    private long unmeasuredBytes() {
+        return Math.max(0, leastUncountedBytes - heldBytes(HeapUse.UNCOUNTED));
+    }
+
     private long lendableBytes(HeapUse use) {
-        long unmeasured = Math.max(0, leastUncountedBytes - heldBytes(HeapUse.UNCOUNTED));
         long forQueries = use == HeapUse.LARGE_PARSES ? 0 : QUERIES_PERCENT_BESIDE_READERS * onePercent;
-        return untakenBytes(use.rank) - unmeasured - Math.max(0, forQueries - heldBytes(HeapUse.QUERIES));
+        return untakenBytes(use.rank) - unmeasuredBytes() - Math.max(0, forQueries - heldBytes(HeapUse.QUERIES));
     }
 
     private synchronized void count(Room room) {
