@@ -78,7 +78,7 @@ public final class Heap {
 
     /** Whether so much more would fit at all, in the collector's room too. */
     public boolean couldHold(long more) {
-        return takenBytes + unmeasuredBytes() + more <= 95 * onePercent;
+        return takenBytes + more <= 90 * onePercent;
     }
 
     /** What the buffers hold, less the part of the caches that they should have given up. */
