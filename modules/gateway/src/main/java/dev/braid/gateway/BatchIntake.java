@@ -206,7 +206,7 @@ final class BatchIntake {
         }
 
         private void startLarge(Runnable done) {
-            long rows = binary ? BodyPreview.binaryRows(body.head(), bodyBytes) : body.count((byte) '{');
+            long rows = binary ? BodyPreview.binaryRows(body.head(), bodyBytes) : body.countObjects();
             largeParses.reserve(loop, BatchParser.heapBytes(stream.schema(), bodyBytes, binary, rows), giveBack -> {
                 if (giveBack == null) {
                     refuse();

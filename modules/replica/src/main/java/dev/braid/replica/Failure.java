@@ -47,4 +47,11 @@ public record Failure(Kind kind, String reason, long causeWindow) {
     public boolean isOfSize() {
         return kind == Kind.OVER_LIMIT || kind == Kind.SHORT_OF_MEMORY;
     }
+
+    /** Ends the reason of a pause that says nothing of the stage's size. */
+    public static final String BESIDE_A_BATCH = " beside a large batch";
+
+    public boolean isForABatch() {
+        return reason.endsWith(BESIDE_A_BATCH);
+    }
 }

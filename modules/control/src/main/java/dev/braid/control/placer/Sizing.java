@@ -356,7 +356,7 @@ public final class Sizing {
         for (Node node : state.topology().nodes())
             if (view.report(node.id()) instanceof NodeReport report && !isAboutToFreeMemory(state, node.id(), report))
                 for (Replicas.Report replica : report.replicas())
-                    if (replica.failure() instanceof Failure failure && failure.isOfSize())
+                    if (replica.failure() instanceof Failure failure && failure.isOfSize() && !failure.isForABatch())
                         reports.putIfAbsent(new ReplicaId(replica.partition(), node.id()), replica);
         return reports;
     }

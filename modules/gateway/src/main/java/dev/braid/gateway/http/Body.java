@@ -76,6 +76,22 @@ public final class Body {
         return count;
     }
 
+    /** How many JSON objects it has. Braces in texts open none. */
+    public int countObjects() {
+        int objects = 0, left = size;
+        boolean isInText = false, isEscaped = false;
+        for (int block = -1; left > 0; block++) {
+            byte[] bytes = block < 0 ? head : blocks.get(block);
+            for (int i = 0; i < bytes.length && left > 0; i++, left--) {
+                if (isEscaped) isEscaped = false;
+                else if (bytes[i] == '\\') isEscaped = true;
+                else if (bytes[i] == '"') isInText = !isInText;
+                else if (bytes[i] == '{' && !isInText) objects++;
+            }
+        }
+        return objects;
+    }
+
     public Digest digest() {
         return Digest.of(sha -> {
             sha.update(head, 0, Math.min(size, head.length));

@@ -3,6 +3,7 @@ package dev.braid.node.shell;
 import dev.braid.operators.CallWatcher;
 import java.util.concurrent.Semaphore;
 import java.util.logging.Level;
+import java.util.logging.LogManager;
 import java.util.logging.Logger;
 
 /**
@@ -16,6 +17,12 @@ public final class ExitGuard {
     private ExitGuard() {}
 
     public static void install() {
+        // A library that reads a configuration resets every logger.
+        LogManager.getLogManager().addConfigurationListener(ExitGuard::watch);
+        watch();
+    }
+
+    private static void watch() {
         EXITS.setLevel(Level.ALL);
         EXITS.setFilter(_ -> {
             if (CallWatcher.CURRENT.orElse(CallWatcher.NOBODY).refusesExit()) new Semaphore(0).acquireUninterruptibly();

@@ -5,6 +5,7 @@ import dev.braid.catalog.Priority;
 import dev.braid.platform.Heap;
 import dev.braid.platform.HeapUse;
 import dev.braid.platform.Loop;
+import dev.braid.replica.Failure;
 import dev.braid.replica.flow.QueryCode;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -106,7 +107,7 @@ public final class MemoryBudget {
     private void giveUp(long bytes) {
         synchronized (this) {
             long left = Math.max(0, held.heldBytes() - bytes);
-            while (held.heldBytes() > left) evict(victim(), 0, left, " beside a large batch");
+            while (held.heldBytes() > left) evict(victim(), 0, left, Failure.BESIDE_A_BATCH);
         }
         evictNow();
     }
