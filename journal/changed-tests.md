@@ -422,3 +422,20 @@ These have had no second reader yet.
 | `FeedsTest.norAfterARunThatNamedNoSite` | It wants the other spool to be listed for sending, where it wanted a remark. |
 | `CustomerPageTest.norAnEditThatComesBetweenItsReadingAndItsWriting` | No longer expected to fail. The edit comes before any POST to the table, since the page has a new call. |
 | `connectors/dead-target-listed-twice-counts-once` | Judged by a model that didn't loosen it: the refusal stands. With fping 5.1, a loop of `timeout -s INT 1.05 fping -l -p 600 -t 200 -Q 1` printed the very same bytes, so the first form contradicted `fping-loop-counts-twice`. It still fails on silence, or on any other count. |
+
+## The eased scenarios, a third time
+
+A model ran these once each, with seed 1 where they take one, at a load of 30 to 230. It also made the changes, which need a second reader.
+
+| Test | Form | Outcome |
+| --- | --- | --- |
+| `flood` | The first form is back: 250 s, and the second freeze with its 1,500 ms. It keeps the later steady probes, the excuse for a new cap, and the checks that the twin is behind and then level. The last is now at 235 s, for 290. | **[Known to fail](deadlines.md#flood).** The freeze had shown [a real bug](bugs/frozen-sender-behind-a-narrow-link.md). |
+| `many-rules.py --starved` | Its 10,000 rules are back. | Held, with the last windows under 800 ms |
+| `record.py` | A 421 is excused only for a request that was sent during the swap, and no longer for the rest of the run. | Held, through two swaps |
+| `sites/guest.py`, `long-windows.py` | Restored earlier | Held |
+| `surge` | Unchanged | Held. The worst window took 3.4 s. |
+| `merge` | Restored earlier | **Known to fail** on a busy machine. Every window was right and under 730 ms, but nothing merged. By our reading, merges wait while many nodes stall. |
+| `trios` | Restored earlier | **Known to fail.** Every step held. One silent probe beside a kill held windows for 8.7 s, which is a listed wait. |
+| `slice-faults` | Restored earlier | **Not run.** It needs 51 nodes. |
+| `ClientTest`, a lone batch at a proxy | Not restored | Such a batch is hedged again once receipts have been quick, which `SendScheduleTest` demands. A first batch still isn't. |
+| `late-rows/held-agents-behind-nginx` | Also demands the deadline | Stricter, and held |

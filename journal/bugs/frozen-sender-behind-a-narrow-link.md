@@ -13,6 +13,6 @@ So the frame waited until the frozen node counted as unreachable.
 | Watch only the awaited window's digest | 4,350 | 3,051 |
 | **Watch the newest window's** | 1,737 | 1,117 |
 
-**Test.** `FrozenSenderTest`, and `flood.yaml`, which has its second freeze again.
+**Test.** `FrozenSenderTest`. `flood.yaml` has its second freeze again, and [still fails there](../deadlines.md#flood), with 2.6 s.
 
 **Cost.** A replica that is always 250 ms behind its twin sends little of their frames across an ocean, and the twin sends the rest.

@@ -8,7 +8,7 @@
 
 **Not taken.** A short `proxy_read_timeout` with `proxy_next_upstream` would count a one-off twice. `least_conn` counts event streams too, and consoles leave a frozen node, so it would draw the batches. We ran neither. The fix in the sender suits any proxy.
 
-**Test.** `SendScheduleTest.aProxyThatKeepsPickingAFrozenNodeHoldsNoBatchForLong`. `late-rows/held-agents-behind-nginx` now demands the deadline. Its worst window took 9,065 ms before.
+**Test.** `SendScheduleTest.aProxyThatKeepsPickingAFrozenNodeHoldsNoBatchForLong`. `late-rows/held-agents-behind-nginx` now demands the deadline. Its worst window took 9,065 ms before, and 223 after. With `--python` it took 7,345 and 509.
 
 **Cost.** In the first 3 s of a whole site's stall, the Java client makes 13 requests through a proxy where it made 4, and `probe.py` up to 28. A sound site gets 12.
 

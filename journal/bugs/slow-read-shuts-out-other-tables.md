@@ -4,8 +4,10 @@
 
 **Cause.** [Our fix](jitter-fails-far-table-reads.md) let a read last minutes, and it kept the node's one turn for all that time. We had written that down as a cost.
 
-**Fix.** A read gives up its turn after 6 s, which was its longest before, and goes on. A fourth such read gets 503. A one-off question that ends now ends its read too.
+**Fix.** After 6 s, which was its longest before, a read gives way to any request that waits for it. A one-off question that ends now ends its read too.
+
+We first let the slow read go on beside the others. The small read then failed in three runs of four, at a load of 65 to 175, also once each answer of the trio counted as progress. We did not find why its messages stall beside the fetch.
 
 **Test.** `tables/slow-read-shuts-out-other-tables`, and `TenantNeighboursTest.aReadLastsAsLongAsItsPartsComeAndHoldsUpNoInsertion`. The question's part has none.
 
-**Cost.** A node may hold the frames of four tables at once.
+**Cost.** A slow read still gets 503 at a node that has other such requests.

@@ -71,10 +71,14 @@ class TenantNeighboursTest extends TableScenario {
         assertThat(send("POST sql", insert("b", 1))).isEqualTo(200);
         assertThat(send("POST sql", "CREATE TABLE small (k BIGINT PRIMARY KEY); INSERT INTO small VALUES (1)"))
                 .isEqualTo(200);
-        assertThat(send("GET tables/small/rows", "")).isEqualTo(200);
         assertThat(read).isEmpty();
         world.runUntil(() -> !read.isEmpty(), Duration.ofSeconds(120));
         assertThat(Requests.json(read.getFirst()).path("rows")).hasSize(2000);
+
+        List<Control.Response> inTheWay = Requests.begin(cluster, operatorsNode, "GET tables/rules/rows", "");
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(send("GET tables/small/rows", "")).isEqualTo(200);
+        assertThat(inTheWay.getFirst().status()).isEqualTo(503);
 
         List<Control.Response> cutShort = Requests.begin(cluster, operatorsNode, "GET tables/rules/rows", "");
         world.runFor(Duration.ofSeconds(7));

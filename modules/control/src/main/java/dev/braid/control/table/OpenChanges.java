@@ -102,6 +102,7 @@ final class OpenChanges {
                     readAgainFrom(oldest);
                 }
                 case ExportOutcome.Pages pages -> {
+                    progress.run();
                     trioAheadMillis = pages.siteMillis() - steadyMillis();
                     long open = Math.max(pages.sealedBefore(), table.table().firstWindow());
                     arrivedMillis =
@@ -133,7 +134,7 @@ final class OpenChanges {
                 page -> {
                     silence.cancel();
                     if (done) return;
-                    if (!page.isEmpty()) progress.run();
+                    progress.run();
                     for (ExportOutcome.SavedBatch batch : page)
                         if (batch.lateWindows().isEmpty()) soFar.saved().add(batch.batch());
                     done = page.isEmpty();

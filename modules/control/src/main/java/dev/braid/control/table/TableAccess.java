@@ -49,8 +49,6 @@ public final class TableAccess {
     /** A read can take minutes, but keeps others waiting only for this long. */
     private static final long READS_TURN_NANOS = Seconds.nanos(6);
 
-    private static final int MOST_LONG_READS = 3;
-
     public record Parts(
             Loop loop,
             Ingest ingest,
@@ -148,8 +146,8 @@ public final class TableAccess {
     /** The read of a whole table whose turn it is. Changes that read no rows pass it. */
     private @Nullable Request wholeRead;
 
-    /** Those that go on after their turn. */
-    private int longReads;
+    /** That read's session, once its turn is over. It goes on only while nobody waits, since it may be filling the link. */
+    private @Nullable TableSession overdueRead;
 
     private Loop.Timer turnsEnd = () -> {};
 
@@ -220,6 +218,9 @@ public final class TableAccess {
 
     private void next() {
         refuseStale();
+        if (overdueRead instanceof TableSession slow
+                && waiting.stream().anyMatch(request -> request.soleTenant() == null && request.readsRows()))
+            slow.fail(new Refusal(503, "this slow read gave way to other requests; try again, or ask another node"));
         while (waiting.stream().filter(this::mayBegin).findFirst().orElse(null) instanceof Request first) begin(first);
     }
 
@@ -272,10 +273,11 @@ public final class TableAccess {
         var session = new TableSession(node, tenantReads, checks, first.table(), group, deadlineNanos, outcomes -> {
             if (first.onlyInserts()) inserting.remove(Long.valueOf(beganNanos));
             else if (!first.isWholeRead()) busy.remove(first.soleTenant());
-            else if (first.equals(wholeRead)) {
+            else {
+                overdueRead = null;
                 wholeRead = null;
                 turnsEnd.cancel();
-            } else longReads--;
+            }
             for (int i = 0; i < group.size(); i++) group.get(i).reply().accept(outcomes.get(i));
             node.loop().defer(this::next);
         });
@@ -283,9 +285,7 @@ public final class TableAccess {
     }
 
     private void endTurn(TableSession session) {
-        wholeRead = null;
-        if (++longReads > MOST_LONG_READS)
-            session.fail(new Refusal(503, "this node has too many slow reads of tables under way; try again later"));
+        overdueRead = session;
         next();
     }
 

@@ -19,7 +19,7 @@ final class TableCuts {
     /** One that is in use is renewed so long before it is too old, so that no request waits for that. */
     private static final long RENEW_AHEAD_WINDOWS = 2;
 
-    private static final long ADVANCING_NANOS = Seconds.nanos(1);
+    private static final long ADVANCING_NANOS = Seconds.nanos(3);
 
     sealed interface Outcome {}
 

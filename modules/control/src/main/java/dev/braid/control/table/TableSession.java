@@ -136,10 +136,9 @@ final class TableSession {
 
     private Patience patience(long leftNanos) {
         if (!wantsRows) return Patience.fixed(node.loop(), Math.min(leftNanos, PATIENCE_NANOS), this::giveUp);
-        // A tenant's part is small, and its progress is only a member's word.
         return Patience.whileProgressing(
                 node.loop(),
-                requests.getFirst().soleTenant() == null ? Patience.LONGEST_READ_NANOS : leftNanos,
+                Patience.LONGEST_READ_NANOS,
                 () -> requests.stream().anyMatch(request -> request.allowed().getAsBoolean()),
                 this::giveUp);
     }
