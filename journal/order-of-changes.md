@@ -70,3 +70,13 @@ An intent is dated by its node's clock, and saved again if the trio's shows that
 
 In the simulator, 27 seeds of `DrawnChangesTest` made 10,912 changes through kills, pauses and cuts, of which 9,162 were acknowledged. No read or window was wrong.
 `checks/campaigns/drawn-faults.py` checks the same on real processes. It fails on 0.5: with seed 3, one acknowledged `DELETE` was undone, in 6,964 changes through 92 faults.
+
+These ran with intents and their fixes, shortly before 8054d1dd:
+
+| Check | Result |
+| --- | --- |
+| `drawn-faults.py`, seeds 4 and 5 | 9,175 changes through 143 faults broke no promise of tables. Nor did 9,416 with seed 3, before the fixes. |
+| Its checks of batches | **All three runs failed.** Hedges were saved after another member's 422, and with seed 4, four exports lacked an `arrived`. |
+| `DrawnChangesTest`, five seeds, after that commit | 1,972 changes, and nothing wrong |
+| The first testers' 29 scripts on tables | All hold. |
+| `drawn-conversations.py 10000 7` | No verdict. It was stopped after 21 minutes on an overloaded machine. |
