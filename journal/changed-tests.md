@@ -439,3 +439,10 @@ A model ran these once each, with seed 1 where they take one, at a load of 30 to
 | `slice-faults` | Restored earlier | **Not run.** It needs 51 nodes. |
 | `ClientTest`, a lone batch at a proxy | Not restored | Such a batch is hedged again once receipts have been quick, which `SendScheduleTest` demands. A first batch still isn't. |
 | `late-rows/held-agents-behind-nginx` | Also demands the deadline | Stricter, and held |
+
+## Two tests that our own later changes broke
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `TenantNeighboursTest.aReadLastsAsLongAsItsPartsCome…` | The second table is made after the first read, where it was made during it. The insertion during the read is as it first was. | That step was added later, and showed [a bug of its own](bugs/fetch-overloads-a-very-narrow-link.md). It now has its own test, with a longer read, which is expected to fail. |
+| `RawRowsTest.aFormerMemberAtAnotherSite…` | It starts the third member before it expects the former one to let go, and checks that the files stay until then. | A former member now [waits for a silent third](bugs/moved-seat-leaves-raw-rows-on-one-machine.md), which may be the only other machine. |

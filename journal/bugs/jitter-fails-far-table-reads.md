@@ -12,6 +12,6 @@ The CLI waits for rows as long as the node answers a simple question. In one run
 
 A read can now last minutes. So changes that read no rows pass it, and [its turn ends after 6 s](slow-read-shuts-out-other-tables.md).
 
-**Test.** `TenantNeighboursTest.aReadLastsAsLongAsItsPartsComeAndHoldsUpNoInsertion` and `andAsLongAsBusyMembersPrepareIt`, `BackupsTest.aPartThatFindsNoRoomIsSentAgain`, and the two scripts.
+**Test.** `TenantNeighboursTest.aReadLastsAsLongAsItsPartsComeAndHoldsUpNoInsertion` and `aReadLastsAsLongAsBusyMembersPrepareIt`, `BackupsTest.aPartThatFindsNoRoomIsSentAgain`, and the two scripts.
 
 **Cost.** A change still has 20 s in all. So the script of many tenants stays open: it held three times at a load of 50 to 70, but at 110 to 175 its restore got 503 twice, we think for those 20 s. Jitter [still slows a fetch](../fetches.md#a-second-try-at-jitter).

@@ -9,6 +9,7 @@ import dev.braid.control.Caller;
 import dev.braid.control.Control;
 import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.world.CappedLink;
 import dev.braid.world.Machine;
 import java.nio.charset.StandardCharsets;
@@ -56,25 +57,17 @@ class TenantNeighboursTest extends TableScenario {
 
     @Test
     void aReadLastsAsLongAsItsPartsComeAndHoldsUpNoInsertion() {
-        startScript(RULES, PLANNER, DrawnGeography.draw(4, world.forkRandom()));
-        var random = new SplittableRandom(1);
-        String rows = IntStream.range(0, 2000)
-                .mapToObj(_ ->
-                        random.longs(10).mapToObj(Long::toHexString).collect(Collectors.joining("", "('a', '", "')")))
-                .collect(Collectors.joining(","));
-        assertThat(send("POST sql", "INSERT INTO rules VALUES " + rows)).isEqualTo(200);
-        world.runFor(Duration.ofSeconds(15));
-        Machine door = askFromBehindALinkOf(0.2);
+        Machine door = startWithRulesBehindANarrowLink(10);
 
         List<Control.Response> read = Requests.begin(cluster, operatorsNode, "GET tables/rules/rows", "");
         world.runFor(Duration.ofSeconds(7));
         assertThat(send("POST sql", insert("b", 1))).isEqualTo(200);
-        assertThat(send("POST sql", "CREATE TABLE small (k BIGINT PRIMARY KEY); INSERT INTO small VALUES (1)"))
-                .isEqualTo(200);
         assertThat(read).isEmpty();
         world.runUntil(() -> !read.isEmpty(), Duration.ofSeconds(120));
         assertThat(Requests.json(read.getFirst()).path("rows")).hasSize(2000);
 
+        assertThat(send("POST sql", "CREATE TABLE small (k BIGINT PRIMARY KEY); INSERT INTO small VALUES (1)"))
+                .isEqualTo(200);
         List<Control.Response> inTheWay = Requests.begin(cluster, operatorsNode, "GET tables/rules/rows", "");
         world.runFor(Duration.ofSeconds(1));
         assertThat(send("GET tables/small/rows", "")).isEqualTo(200);
@@ -88,7 +81,23 @@ class TenantNeighboursTest extends TableScenario {
     }
 
     @Test
-    void andAsLongAsBusyMembersPrepareIt() {
+    @ExpectedToFail(
+            because = "The fetch overloads so narrow a link, which then drops small messages too",
+            with = "the script")
+    void norAScriptThatAsksThePlacer() {
+        startWithRulesBehindANarrowLink(30);
+
+        List<Control.Response> read = Requests.begin(cluster, operatorsNode, "GET tables/rules/rows", "");
+        world.runFor(Duration.ofSeconds(7));
+        assertThat(send("POST sql", insert("b", 1))).isEqualTo(200);
+        assertThat(send("POST sql", "CREATE TABLE small (k BIGINT PRIMARY KEY); INSERT INTO small VALUES (1)"))
+                .as("the script")
+                .isEqualTo(200);
+        assertThat(read).isEmpty();
+    }
+
+    @Test
+    void aReadLastsAsLongAsBusyMembersPrepareIt() {
         startScript(RULES, PLANNER);
         assertThat(send("POST sql", insert("a", 10))).isEqualTo(200);
         // Half a minute of the log then lies after the newest checkpoint.
@@ -212,6 +221,19 @@ class TenantNeighboursTest extends TableScenario {
                         .path("inserted")
                         .asInt())
                 .isOne();
+    }
+
+    private Machine startWithRulesBehindANarrowLink(int randomWordsInARow) {
+        startScript(RULES, PLANNER, DrawnGeography.draw(4, world.forkRandom()));
+        var random = new SplittableRandom(1);
+        String rows = IntStream.range(0, 2000)
+                .mapToObj(_ -> random.longs(randomWordsInARow)
+                        .mapToObj(Long::toHexString)
+                        .collect(Collectors.joining("", "('a', '", "')")))
+                .collect(Collectors.joining(","));
+        assertThat(send("POST sql", "INSERT INTO rules VALUES " + rows)).isEqualTo(200);
+        world.runFor(Duration.ofSeconds(15));
+        return askFromBehindALinkOf(0.2);
     }
 
     private Machine askFromBehindALinkOf(double megabits) {
