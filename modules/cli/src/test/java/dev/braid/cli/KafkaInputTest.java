@@ -134,14 +134,19 @@ class KafkaInputTest {
             agent.destroy();
             agent.waitFor();
 
-            try (Stream<Path> spools = Files.list(directory.resolve("there"))) {
-                Files.createFile(spools.filter(Files::isDirectory)
-                        .findAny()
-                        .orElseThrow()
-                        .resolve("1-2.batch.unsaved.refused"));
+            for (String name : List.of("here", "there")) {
+                try (Stream<Path> spools = Files.list(directory.resolve(name))) {
+                    Files.createFile(spools.filter(Files::isDirectory)
+                            .findAny()
+                            .orElseThrow()
+                            .resolve("1-2.batch.unsaved.refused"));
+                }
+                assertThat(agent(name).waitFor()).isEqualTo(2);
             }
-            assertThat(agent("there").waitFor()).isEqualTo(2);
-            assertThat(directory.resolve("there.log")).content().contains("the site has refused records of pings");
+            String refusal = "the site has refused records of pings";
+            assertThat(directory.resolve("here.log")).content().contains(refusal);
+            // The kill may have left a batch in the spool. The heir has saved its rows, so that is refused first.
+            assertThat(directory.resolve("there.log")).content().containsAnyOf(refusal, "overlaps a different batch");
 
             assertThat(savedSince(first))
                     .isEqualTo(IntStream.rangeClosed(1, rows).boxed().toList());
