@@ -20,6 +20,7 @@ The former member is guarded like any other holder, and `site trios` names it.
 A drain can't refuse, since it is also what one does to a slow node. It waits for what is on its way out, and says what else the disk is needed for.
 
 `checks/campaigns/disks.py` draws an operator's steps on real nodes, and destroys each disk that the commands release. On 0.5, seed 31 loses kept results within 25 steps.
+At d4c1b238 it lost nothing in 500 steps, which took two hours. Among them were 252 swapped disks, 30 crashes, 29 removed nodes, 15 retired trios and 5 retired sites. The commands refused 73 of the 500.
 
 At d4c1b238 these campaigns held too, once each: `restores.py` (200 tables over links of 150 ms, with kills), `recovered-catalog.py`, and `stopped-upgrade.py` from 0.5.
 
