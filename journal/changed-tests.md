@@ -418,7 +418,9 @@ These have had no second reader yet.
 
 | Test | Change |
 | --- | --- |
-| `FpingTest.pingsThatASummaryFarBeyondTheReportsMayRepeatAreRefused` | It wants 3 rows and a refusal, where it wanted 300 and a refusal. After a restart of the agent, those 297 [count twice](bugs/restarted-agent-repeats-a-whole-run.md). |
+| `FpingTest.pingsThatASummaryFarBeyondTheReportsMayRepeatAreRefused` | It has its first form again, with 300 rows. The change to 3 had hidden [a regression](bugs/sigquit-loses-a-quiet-run.md). |
+| `FpingTest.totalsSendNoPingsFromBeforeTheInputBegan` | An earlier agent now reads the run's start with the same spool, as in a real restart. The assertions are the same. Ten reports are still tried with no spool. |
+| `connectors/take-over-after-expiry-drops-new-records` | A refusal made it unclear. Now a refusal must save nothing and move no offset, and the step that it names must save all 300 records. It also has `--compacted` and `--midway`. |
 | `KafkaInputTest` | It wanted the refusal of an `*.unsaved.refused` file from the agent that was killed and taken over. [That one may have another cause to give first](bugs/kafka-test-expects-an-empty-spool.md). It now wants those words from an agent that stopped cleanly, and exit 2 from both. |
 | `FeedsTest.norAfterARunThatNamedNoSite` | It wants the other spool to be listed for sending, where it wanted a remark. |
 | `CustomerPageTest.norAnEditThatComesBetweenItsReadingAndItsWriting` | No longer expected to fail. The edit comes before any POST to the table, since the page has a new call. |

@@ -16,6 +16,7 @@ One rule holds at every commit: the saved rows of all records beyond the offsets
 - A batch may still be on its way, or come back with the lost machine. So the new agent fills every gap in the old source's time with an empty batch. Of two batches that overlap, only one is saved.
 - While it passes over rows, the offsets stay where they were, and name its own batches too. A crash then needs no further state: the next run takes over in the same way.
 - It refuses if the site lacks the batch before the named ones, which shows a wrong site or an expired log, or if the old agent is still sending.
+- It refuses if [a record beyond the offsets may be gone](bugs/take-over-after-expiry-drops-new-records.md), since that record's saved row would stand for a new one.
 
 If a batch was lost and a later one saved, the lost one's rows now come after the later one's. No take-over could keep their order and count each once.
 

@@ -8,4 +8,4 @@
 
 **Test.** The script of this name, which failed before; `KafkaInputTest`; and `checks/campaigns/kafka-take-overs.py`.
 
-**Cost.** A take-over needs a read token and a few seconds. It is refused after an agent of 0.5, or once the batches have expired.
+**Cost.** A take-over needs a read token and a few seconds. It is refused after an agent of 0.5, once the batches have expired, or [if records may be gone](take-over-after-expiry-drops-new-records.md).

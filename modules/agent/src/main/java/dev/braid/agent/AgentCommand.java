@@ -140,7 +140,7 @@ public final class AgentCommand implements Tool {
                 new RowLayout(schema, schema, input.key), spec.commandLine().getOut());
         var changes = new RouteChanges(new RouteTable(), schema.equals(RouteChanges.SCHEMA));
         for (String name : inputs) {
-            Format format = input.newFormat(schema, changes, true);
+            Format format = input.newFormat(schema, changes, null);
             if (isLive(name)) {
                 follow(name, format, new VouchedInput(printer, VouchedInput.Claims.NONE, changes, this::log));
                 continue;
@@ -211,7 +211,7 @@ public final class AgentCommand implements Tool {
                     if (opened != null && opened.missedNews())
                         vouched(layout, writer, changes).withdrawRoutes();
                     for (String each : inputs) {
-                        formats.add(input.newFormat(layout.schema(), changes, false));
+                        formats.add(input.newFormat(layout.schema(), changes, directory));
                         send(each, formats.getLast(), changes, layout, writer);
                     }
                     return null;

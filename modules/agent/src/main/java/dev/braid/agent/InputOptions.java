@@ -6,6 +6,7 @@ import dev.braid.agent.formats.Csv;
 import dev.braid.agent.formats.Format;
 import dev.braid.agent.formats.Fping;
 import dev.braid.agent.formats.FpingCommand;
+import dev.braid.agent.formats.FpingMemory;
 import dev.braid.agent.formats.JsonLines;
 import dev.braid.agent.formats.Measurements;
 import dev.braid.agent.formats.RisLive;
@@ -14,6 +15,7 @@ import dev.braid.agent.formats.TextValues;
 import dev.braid.frame.Schema;
 import dev.braid.frame.Type;
 import dev.braid.wire.MalformedException;
+import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,13 +85,16 @@ final class InputOptions {
         return schema;
     }
 
-    Format newFormat(Schema schema, RouteChanges changes, boolean keepsTimes) {
-        var values = new TextValues(timePattern, zone, keepsTimes);
+    /** @param spool null if the rows are only printed, and so keep their times */
+    Format newFormat(Schema schema, RouteChanges changes, @Nullable Path spool) {
+        var values = new TextValues(timePattern, zone, spool == null);
         return switch (format) {
             case "atlas" -> new AtlasPings(values);
             case "ris-live" -> new RisLive(values, changes);
             case "bgpdump" -> new BgpDump(values, changes, withTable);
-            case "fping" -> new Fping(values, () -> FpingCommand.isCumulativeBeside(ProcessHandle.current()));
+            case "fping" ->
+                new Fping(
+                        values, () -> FpingCommand.isCumulativeBeside(ProcessHandle.current()), new FpingMemory(spool));
             case "jsonl" -> new JsonLines(RowPrinter.withSource(schema), values);
             case "csv" -> new Csv(RowPrinter.withSource(schema), values);
             default ->

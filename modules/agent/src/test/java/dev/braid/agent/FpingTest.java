@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.braid.agent.formats.Format;
 import dev.braid.agent.formats.Fping;
 import dev.braid.agent.formats.FpingCommand;
+import dev.braid.agent.formats.FpingMemory;
 import dev.braid.agent.formats.TextValues;
 import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.MalformedException;
@@ -13,6 +14,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
@@ -22,7 +24,9 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +39,7 @@ class FpingTest {
     private final List<String> complaints = new ArrayList<>();
     private final List<String> remarks = new ArrayList<>();
     private boolean commandSaysCumulative;
+    private @Nullable Path spool;
 
     /** As from a running fping, whose next line is never there yet. */
     private void read(String text) throws IOException {
@@ -69,7 +74,8 @@ class FpingTest {
                 return false;
             }
         };
-        new Fping(new TextValues(null, ZoneOffset.UTC, false), () -> commandSaysCumulative).read(lines, sink);
+        new Fping(new TextValues(null, ZoneOffset.UTC, false), () -> commandSaysCumulative, new FpingMemory(spool))
+                .read(lines, sink);
     }
 
     private static String header(int second) {
@@ -229,11 +235,11 @@ class FpingTest {
         assertThat(complaints).isEmpty();
     }
 
-    /** A killed run and a quiet one print this, and so does one run whose start went to the last agent. */
+    /** One quiet run that gets SIGQUIT prints the very same. */
     @Test
     void pingsThatASummaryFarBeyondTheReportsMayRepeatAreRefused() throws IOException {
         read(header(0) + lost(3) + lost(300));
-        assertThat(rows).hasSize(3);
+        assertThat(rows).hasSize(300);
         assertThat(complaints).singleElement().asString().contains("killed");
     }
 
@@ -336,10 +342,32 @@ class FpingTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 10})
-    void totalsSendNoPingsFromBeforeTheInputBegan(int reports) throws IOException {
+    void totalsSendNoPingsFromBeforeTheInputBegan(int reports, @TempDir Path directory) throws IOException {
+        // Ten reports show the period, which is enough with a new spool too.
+        spool = reports < 10 ? directory : null;
+        read(eachSecond(10, _ -> lost(5)));
+        read("");
+        rows.clear();
         read(eachSecond(reports, _ -> lost(5)) + lost(9000));
         assertThat(rows).hasSize(5 * reports);
         assertThat(complaints).singleElement().asString().contains("lines were lost");
+    }
+
+    @Test
+    void quietRunsThatGetSigquitCountWholeWithOneSpool(@TempDir Path directory) throws IOException {
+        spool = directory;
+        read(header(0) + lost(3) + lost(300));
+        read(header(0) + lost(3) + lost(300));
+        assertThat(rows).hasSize(600);
+    }
+
+    @Test
+    @ExpectedToFail(because = "The killed run would print the same if it had gone on", with = "left out")
+    void alsoAfterARunThatWasKilled(@TempDir Path directory) throws IOException {
+        spool = directory;
+        read(header(0) + lost(3));
+        read(header(0) + lost(3) + lost(300));
+        assertThat(rows).as("left out").hasSize(303);
     }
 
     /** A few draws have quiet runs whose lines are just what another run's totals would be, as in the known issue. */

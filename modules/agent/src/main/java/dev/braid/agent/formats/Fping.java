@@ -46,9 +46,11 @@ public final class Fping implements Format {
 
     private final TextValues values;
     private final BooleanSupplier isCumulative;
+    private final FpingMemory memory;
 
     /** @param isCumulative whether the command of a running fping asks for cumulative reports */
-    public Fping(TextValues values, BooleanSupplier isCumulative) {
+    public Fping(TextValues values, BooleanSupplier isCumulative, FpingMemory memory) {
+        this.memory = memory;
         this.isCumulative = isCumulative;
         this.values = values;
     }
@@ -81,7 +83,7 @@ public final class Fping implements Format {
         Reading(Sink sink) {
             this.sink = sink;
             lines = new FpingLines(sink, () -> millis);
-            ledger = new FpingLedger(sink, () -> millis);
+            ledger = new FpingLedger(sink, () -> millis, memory.hadOpenRun);
             reports = new FpingReports(ledger, lines, () -> sink.isLive() && isCumulative.getAsBoolean());
         }
 
@@ -116,11 +118,12 @@ public final class Fping implements Format {
         }
 
         private void header(Matcher time) throws IOException {
+            memory.reportBegins();
             reports.header(3600 * number(time, 1) + 60 * number(time, 2) + number(time, 3));
         }
 
         void finish() throws IOException {
-            reports.inputEnds();
+            if (reports.inputEnds()) memory.everyRunHasEnded();
             lines.endSummaries();
             if (anyRemark && !anyReport) sink.bad(new MalformedException("it has no ping; " + NOT_FPING));
         }

@@ -119,6 +119,10 @@ final class FpingIntervals {
         return !clock.knowsPeriod() && lastWasShort && grew;
     }
 
+    boolean knowsPeriod() {
+        return clock.knowsPeriod();
+    }
+
     private List<Step> stepsTo(Report report) {
         var steps = new ArrayList<Step>();
         report.lines().forEach((entry, line) -> {

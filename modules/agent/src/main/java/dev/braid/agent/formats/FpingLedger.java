@@ -92,6 +92,7 @@ final class FpingLedger {
 
     private final Format.Sink sink;
     private final Supplier<@Nullable Long> millis;
+    private final boolean mayResumeRun;
 
     /** By target and mention. */
     private final Map<Net, NavigableMap<Integer, Account>> accounts = new HashMap<>();
@@ -101,7 +102,8 @@ final class FpingLedger {
 
     private boolean isReportDamaged;
 
-    FpingLedger(Format.Sink sink, Supplier<@Nullable Long> millis) {
+    FpingLedger(Format.Sink sink, Supplier<@Nullable Long> millis, boolean mayResumeRun) {
+        this.mayResumeRun = mayResumeRun;
         this.sink = sink;
         this.millis = millis;
     }
@@ -339,10 +341,10 @@ final class FpingLedger {
         return freshOf(account, total);
     }
 
-    private static FpingSummary freshOf(Account account, FpingSummary total) {
+    private FpingSummary freshOf(Account account, FpingSummary total) {
         FpingTally counted = account.counted;
         // The pings from before the input began may have been sent by the agent's last run.
-        boolean mayBeOld = account.fallsShortOf(total);
+        boolean mayBeOld = account.fallsShortOf(total) && (mayResumeRun || account.run.intervals.knowsPeriod());
         int fresh = mayBeOld ? 0 : Math.max(0, total.sent() - counted.pings());
         int replies = Math.clamp((long) total.received() - counted.replies, 0, fresh);
         List<String> times = counted.replies > 0 && replies > 0

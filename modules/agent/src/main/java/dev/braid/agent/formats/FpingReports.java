@@ -82,9 +82,12 @@ final class FpingReports {
         if (open != null) ledger.assumeOrdinary(open.run);
     }
 
-    void inputEnds() throws IOException {
+    /** Returns whether every run had ended. */
+    boolean inputEnds() throws IOException {
         close();
+        boolean haveEnded = runs.keySet().stream().noneMatch(this::isRunning);
         for (FpingRun run : runs.values()) ledger.abandon(run);
+        return haveEnded;
     }
 
     private boolean isRunning(Net first) {

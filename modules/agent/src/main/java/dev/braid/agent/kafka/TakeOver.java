@@ -22,6 +22,7 @@ final class TakeOver {
     private final StreamWriter writer;
     private final SavedRows rows;
     private long doneByMillis = Long.MAX_VALUE;
+    private boolean hasFailed;
 
     /** @param named by each of the offsets */
     TakeOver(Set<List<Tail>> named, String group, StreamWriter writer, SavedRows rows)
@@ -58,11 +59,19 @@ final class TakeOver {
 
     boolean isDoneAt(StreamWriter.Progress saved) {
         synchronized (writer) {
-            return saved.untilMillis() >= doneByMillis;
+            return !hasFailed && saved.untilMillis() >= doneByMillis;
         }
     }
 
-    private static MalformedException refusal(String cause, String group) {
+    /** Returns false if it is done already. Otherwise the offsets stay before all that it has passed over. */
+    boolean fail() {
+        synchronized (writer) {
+            hasFailed = !isDoneAt(writer.progress());
+            return hasFailed;
+        }
+    }
+
+    static MalformedException refusal(String cause, String group) {
         return new MalformedException("can't tell which records the last agent saved: " + cause
                 + ". To go on all the same, run kafka-consumer-groups --reset-offsets --to-current for the group "
                 + group

@@ -18,11 +18,16 @@ import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.jspecify.annotations.Nullable;
 
 /** One run's hold on a topic: where it goes on, and that no other agent reads for the same group. See journal/neighbours.md. */
@@ -100,6 +105,7 @@ final class Tenure {
             if (!position.partitions().containsKey(partition))
                 position.partitions()
                         .put(partition, place(partition, skipsThePast ? OffsetSpec.latest() : OffsetSpec.earliest()));
+        if (!lostTails.isEmpty()) checkRecordsAreKept(position);
         takeOver = lostTails.isEmpty() ? null : new TakeOver(lostTails, options.group, writer, savedRows);
         if (takeOver != null)
             for (int partition : position.partitions().keySet())
@@ -116,6 +122,42 @@ final class Tenure {
                 takeOver != null ? State.TAKING_OVER : State.READING,
                 tails);
         return position;
+    }
+
+    /** The saved row of a record that is gone would make a take-over pass over another record's equal row. */
+    private void checkRecordsAreKept(TopicPosition position) throws ExecutionException, InterruptedException {
+        for (Map.Entry<Integer, Place> next : position.partitions().entrySet())
+            if (next.getValue().offset()
+                    < place(next.getKey(), OffsetSpec.earliest()).offset()) throw recordsAreGone(next.getKey());
+        var topic = new ConfigResource(ConfigResource.Type.TOPIC, options.topic);
+        try {
+            Config settings = admin.describeConfigs(List.of(topic))
+                    .all()
+                    .get()
+                    .values()
+                    .iterator()
+                    .next();
+            // A reader can't tell the gaps that compaction leaves from those of transactions.
+            if (settings.get(TopicConfig.CLEANUP_POLICY_CONFIG) instanceof ConfigEntry policy
+                    && policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT))
+                throw TakeOver.refusal(options.topic + " is compacted, so some may be gone", options.group);
+        } catch (ExecutionException e) {
+            if (!(e.getCause() instanceof AuthorizationException)) throw e;
+            throw TakeOver.refusal(
+                    "this agent needs DescribeConfigs on " + options.topic + ", to see that it isn't compacted",
+                    options.group);
+        }
+    }
+
+    /** Comes before the reader goes on beyond records that Kafka no longer has. */
+    void checkMayPassLoss(int partition) {
+        if (takeOver != null && takeOver.fail()) throw recordsAreGone(partition);
+    }
+
+    private MalformedException recordsAreGone(int partition) {
+        return TakeOver.refusal(
+                "Kafka has deleted records of " + options.topic + "-" + partition + " beyond the group's offset",
+                options.group);
     }
 
     /** Commits what has been saved, and returns how many partitions the topic has. */

@@ -172,6 +172,7 @@ public final class TopicReader {
 
     private void passLoss(
             KafkaConsumer<byte[], byte[]> consumer, TopicPartition partition, OffsetOutOfRangeException loss) {
+        tenure.checkMayPassLoss(partition.partition());
         long wanted = loss.offsetOutOfRangePartitions().getOrDefault(partition, 0L);
         long oldest = consumer.beginningOffsets(List.of(partition)).getOrDefault(partition, 0L);
         if (wanted < oldest) {
