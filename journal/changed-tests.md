@@ -422,6 +422,7 @@ These have had no second reader yet.
 | `FpingTest.totalsSendNoPingsFromBeforeTheInputBegan` | An earlier agent now reads the run's start with the same spool, as in a real restart. The assertions are the same. Ten reports are still tried with no spool. |
 | `connectors/take-over-after-expiry-drops-new-records` | A refusal made it unclear. Now a refusal must save nothing and move no offset, and the step that it names must save all 300 records. It also has `--compacted` and `--midway`. |
 | `KafkaInputTest` | It wanted the refusal of an `*.unsaved.refused` file from the agent that was killed and taken over. [That one may have another cause to give first](bugs/kafka-test-expects-an-empty-spool.md). It now wants those words from an agent that stopped cleanly, and exit 2 from both. |
+| `campaigns/alerts-against-a-model.py` | Its model [muted an alert again that had been unmuted](bugs/stall-prolongs-an-alert.md#the-other-campaigns-model-was-wrong). That is mended, and it now compares every row too. Limits, seed and workload are the same. |
 | `FeedsTest.norAfterARunThatNamedNoSite` | It wants the other spool to be listed for sending, where it wanted a remark. |
 | `CustomerPageTest.norAnEditThatComesBetweenItsReadingAndItsWriting` | No longer expected to fail. The edit comes before any POST to the table, since the page has a new call. |
 | `connectors/dead-target-listed-twice-counts-once` | Judged by a model that didn't loosen it: the refusal stands. With fping 5.1, a loop of `timeout -s INT 1.05 fping -l -p 600 -t 200 -Q 1` printed the very same bytes, so the first form contradicted `fping-loop-counts-twice`. It still fails on silence, or on any other count. |

@@ -41,15 +41,17 @@ def restart():
 
 def rows_of(rule):
     """The windows in which the rule's alert is open, each with whether it is muted."""
-    bad, met = [], None
+    bad, met, was_muted = [], None, False
     for window in range(start, start + EDITING + 45):
         limit, seconds, muted = ([None] + [text for first, text in texts[rule] if first <= window])[-1] or (None, 1, False)
         if limit == 100 and (rule, window) in slow:
             bad.append(window)
         if limit == 100 and sum(second > window - 10 for second in bad) >= seconds:
-            met = window, muted
-        if met and window <= met[0] + 30:
-            yield window, muted or (met[1] and limit != 100)
+            met = window
+        if limit == 100:
+            was_muted = muted
+        if met and window <= met + 30:
+            yield window, muted or was_muted
 
 
 spawn(measure)
@@ -80,6 +82,11 @@ for at, fired in list(samples):
         allowed = any(0 < age < 78 for age in ages)
         if due and rule not in fired or rule in fired and not allowed:
             wrong.setdefault((rule, "missed" if due else "false"), [round(at - stale_from)] * 2)[1] = round(at - stale_from)
+given = c.windows("noc-1", "customer_alerts", start, start + EDITING + 44)
+for rule in rows:
+    got = [(window, row["braid_muted"]) for window, event in sorted(given.items()) for row in event["rows"] if row["name"] == str(rule)]
+    if got != rows[rule]:
+        wrong[rule, "rows"] = sorted({window - round(stale_from) for window, _ in set(got) ^ set(rows[rule])})
 alerts = sum(map(bool, sent.values()))
 need(0 < alerts < RULES, "the draw tells nothing")
 verdict(int(bool(wrong) or not resolved), f"{alerts} of {RULES} rules were to alert; in {len(samples)} samples these were wrong, in seconds since results went stale: {wrong}; all resolved: {bool(resolved)}")

@@ -138,6 +138,7 @@ end = start + CALM + DRAWN
 for site in SITES:
     spawn(send, site)
 in_background(lambda: samples.append((time.time(), {labels_of(alert["labels"]) for alert in firing()})), 1)
+consoles = [c.watch(node, "customer_alerts") for node in c.at["ams"]]
 time.sleep(CALM)
 victims = ["ams-2", "nyc-3", "ams-3"]
 while this_window() < end - 3:
@@ -182,4 +183,7 @@ for key in texts:
 for fault, cases in wrong.items():
     for case in list(cases.items())[:4]:
         say(fault, *case)
+for console in consoles:
+    late = [event["window"] for event in console.windows if event["got"] > 1000 * event["window"] + 3500 and event["window"] < stale_from]
+    say(f"before results were made stale, these windows were over 2.5 s late at {console.node}: {late}")
 verdict(int(bool(wrong)), f"compared {dict(compared)}; alerts that differ from the manual: { {fault: len(cases) for fault, cases in wrong.items()} }")

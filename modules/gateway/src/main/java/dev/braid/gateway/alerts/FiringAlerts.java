@@ -34,8 +34,11 @@ final class FiringAlerts implements WindowSubscriber {
     /** A query over a minute's tumbling window gives a row this often, and it is one alert. */
     private static final long LONGEST_GAP_MILLIS = 60_000;
 
+    /** The time to notice stale results and renew a lease. */
+    private static final long LAST_CALL_MILLIS = 10_000;
+
     /** From a row's window. The next may be a little late before results count as stale. */
-    private static final long LEAST_LEASE_MILLIS = LONGEST_GAP_MILLIS + 10_000;
+    private static final long LEAST_LEASE_MILLIS = LONGEST_GAP_MILLIS + LAST_CALL_MILLIS;
 
     private static final long RENEW_AFTER_MILLIS = 15_000;
     private static final long LONGEST_LEASE_MILLIS = RENEW_AFTER_MILLIS + LEASE_MILLIS;
@@ -264,12 +267,13 @@ final class FiringAlerts implements WindowSubscriber {
 
     /**
      * Once a lease has run out, as during a pause of this node, renewing it would notify again. Windows that are late
-     * still show that a row has gone.
+     * still show that a row has gone. No lease can be shortened again, so a brief stall renews only those that are about to end.
      */
     private boolean isHeld(Firing alert, long now, long steady) {
         return stale
                 && !alert.muted
-                && now - newestEndMillis > OVERDUE_MILLIS
+                && now - newestEndMillis
+                        > (alert.isLeased(steady + LAST_CALL_MILLIS) ? RENEW_AFTER_MILLIS : OVERDUE_MILLIS)
                 && alert.isLeased(steady)
                 && newestEndMillis - alert.seenMillis < LONGEST_GAP_MILLIS
                 && now - alert.seenMillis <= HOLD_WHILE_STALE_MILLIS;

@@ -13,6 +13,7 @@ import dev.braid.platform.Heap;
 import dev.braid.platform.HeapUse;
 import dev.braid.platform.Loop;
 import dev.braid.results.ResultWindow;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireWriter;
 import dev.braid.world.Machine;
@@ -28,6 +29,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FiringAlertsTest {
     private static final long FIRST = Windows.of(World.START_MILLIS);
@@ -90,6 +93,46 @@ class FiringAlertsTest {
         for (int i = 0; i < 30; i++) feed.add(i == 4 ? row(1) : "[]");
         run(feed, 20, "[]");
         assertThat(notifications).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5, 14, 30, 44, 50, 54, 56, 58, 59})
+    void orThroughAStallOfAnyLengthAtAnyTime(int quietSeconds) {
+        MemoryFeed feed = sender();
+        for (int stall = 1; stall < 60; stall++) {
+            run(feed, 1, row(1));
+            run(feed, quietSeconds, "[]");
+            world.runFor(ofSeconds(stall));
+            for (int i = 1; i <= stall; i++) feed.add(quietSeconds + i == 60 ? row(1) : "[]");
+            run(feed, Math.max(0, 59 - quietSeconds - stall), "[]");
+        }
+        assertThat(notifications).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 26, 42, 50})
+    void aBriefStallProlongsNoAlert(int quietSeconds) {
+        assertThat(leaseAfterStall(quietSeconds, 8)).isLessThanOrEqualTo(75_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            because = "A hold must outlast a restart, and Alertmanager keeps the longest lease",
+            with = "prolonged")
+    void norDoesALongOne() {
+        assertThat(leaseAfterStall(20, 30)).as("prolonged").isLessThanOrEqualTo(75_000);
+    }
+
+    /** From the alert's only row. */
+    private long leaseAfterStall(int quietSeconds, int stallSeconds) {
+        MemoryFeed feed = sender();
+        run(feed, 1, row(1));
+        long seen = world.millis();
+        run(feed, quietSeconds, "[]");
+        world.runFor(ofSeconds(stallSeconds));
+        for (int i = 0; i < stallSeconds; i++) feed.add("[]");
+        run(feed, 90, "[]");
+        return leaseEnds.values().iterator().next() - seen;
     }
 
     @Test
