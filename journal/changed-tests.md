@@ -449,4 +449,5 @@ A model ran these once each, with seed 1 where they take one, at a load of 30 to
 | Test | Change | Why |
 | --- | --- | --- |
 | `TenantNeighboursTest.aReadLastsAsLongAsItsPartsCome…` | The second table is made after the first read, where it was made during it. The insertion during the read is as it first was. | That step was added later, and showed [a bug of its own](bugs/fetch-overloads-a-very-narrow-link.md). It now has its own test, with a longer read, which is expected to fail. |
-| `RawRowsTest.aFormerMemberAtAnotherSite…` | It starts the third member before it expects the former one to let go, and checks that the files stay until then. | A former member now [waits for a silent third](bugs/moved-seat-leaves-raw-rows-on-one-machine.md), which may be the only other machine. |
+| `RawRowsTest.aFormerMemberAtAnotherSite…` | None in the end. For an hour it also started the third member. | The test was right, and [the fix that broke it](bugs/former-member-trusts-a-stale-no.md) was not. |
+| `InventoryTest.aNodeThatHasLostItsSeat…` | It wants a refusal until a second member has the rows. | [Stricter](bugs/removed-keeper-leaves-one-copy.md) |

@@ -76,7 +76,7 @@ public final class History implements AutoCloseable {
         packers = new Engines(2, new Caps(caps.memoryBytes(), 1, caps.time(), caps.patience()), PACKER_IDLE_TIME);
         calls = new PeerRequests(live.loop(), messenger);
         chores = new Chores(self);
-        var peers = new PieceExchange(self, calls, archives);
+        var peers = new PieceExchange(self, logs.machine(), calls, archives);
         var packing = new Packing(archives, packers);
         archivist = new Archivist(live, peers, packing, chores, pause);
         rowKeeper = new RowKeeper(logs, peers, packing, chores, pause);

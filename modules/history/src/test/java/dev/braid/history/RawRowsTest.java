@@ -218,9 +218,6 @@ class RawRowsTest {
             await(() ->
                     heir.gaps() != null && heir.gaps().ofRows("a", "s").edges().isEmpty());
             cluster.next = START + 130;
-            // Only the third member can say that the other two are on machines of their own.
-            assertThat(spansAt("b", "a")).contains(new Span(START, START + 60));
-            cluster.start("c");
             await(() -> former.gaps() != null && !former.gaps().rows().containsKey("a"));
         }
     }

@@ -194,6 +194,7 @@ final class TestCluster implements AutoCloseable {
                             loop.execute(task);
                         },
                         self,
+                        () -> standingApart.isEmpty() || name.equals(standingApart) ? name.hashCode() : 0,
                         () -> catalog,
                         trio -> logOf(name, trio),
                         _ -> true,

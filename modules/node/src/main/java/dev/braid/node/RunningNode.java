@@ -244,6 +244,7 @@ public final class RunningNode implements AutoCloseable {
         var logs = new LiveLogs(
                 loop::execute,
                 self,
+                host.hardware()::machine,
                 control::catalog,
                 member.ingest()::sealedLog,
                 trio -> control.isCurrent()

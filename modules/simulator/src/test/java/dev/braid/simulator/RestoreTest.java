@@ -62,6 +62,25 @@ class RestoreTest extends TableScenario {
     }
 
     @Test
+    void textsThatOnlyANewScriptMayNotHaveAreRestored() {
+        startScript(QUERY, PLANNER);
+        String comments = " /* from /data/*.csv */ /* daily */ ";
+        ObjectNode backup = backup();
+        backup.withArray("definitions")
+                .add("CREATE STREAM files" + comments + "(ts TIMESTAMP NOT NULL)")
+                .add("CREATE TABLE names" + comments + "(k BIGINT PRIMARY KEY)");
+        backup.withArray("queries")
+                .addObject()
+                .put("name", "unsure")
+                .put("planned_on", 1)
+                .put("plan", "0")
+                .put("sql", "CREATE QUERY unsure AS SELECT" + comments + "COUNT(*) AS n FROM measurements");
+        assertThat(restore(backup).get("problems")).singleElement().asString().contains("unsure was not restored");
+        assertThat(cluster.catalog().findStream("files")).isNotNull();
+        assertThat(cluster.catalog().findTable("names")).isNotNull();
+    }
+
+    @Test
     void aNodeThatHasMissedATableBacksItUpOrSaysThatItsCopyMayBeOld() {
         startScript(QUERY, PLANNER);
         NodeId away = cluster.catalog().topology().sites().getLast().nodes().stream()

@@ -134,7 +134,7 @@ final class BackupSql {
 
     private void compareTable(int place) {
         var theirs = ((Planner.DeclaredTable)
-                        planner.plan(List.of(), saved.all().get(place).sql()).getFirst())
+                        planSaved(List.of(), saved.all().get(place).sql()).getFirst())
                 .table();
         savedTables.add(theirs);
         if (standing(theirs.name()) >= 0) {
@@ -212,7 +212,16 @@ final class BackupSql {
 
     private StreamDefinition streamOf(List<String> texts) {
         List<String> earlier = List.copyOf(texts.subList(0, texts.size() - 1));
-        return ((Planner.DeclaredStream) planner.plan(earlier, texts.getLast()).getFirst()).stream();
+        return ((Planner.DeclaredStream) planSaved(earlier, texts.getLast()).getFirst()).stream();
+    }
+
+    /** An earlier release may have taken a text that a new script can't have. */
+    private List<Planner.Declaration> planSaved(List<String> earlier, String sql) {
+        try {
+            return planner.plan(earlier, sql);
+        } catch (SqlException _) {
+            return planner.planStored(earlier, sql);
+        }
     }
 
     private void compareName(int place) {
@@ -282,14 +291,15 @@ final class BackupSql {
 
     /** A query of 0.3 that a restore has brought back keeps its meaning in later backups too. */
     private Planned planAsBefore(String sql, Collection<String> names, int place, String fingerprint) {
-        Planned planned = plan(sql, names, place, planner::plan);
-        if (fingerprint.isEmpty() || hasFingerprint(planned, fingerprint)) return planned;
         try {
+            Planned planned = plan(sql, names, place, this::planSaved);
+            if (hasFingerprint(planned, fingerprint)) return planned;
             Planned former = plan(sql, names, place, planner::planStored);
-            return hasFingerprint(former, fingerprint) ? former : planned;
+            if (hasFingerprint(former, fingerprint)) return former;
         } catch (SqlException _) {
-            return planned;
+            // With no meaning that fits, it is treated as a new script's query.
         }
+        return plan(sql, names, place, planner::plan);
     }
 
     /** For a query made by 0.3 or earlier: the meaning with its fingerprint, or else the newest that plans. */

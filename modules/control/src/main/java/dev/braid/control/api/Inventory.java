@@ -122,11 +122,26 @@ final class Inventory {
                 for (String name : site.streams())
                     if (state.catalog().findStream(name) instanceof StreamDefinition stream
                             && stream.retentionWindows() > 0
-                            && hasLastFiles(holders, trio.members(), history -> history.ofRows(trio.name(), name)))
-                        losses.add("no other member of " + trio.name() + " has yet copied the raw rows of " + name
-                                + " that " + keep(holders));
+                            && whoHasCopied(name, trio, holders) instanceof String tooFew)
+                        losses.add(tooFew + " has yet copied the raw rows of " + name + " that " + keep(holders));
             }
         return losses;
+    }
+
+    /** Null if enough have. A running node that has lost its seat leaves two copies behind, since nothing presses it to go. */
+    private @Nullable String whoHasCopied(String stream, Trio trio, List<NodeId> holders) {
+        Function<HistoryGaps, HistoryGaps.Gaps> shelf = history -> history.ofRows(trio.name(), stream);
+        if (hasLastFiles(holders, trio.members(), shelf)) return "no other member of " + trio.name();
+        List<NodeId> former = holders.stream()
+                .filter(node -> !trio.members().contains(node)
+                        && gapsIn(view.report(node)).isPresent())
+                .toList();
+        boolean spansMachines = view.machinesOf(trio.members()) > 1;
+        Predicate<List<NodeId>> areTwoCopies =
+                having -> spansMachines ? view.machinesOf(having) > 1 : having.size() > 1;
+        return hasFilesThatTooFewHave(former, trio.members(), shelf, areTwoCopies)
+                ? "only one machine of " + trio.name()
+                : null;
     }
 
     /** Whether it is suspended, and none of its nodes runs. No wait brings those back. */
@@ -180,20 +195,29 @@ final class Inventory {
         return Math.min(best, Windows.of(view.millis()));
     }
 
-    /** A gap that the leaving nodes have too is no reason to keep them. */
     private boolean hasLastFiles(
             List<NodeId> leaving, List<NodeId> others, Function<HistoryGaps, HistoryGaps.Gaps> shelf) {
+        return hasFilesThatTooFewHave(leaving, others, shelf, having -> !having.isEmpty());
+    }
+
+    /** A gap that the leaving nodes have too is no reason to keep them. */
+    private boolean hasFilesThatTooFewHave(
+            List<NodeId> leaving,
+            List<NodeId> others,
+            Function<HistoryGaps, HistoryGaps.Gaps> shelf,
+            Predicate<List<NodeId>> areEnough) {
         List<HistoryGaps.Gaps> going = leaving.stream()
                 .map(node -> gapsIn(view.report(node)).map(shelf).orElse(HistoryGaps.Gaps.NONE))
                 .toList();
-        List<HistoryGaps.Gaps> left = others.stream()
-                .map(node -> gapsIn(staying(node)).map(shelf).orElse(HistoryGaps.Gaps.EVERYTHING))
-                .distinct()
-                .toList();
-        return Stream.concat(going.stream(), left.stream())
+        Function<NodeId, HistoryGaps.Gaps> left =
+                node -> gapsIn(staying(node)).map(shelf).orElse(HistoryGaps.Gaps.EVERYTHING);
+        return Stream.concat(going.stream(), others.stream().map(left))
                 .flatMap(gaps -> gaps.edges().stream())
-                .anyMatch(window -> left.stream().allMatch(gaps -> gaps.include(window))
-                        && !going.stream().allMatch(gaps -> gaps.include(window)));
+                .distinct()
+                .filter(window -> !going.stream().allMatch(gaps -> gaps.include(window)))
+                .anyMatch(window -> !areEnough.test(others.stream()
+                        .filter(node -> !left.apply(node).include(window))
+                        .toList()));
     }
 
     /** Seats are lent within a region, so a node that can't say may have had one of any trio there. */

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,12 +40,11 @@ public final class PieceExchange {
     private final Archives archives;
     private final NodeId self;
     private final Map<Shelf, Long> wantedFrom = new ConcurrentHashMap<>();
-    private final Map<Shelf, Boolean> isKeeper = new ConcurrentHashMap<>();
 
     /** When each node that has lost its seat last said that it has files of a shelf. */
     private final Map<Shelf, Map<NodeId, Long>> offeredAtNanos = new ConcurrentHashMap<>();
 
-    public PieceExchange(NodeId self, PeerRequests calls, Archives archives) {
+    public PieceExchange(NodeId self, LongSupplier machine, PeerRequests calls, Archives archives) {
         this.self = self;
         this.calls = calls;
         this.archives = archives;
@@ -58,9 +58,7 @@ public final class PieceExchange {
         calls.serve(
                 PeerRequests.Kind.LACKING,
                 (in, reply) -> reply.accept(listOf(lackingHere(Shelf.read(in), Span.read(in)))));
-        calls.serve(
-                PeerRequests.Kind.IS_KEEPER,
-                (in, reply) -> reply.accept(new WireWriter().bool(isKeeper.getOrDefault(Shelf.read(in), true))));
+        calls.serve(PeerRequests.Kind.MACHINE, (_, reply) -> reply.accept(new WireWriter().i64(machine.getAsLong())));
         calls.serve(PeerRequests.Kind.OFFER, (in, reply) -> {
             Shelf shelf = Shelf.read(in);
             Span wanted = Span.read(in).since(wantedFrom.getOrDefault(shelf, 0L));
@@ -84,14 +82,10 @@ public final class PieceExchange {
         wantedFrom.put(shelf, window);
     }
 
-    public void noteKeeper(Shelf shelf, boolean isOne) {
-        isKeeper.put(shelf, isOne);
-    }
-
-    /** True unless the peer says that it needn't have every file. */
-    public boolean mayBeKeeper(NodeId peer, Shelf shelf) throws InterruptedException {
-        WireReader reply = calls.ask(peer, PeerRequests.Kind.IS_KEEPER, shelf.writeTo(new WireWriter()), SHORT_WAIT);
-        return reply == null || reply.bool();
+    /** Null if the peer doesn't answer in time. */
+    public @Nullable Long machineOf(NodeId peer) throws InterruptedException {
+        WireReader reply = calls.ask(peer, PeerRequests.Kind.MACHINE, new WireWriter(), SHORT_WAIT);
+        return reply == null ? null : reply.i64();
     }
 
     public Stream<NodeId> offering(Shelf shelf) {

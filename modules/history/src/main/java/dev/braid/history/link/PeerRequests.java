@@ -39,7 +39,7 @@ public final class PeerRequests implements AutoCloseable {
         QUESTION,
         ORDER_BYTES,
         ORDER_END,
-        IS_KEEPER
+        MACHINE
     }
 
     /** Answers requests of one kind, on a thread that all kinds share. */

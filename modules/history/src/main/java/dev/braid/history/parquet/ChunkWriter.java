@@ -34,6 +34,7 @@ import org.apache.parquet.format.Util;
 /** Encodes one column of a row group after another, each as one page. */
 final class ChunkWriter {
     private static final int ZSTD_LEVEL = 1;
+    private static final long NOT_WRITTEN = -1;
 
     private final WireWriter page = new WireWriter();
     private final WireWriter aside = new WireWriter();
@@ -48,7 +49,7 @@ final class ChunkWriter {
     private int presentCount;
     private int rowCount;
 
-    /** Appends a run of a column's rows to a file, in this order. */
+    /** Appends some of a column's rows to a file, in this order. */
     ColumnChunk write(Field field, Column column, int[] rows, int count, GrowingFile file) throws IOException {
         ColumnMetaData chunk = begin(field, count);
         findPresent(field, column, rows);
@@ -182,10 +183,18 @@ final class ChunkWriter {
         IntSummaryStatistics rows = Arrays.stream(present, 0, presentCount).summaryStatistics();
         int first = rows.getMin();
         var places = new LinkedHashMap<String, Integer>();
-        for (int row = first; row <= rows.getMax(); row++)
-            spare[row - first] = row > first && values[row].equals(values[row - 1])
-                    ? spare[row - first - 1]
-                    : places.computeIfAbsent(values[row], _ -> places.size());
+        // The rows may lie scattered among others, whose texts must stay out of the file.
+        int reach = rows.getMax() - first + 1;
+        if (spare.length < reach) spare = new long[reach];
+        Arrays.fill(spare, 0, reach, NOT_WRITTEN);
+        for (int i = 0; i < presentCount; i++) spare[present[i] - first] = 0;
+        for (int at = 0, before = 0; at < reach; at++) {
+            if (spare[at] == NOT_WRITTEN) continue;
+            spare[at] = at > 0 && values[first + at].equals(values[first + before])
+                    ? spare[before]
+                    : places.computeIfAbsent(values[first + at], _ -> places.size());
+            before = at;
+        }
         for (int i = 0; i < presentCount; i++) numbers[i] = spare[present[i] - first];
         writeDictionary(places.keySet(), chunk, file);
         int width = Math.max(1, Integers.widthOf(places.size() - 1L));

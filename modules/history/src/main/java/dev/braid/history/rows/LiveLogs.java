@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public record LiveLogs(
         Executor loop,
         NodeId self,
+        LongSupplier machine,
         Supplier<@Nullable Catalog> catalog,
         Function<String, @Nullable SealedLog> log,
         Predicate<String> isReady,

@@ -211,7 +211,6 @@ public final class RowKeeper {
         Archive archive = archives.of(past.shelf());
         archive.deleteIf(past::hasLost);
         peers.wantFrom(past.shelf(), past.kept().from() - Holding.EXPIRY_SLACK_WINDOWS);
-        peers.noteKeeper(past.shelf(), past.isKeeper());
         archive.scrub();
         long lastBlock = past.blockStart(past.kept().to() - STANDBY_WINDOWS);
         if (!hasMadeARound.containsKey(past.shelf())) {
@@ -235,11 +234,24 @@ public final class RowKeeper {
         writers.remove(shelf);
         if (archives.of(shelf).pieces().isEmpty()) return null;
         var wanted = new ArrayList<Span>();
-        for (NodeId member : trio.members())
-            if (RowPast.keepersOf(trio).contains(member) || peers.mayBeKeeper(member, shelf))
-                wanted.addAll(peers.offer(member, shelf, Span.ALWAYS.since(expiredBefore(shelf))));
+        for (NodeId heir : heirsIn(trio))
+            wanted.addAll(peers.offer(heir, shelf, Span.ALWAYS.since(expiredBefore(shelf))));
         archives.of(shelf).deleteIf(piece -> wanted.stream().noneMatch(piece.span()::overlaps));
         return null;
+    }
+
+    /** The keepers, and the third member too unless it is known to add no second machine. See {@link LiveLogs#isKeeper}. */
+    private List<NodeId> heirsIn(Trio trio) throws InterruptedException {
+        List<NodeId> keepers = RowPast.keepersOf(trio);
+        var machines = new HashSet<Long>();
+        for (NodeId member : Stream.concat(keepers.stream(), trio.members().stream())
+                .distinct()
+                .toList()) {
+            if (!(peers.machineOf(member) instanceof Long machine)) return trio.members();
+            machines.add(machine);
+            if (machines.size() > 1) return keepers.contains(member) ? keepers : trio.members();
+        }
+        return keepers;
     }
 
     /** The keepers say what has expired. This is for when they are gone, and does without this node's clock, which nothing checks. */
