@@ -451,3 +451,10 @@ A model ran these once each, with seed 1 where they take one, at a load of 30 to
 | `TenantNeighboursTest.aReadLastsAsLongAsItsPartsCome…` | The second table is made after the first read, where it was made during it. The insertion during the read is as it first was. | That step was added later, and showed [a bug of its own](bugs/fetch-overloads-a-very-narrow-link.md). It now has its own test, with a longer read, which is expected to fail. |
 | `RawRowsTest.aFormerMemberAtAnotherSite…` | None in the end. For an hour it also started the third member. | The test was right, and [the fix that broke it](bugs/former-member-trusts-a-stale-no.md) was not. |
 | `InventoryTest.aNodeThatHasLostItsSeat…` | It wants a refusal until a second member has the rows. | [Stricter](bugs/removed-keeper-leaves-one-copy.md) |
+
+
+## The campaign's check of 422
+
+`drawn-faults.py` demanded that a batch with one 422 is saved by no request. [No system can keep that](bugs/held-up-hedge-is-saved-after-a-422.md), and the manual speaks of the request.
+
+It now records every request. Such a batch may be saved only if another request was sent when it was within the limit, or went to a node while that was cut off from its senders. A pause, a restart or a cut between members is no excuse. It also checks what it didn't before: each 422 is for a batch over 10 s ahead of its `server_time`, and no receipt comes earlier than that limit. Its faults, load and seeds are the same. The model that made this change has not had it read by another.

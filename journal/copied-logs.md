@@ -39,13 +39,29 @@ A volume's snapshot has the original's names and times, so [no rule within a tri
 The mark also makes `stop-waiting` refuse, so no window that the placer has heard of is sealed again. The operator then has only `accept-loss`, which gives up the trio's earlier batches too.
 The table trio gets no such mark, since that order would cost every row of every table.
 
+## A mark that is heard late
+
+A site that is cut off starts with no word from the placer. When the cut heals, it has sealed past the mark. So a member remembers how far the disks reached at its start, and must tell a mark from before that start from a later one. A wrong alarm would stop a sound site.
+
+| The mark is from before the start if | Outcome |
+| --- | --- |
+| It lies between the disks' reach and the start's time | Rejected on paper. A trio that catches up passes through those windows, and can be cut off again there. |
+| It says so by a clock | Rejected on paper. Clocks are least sure just after a start. |
+| The member has withheld its reports until it saw a current catalog | Rejected on paper. Its peers' reports move the mark too. |
+| **It names an earlier process of this very node** | Built. Only a stop writes those names, so the marks that follow the heal leave them alone. |
+
+| The trio then | Outcome |
+| --- | --- |
+| Goes on, and refuses exports of that time | Rejected on paper. Questions, replays and tables read the same windows, and would each need a rule. |
+| **Stops, as if it had known at its start** | Built. Its members note that in their logs, and tell each other. `accept-loss` gives up only the windows until the start, so what was saved later stays. |
+
 ## What is left
 
 | Case | Why |
 | --- | --- |
 | Snapshots, if the placer or the catalog's majority went back with them, as in a cluster of one site | No machine has a trace of the lost time |
 | The last second or two before the trio stopped, or a trio that is back before the placer has missed it | Only a note before each seal would cover them, and a site that is cut off could then seal nothing |
-| Snapshots at a site that starts while it is cut off | [It must seal with no word from the placer](bugs/snapshots-start-before-the-catalog.md) |
+| Snapshots at a site that starts while it is cut off, until the heal, and for good if it starts twice | [It must seal with no word from the placer](#a-mark-that-is-heard-late) |
 | Backups of two stopped members that were then told to go on without a third which was only cut off | All three see just what they would in a move |
 | `rsync --inplace --delete` | It leaves the same names and creation times as a snapshot |
 | Two members that were killed, or whose third was down, and then move | The copies have the bytes of backups. `stop-waiting` ends that wait. |

@@ -34,7 +34,7 @@ That reports the loss, and the window may still change (`LastResortsTest`). Neve
 | A new probe loses its failover time at a frozen node with every batch | Its clock is slow. We gave such probes `outage_grace`, and it was then on time. But two sites of `FallingBehindTest` stayed 4 s behind with no fault, so we undid that. | `CoincidingFaultsTest` |
 | A returning probe whose backlog only grows | None. [Two cures failed](#a-backlog-that-only-grows). | `ReturningProbeTest` |
 
-[A close that outlives its batch](window-closing.md#a-close-that-outlives-its-batch) can go unproved if others make up the number. Our one try to show that failed, so it has no test. We also let a close note its keys, but `LargeGreetingTest`'s greeting then took 16 MB, twice its limit.
+[A close that outlives its batch](window-closing.md#a-close-that-outlives-its-batch) can go unproved if others make up the number. `ClosingAcrossRestartsTest.norDoesOneWhoseNumberOtherBatchesMakeUp` shows that, with batches that only the dead member had. We also let a close note its keys, but `LargeGreetingTest`'s greeting then took 16 MB, twice its limit.
 
 ### A backlog that only grows
 

@@ -8,7 +8,7 @@ Receipts counted nodes, and only a warning stood between that and the promise.
 | Let no two members of one machine form any quorum | Starts and fences need that pair. Nothing else that they decide can lose an acknowledged batch. |
 | **A receipt needs one copy under another boot id** | Chosen. Each status names its machine. A member with no such peer counts as alone, so windows wait for the sources that it refuses. |
 
-The demo and the tests run on one machine, so that has to stay possible.
+The demo and the tests run on one machine, so that has to stay possible. `SavingTest.aClusterOnOneMachineGivesNoReceipt` is therefore expected to fail.
 
 | A trial is | Why, or why not |
 | --- | --- |

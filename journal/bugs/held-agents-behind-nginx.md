@@ -12,4 +12,4 @@
 
 **Cost.** In the first 3 s of a whole site's stall, the Java client makes 13 requests through a proxy where it made 4, and `probe.py` up to 28. A sound site gets 12.
 
-**What remains.** A sender whose receipts take over 100 ms can't tell a silent node from a full link, unless a later batch passes. If four batches in a row reach the frozen node, it waits 3 s.
+**What remains.** A sender whose receipts take over 100 ms can't tell a silent node from a full link, unless a later batch passes. If four batches in a row reach the frozen node, it waits 3 s. `SendScheduleTest.norDoesOneThatIsFarAway` shows that, and is expected to fail.

@@ -1,5 +1,6 @@
 package dev.braid.catalog;
 
+import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.operators.plan.QueryPlan;
@@ -17,6 +18,7 @@ import java.util.TreeMap;
  * @param gainedAt for each stream that its site has gained, a window before which it has no rows of it
  * @param founders the lives of the members' processes that ran when the trio opened. No earlier life of theirs can have had a part in it.
  * @param removed an operator has given up its site's rows, so questions do without them
+ * @param lastWords what its members had last reported when it last stopped, or was cut off from the placer
  */
 public record TrioInput(
         String trio,
@@ -26,13 +28,27 @@ public record TrioInput(
         long heldFromWindow,
         SortedMap<String, Long> gainedAt,
         List<Long> founders,
-        boolean removed) {
+        boolean removed,
+        List<LastWord> lastWords) {
+    /** How far a member had sealed in one of its lives. A later life that starts behind that has lost windows, whenever it hears of it. */
+    public record LastWord(NodeId member, long life, long sealedBefore) {}
+
     public TrioInput {
+        lastWords = Objects.requireNonNullElse(lastWords, List.of());
         founders = Objects.requireNonNullElse(founders, List.of());
     }
 
     public TrioInput(String trio, long firstWindow, long endWindow, long sealedBefore) {
-        this(trio, firstWindow, endWindow, sealedBefore, Query.OPEN, Collections.emptySortedMap(), List.of(), false);
+        this(
+                trio,
+                firstWindow,
+                endWindow,
+                sealedBefore,
+                Query.OPEN,
+                Collections.emptySortedMap(),
+                List.of(),
+                false,
+                List.of());
     }
 
     public TrioInput(String trio, long firstWindow, long endWindow) {
@@ -40,25 +56,34 @@ public record TrioInput(
     }
 
     public TrioInput withSealedBefore(long window) {
-        return new TrioInput(trio, firstWindow, endWindow, window, heldFromWindow, gainedAt, founders, removed);
+        return new TrioInput(
+                trio, firstWindow, endWindow, window, heldFromWindow, gainedAt, founders, removed, lastWords);
+    }
+
+    public TrioInput stoppedAt(long window, List<LastWord> words) {
+        return new TrioInput(trio, firstWindow, endWindow, window, heldFromWindow, gainedAt, founders, removed, words);
     }
 
     public TrioInput heldFrom(long window) {
-        return new TrioInput(trio, firstWindow, endWindow, sealedBefore, window, gainedAt, founders, removed);
+        return new TrioInput(
+                trio, firstWindow, endWindow, sealedBefore, window, gainedAt, founders, removed, lastWords);
     }
 
     public TrioInput gaining(String stream, long window) {
         var gained = new TreeMap<>(gainedAt);
         gained.put(stream, window);
-        return new TrioInput(trio, firstWindow, endWindow, sealedBefore, heldFromWindow, gained, founders, removed);
+        return new TrioInput(
+                trio, firstWindow, endWindow, sealedBefore, heldFromWindow, gained, founders, removed, lastWords);
     }
 
     public TrioInput foundedBy(List<Long> lives) {
-        return new TrioInput(trio, firstWindow, endWindow, sealedBefore, heldFromWindow, gainedAt, lives, removed);
+        return new TrioInput(
+                trio, firstWindow, endWindow, sealedBefore, heldFromWindow, gainedAt, lives, removed, lastWords);
     }
 
     public TrioInput withRemoved(boolean now) {
-        return new TrioInput(trio, firstWindow, endWindow, sealedBefore, heldFromWindow, gainedAt, founders, now);
+        return new TrioInput(
+                trio, firstWindow, endWindow, sealedBefore, heldFromWindow, gainedAt, founders, now, lastWords);
     }
 
     /** The first window that can have rows of a stream. */

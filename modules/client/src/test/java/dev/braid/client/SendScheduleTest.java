@@ -3,6 +3,7 @@ package dev.braid.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.SendSchedule.Offer;
+import dev.braid.testing.ExpectedToFail;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -96,6 +97,28 @@ class SendScheduleTest {
                     unsaved.remove(offer.batch());
                 }
             assertThat(unsaved.headSet(now - 1200)).as("held batches").isEmpty();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            because =
+                    "With such slow receipts, it can't tell a silent node from a full link until a later batch passes",
+            with = "held batches")
+    void norDoesOneThatIsFarAway() {
+        var proxy = new SendSchedule<String, Long>(List.of("proxy"), 4, 50, 500, new SplittableRandom(1));
+        var picks = new SplittableRandom(2);
+        var unsaved = new TreeSet<Long>();
+        var answered = new ArrayDeque<Offer<String, Long>>();
+        for (; now < 300_000; now += 10) {
+            if (now % 250 == 0 && unsaved.add(now)) proxy.add(now, now, 300);
+            while (!answered.isEmpty() && now - answered.peek().atMillis() >= 150) {
+                unsaved.remove(answered.peek().batch());
+                proxy.saved(answered.remove(), now);
+            }
+            while (proxy.next(now) instanceof Offer<String, Long> offer)
+                if (now < 1000 || picks.nextInt(3) > 0) answered.add(offer);
+            assertThat(unsaved.headSet(now - 2000)).as("held batches").isEmpty();
         }
     }
 

@@ -73,7 +73,7 @@ final class ExportEndpoint {
         boolean withArrivals = Boolean.parseBoolean(parameters.get("arrivals"));
         if (running == MOST_AT_ONCE) throw new HttpError(429, "this node is running " + running + " exports already");
         ExportBudget fetches = fetchesBySite.computeIfAbsent(target.site(), _ -> new ExportBudget(2));
-        var export = new Export(exchange, pass, target.stream().schema(), fetches);
+        var export = new Export(exchange, pass, target.stream().schema(), fetches, sealed);
         Consumer<ExportOutcome> begin = outcome -> export.begin(sealed ? ifSealed(outcome, last) : outcome);
         loop.defer(() -> backend.ingest().export(target.site(), streamName, first, last, withArrivals, begin));
     }
@@ -90,6 +90,7 @@ final class ExportEndpoint {
         private final Doorkeeper.Pass pass;
         private final Schema schema;
         private final ExportBudget fetches;
+        private final boolean sealed;
         private final ReplyStream reply;
         private final Queue<ExportOutcome.SavedBatch> page = new ArrayDeque<>();
         private ExportOutcome.@Nullable Pages pages;
@@ -106,7 +107,8 @@ final class ExportEndpoint {
         private boolean working;
         private boolean closed;
 
-        Export(Exchange exchange, Doorkeeper.Pass pass, Schema schema, ExportBudget fetches) {
+        Export(Exchange exchange, Doorkeeper.Pass pass, Schema schema, ExportBudget fetches, boolean sealed) {
+            this.sealed = sealed;
             this.fetches = fetches;
             this.pass = pass;
             this.schema = schema;
@@ -215,6 +217,13 @@ final class ExportEndpoint {
         }
 
         private void onPage(List<ExportOutcome.SavedBatch> batches) {
+            if (sealed && batches.stream().anyMatch(ExportOutcome.SavedBatch::hasYetToArrive)) {
+                fail(
+                        new HttpError(
+                                503,
+                                "the export is incomplete: it has late rows that are yet to arrive; `braid why-stale` says why"));
+                return;
+            }
             ownPageBytes = batches.stream()
                     .mapToLong(saved ->
                             saved.batch().isOnDisk() ? 0 : saved.batch().size())

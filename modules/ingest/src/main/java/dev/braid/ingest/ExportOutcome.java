@@ -16,6 +16,11 @@ public sealed interface ExportOutcome {
         public SavedBatch(Batch batch, List<Long> lateWindows) {
             this(batch, lateWindows, OptionalLong.empty());
         }
+
+        /** A late try at stamping has no rows that arrive, since another takes its place. */
+        public boolean hasYetToArrive() {
+            return !lateWindows.isEmpty() && arrived.isEmpty() && batch.rowCount() > 0 && !batch.isStamped();
+        }
     }
 
     /** The batches, each once, a bounded page at a time. It holds no resource, so a reader may just stop. */

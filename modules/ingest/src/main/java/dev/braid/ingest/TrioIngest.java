@@ -92,7 +92,13 @@ public final class TrioIngest implements Ingest {
         disk = platform.disk();
         budget = new LogBudget(retentionBytes.orElse(Long.MAX_VALUE));
         var common = new ShardLoop.Common(
-                self, platform.host().hardware().machine(), hearing, budget, new AtomicLong(), new AtomicBoolean());
+                self,
+                life,
+                platform.host().hardware().machine(),
+                hearing,
+                budget,
+                new AtomicLong(),
+                new AtomicBoolean());
         ownLoop = new ShardLoop(
                 platform,
                 common,

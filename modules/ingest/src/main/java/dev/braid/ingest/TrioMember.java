@@ -119,6 +119,7 @@ final class TrioMember implements TrioPeer.Handler {
 
     private final Loop loop;
     private final NodeId self;
+    private final long life;
     private final String name;
     private final Heap.Room indexRoom;
     private final Hearing hearing;
@@ -168,6 +169,7 @@ final class TrioMember implements TrioPeer.Handler {
         Platform platform = on.platform;
         Calls calls = on.calls;
         self = on.self;
+        life = on.common.life();
         messenger = on.messenger;
         readThrough = on.readThrough;
         hearing = on.hearing;
@@ -303,6 +305,7 @@ final class TrioMember implements TrioPeer.Handler {
                 trio.members(),
                 self.equals(trio.heir()),
                 knownSealedBefore(),
+                sealedInAnEarlierLifeBefore(),
                 moves.buckets().newestPlan());
         if (trio.members().equals(earlier.members())) return;
         for (TrioPeer peer : peers)
@@ -322,12 +325,29 @@ final class TrioMember implements TrioPeer.Handler {
                 .mapToLong(TrioInput::sealedBefore)
                 .max()
                 .orElse(0);
-        for (Shard shard : catalog.topology().site(trio.site()).buckets().added()) {
-            if (!shard.name().equals(name)) continue;
-            if (shard.usedFromWindow() == Shard.UNUSED) return 0;
-            if (ofTrio <= shard.usedFromWindow()) return shard.firstWindow() + 1;
-        }
-        return ofTrio;
+        if (!(asAddedShard() instanceof Shard shard)) return ofTrio;
+        if (shard.usedFromWindow() == Shard.UNUSED) return 0;
+        return ofTrio <= shard.usedFromWindow() ? shard.firstWindow() + 1 : ofTrio;
+    }
+
+    /** How far the catalog knows this shard to have sealed before this process began, or 0. */
+    private long sealedInAnEarlierLifeBefore() {
+        long ofTrio = catalog.inputs().stream()
+                .filter(feed -> feed.trio().equals(trio.name()))
+                .flatMap(feed -> feed.lastWords().stream())
+                .filter(word -> word.member().equals(self) && word.life() != life)
+                .mapToLong(TrioInput.LastWord::sealedBefore)
+                .max()
+                .orElse(0);
+        boolean hadNoPart = asAddedShard() instanceof Shard shard
+                && (shard.usedFromWindow() == Shard.UNUSED || ofTrio <= shard.usedFromWindow());
+        return hadNoPart ? 0 : ofTrio;
+    }
+
+    private @Nullable Shard asAddedShard() {
+        for (Shard shard : catalog.topology().site(trio.site()).buckets().added())
+            if (shard.name().equals(name)) return shard;
+        return null;
     }
 
     /** This node has left the trio. */

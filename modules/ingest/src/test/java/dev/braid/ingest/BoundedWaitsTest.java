@@ -7,6 +7,8 @@ import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A source that is gone, or that only sends its past, is waited for once at most. */
 class BoundedWaitsTest {
@@ -101,11 +103,14 @@ class BoundedWaitsTest {
         assertThat(site.run(12_000).worstDelayMillis(window)).isLessThan(8);
     }
 
-    @Test
-    void norDoesABatchThatItsSourcesLastHasOvertaken() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 70})
+    void norDoesABatchThatItsSourcesLastHasOvertaken(int overtaking) {
         site.addProbes(6, false);
         long start = site.run(3000).runToPhase(0).world.millis();
-        site.run(500).save(0, TestSite.batch("a", start + 250, start + 500, true, 1));
+        site.run(500);
+        for (long from = start + 250, left = overtaking; left > 0; from += 10, left--)
+            site.save(0, TestSite.batch("a", from, from + 10, left == 1, 1));
         site.run(30_000).world.machines().forEach(Machine::losePower);
         site.world.machines().forEach(Machine::start);
         long window = site.run(1500).window();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.frame.Batch;
 import dev.braid.ingest.store.Page;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
@@ -68,16 +69,41 @@ class ClosingAcrossRestartsTest {
             other.wires.delayNanos = 4_000_000;
             other.addProbes(6, false);
             other.run(3000).machine(0).kill();
-            other.run(2000).machine(1).disk().syncNanos = 80_000_000;
-            other.runToPhase(5 + run % 4 * 10).machine(1).losePower();
-            other.machine(1).disk().syncNanos = 1_000_000;
-            other.run(10).world.machines().forEach(Machine::start);
-            // The two may have inherited its close by now, and not yet its batches.
-            other.run(run / 4).machine(2).kill();
-            other.machine(2).disk().wipe();
-            other.run(200).machine(2).start();
-            Promises.check(other.run(5000));
+            Promises.check(loseTheBatchesOfAClose(other, run));
         }
+    }
+
+    @Test
+    @ExpectedToFail(because = "A close notes only how many batches it had", with = "its late windows")
+    void norDoesOneWhoseNumberOtherBatchesMakeUp() {
+        for (int run = 32; run < 120; run++) {
+            var other = new TestSite(run).start();
+            other.wires.delayNanos = 4_000_000;
+            other.addProbes(6, false);
+            long from = Windows.startMillis(other.run(3000).window() + 5);
+            other.isolate(0);
+            for (int i = 0; i < 6; i++)
+                other.send(0, TestSite.STREAM, TestSite.batch("o" + i, from, from + 1, true, 1), _ -> {});
+            other.run(50).machine(0).kill();
+            other.run(3100).heal();
+            for (Probe probe : loseTheBatchesOfAClose(other, run).probes)
+                assertThat(probe.lateWindows())
+                        .as("its late windows in run %d", run)
+                        .isEmpty();
+        }
+    }
+
+    /** Member 0 is dead. */
+    private static TestSite loseTheBatchesOfAClose(TestSite site, int run) {
+        site.run(2000).machine(1).disk().syncNanos = 80_000_000;
+        site.runToPhase(5 + run % 4 * 10).machine(1).losePower();
+        site.machine(1).disk().syncNanos = 1_000_000;
+        site.run(10).world.machines().forEach(Machine::start);
+        // The two may have inherited its close by now, and not yet its batches.
+        site.run(run / 4).machine(2).kill();
+        site.machine(2).disk().wipe();
+        site.run(200).machine(2).start();
+        return site.run(5000);
     }
 
     @Test

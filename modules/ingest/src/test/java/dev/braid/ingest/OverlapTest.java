@@ -267,6 +267,25 @@ class OverlapTest {
                 .isGreaterThan(window);
     }
 
+    /** The member that took it dies once its copy has left, and its source never sends it again. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3000})
+    void aSealedExportSaysWhenTheLateRowsOfABatchWithNoReceiptArrived(int laterMillis) {
+        long now = site.run(3000).runToPhase(500).world.millis(), window = Windows.of(now) - 1;
+        site.machine(0).disk().syncNanos = 900_000_000;
+        site.send(0, TestSite.STREAM, batchOf(now - 1000, now, new long[] {now - 1000, now - 1}), _ -> {});
+        site.run(20).machine(0).kill();
+        assertThat(((ExportOutcome.Pages) site.run(laterMillis).open(1, window - 1, window - 1)).sealedBefore())
+                .isGreaterThan(window);
+        List<ExportOutcome.SavedBatch> first = site.export(1, window, window);
+        assertThat(first).singleElement().matches(saved -> saved.lateWindows().equals(List.of(window)));
+        assertThat(first.getFirst().arrived()).isPresent();
+        assertThat(site.run(3000).export(2, window, window).getFirst().arrived())
+                .isEqualTo(first.getFirst().arrived());
+        assertThat(site.windows().get(first.getFirst().arrived().getAsLong()).arrivals())
+                .hasSize(1);
+    }
+
     @Test
     void aProbeThatKeepsSendingLateBatchesKeepsNoExportFromBeingSealed() {
         Probe slow = site.addProbe(0, false);

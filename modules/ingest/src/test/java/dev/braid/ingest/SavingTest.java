@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -160,6 +162,33 @@ class SavingTest {
         site.run(2500).machine(paused).resume();
         assertThat(site.run(12_000).export(0, TestSite.FIRST_WINDOW, site.window()))
                 .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            because =
+                    "The other node sees just what it would if the source had waited and sent it again, which must be saved",
+            with = "Expecting empty")
+    void norIsItSavedByAHedgeThatTheNetworkHeldUp() {
+        long until = site.run(3000).world.millis() + 11_500;
+        Batch batch = TestSite.batch("fast", until - 100, until, true, 1);
+        site.world.after(Duration.ofSeconds(3), () -> site.send(1, TestSite.STREAM, batch, _ -> {}));
+        assertThat(site.save(0, batch)).isInstanceOf(SaveOutcome.OutOfTime.class);
+        assertThat(site.run(15_000).export(0, TestSite.FIRST_WINDOW, site.window()))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            because = "No second machine can have the batch, and the manual's first cluster must give receipts",
+            with = "the answer")
+    void aClusterOnOneMachineGivesNoReceipt() {
+        var trial = new TestSite(1);
+        for (int node = 1; node < 3; node++) trial.machine(node).hardware = trial.machine(0).hardware;
+        long until = trial.start().run(3000).world.millis();
+        assertThat(trial.save(0, TestSite.batch("a", until - 100, until, true, 1)))
+                .as("the answer")
+                .isNotInstanceOf(SaveOutcome.Saved.class);
     }
 
     @Test

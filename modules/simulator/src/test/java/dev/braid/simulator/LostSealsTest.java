@@ -3,10 +3,16 @@ package dev.braid.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.ingest.ExportOutcome;
+import dev.braid.ingest.SealedLog;
 import dev.braid.platform.Warning;
+import dev.braid.testing.ExpectedToFail;
+import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LostSealsTest extends TableScenario {
     private List<NodeId> ids;
     private List<Machine> members;
+    private Runnable heal;
 
     @BeforeEach
     void feedATrio() {
@@ -36,6 +43,62 @@ class LostSealsTest extends TableScenario {
         assertThat(warningsAfterAStart()).contains("ingest-history-lost");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void soAreThoseOfASiteThatStartsWhileItIsCutOff(int volumes) {
+        long lost = startOnSnapshotsWhileCutOff(volumes);
+        heal.run();
+        assertThat(warningsAfterAStart()).contains("ingest-history-lost");
+        members.forEach(Machine::losePower);
+        assertThat(warningsAfterAStart()).contains("ingest-history-lost");
+        for (NodeId member : ids) assertThat(export(member, lost)).isInstanceOf(ExportOutcome.NotYet.class);
+    }
+
+    @Test
+    void acceptingThatLossKeepsWhatTheSiteSavedDuringTheCut() {
+        long lost = startOnSnapshotsWhileCutOff(2);
+        world.runFor(Duration.ofSeconds(5));
+        long saved = Windows.of(world.millis());
+        world.runFor(Duration.ofSeconds(3));
+        heal.run();
+        assertThat(warningsAfterAStart()).contains("ingest-history-lost");
+        var operator = new NodeId("s0-1");
+        Requests.ok(cluster, operator, "POST sites/s2/suspend?force=true", "");
+        Requests.ok(cluster, operator, "POST nodes/" + ids.getFirst() + "/accept-loss?force=true", "");
+        Requests.ok(cluster, operator, "POST sites/s2/resume", "");
+        assertThat(warningsAfterAStart()).doesNotContain("ingest-history-lost", "ingest-merging");
+        keysAfter(10);
+        for (NodeId member : ids) {
+            assertThat(export(member, lost)).isInstanceOf(ExportOutcome.Gone.class);
+            assertThat(export(member, saved)).isInstanceOf(ExportOutcome.Pages.class);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            because = "Only a process knows where its disks stood when it began",
+            with = "could not find .*ingest-history-lost")
+    void soAreThoseOfOneThatStartsTwiceWhileItIsCutOff() {
+        startOnSnapshotsWhileCutOff(2);
+        members.forEach(Machine::kill);
+        warningsAfterAStart();
+        heal.run();
+        assertThat(warningsAfterAStart()).contains("ingest-history-lost");
+    }
+
+    /** The second cut has the placer mark windows that the site has sealed since its start. */
+    @Test
+    void aSiteThatStartsOnItsOwnDisksWhileItIsCutOffReportsNoLoss() {
+        showWindowsAndLosePower();
+        for (int cuts = 0; cuts < 2; cuts++) {
+            cutOff();
+            warningsAfterAStart();
+            heal.run();
+            assertThat(warningsAfterAStart()).doesNotContain("ingest-history-lost");
+        }
+        keysAfter(5);
+    }
+
     @Test
     void noOrderSealsThoseWindowsAgain() {
         members.getLast().kill();
@@ -54,6 +117,38 @@ class LostSealsTest extends TableScenario {
         long shown = console.nextWindow();
         assertThat(warningsAfterAStart()).doesNotContain("ingest-history-lost");
         assertThat(console.nextWindow()).isGreaterThan(shown + 10);
+    }
+
+    /** Returns a window that is lost. */
+    private long startOnSnapshotsWhileCutOff(int volumes) {
+        if (volumes == 2) members.getLast().kill();
+        var snapshots = members.stream().map(member -> member.disk().copy()).toList();
+        long lost = Windows.of(world.millis()) + 1;
+        showWindowsAndLosePower();
+        for (int i = 0; i < volumes; i++) members.get(i).disk().restore(snapshots.get(i));
+        cutOff();
+        assertThat(warningsAfterAStart()).doesNotContain("ingest-history-lost", "ingest-merging");
+        long reached = console.nextWindow() + 2;
+        SealedLog log = cluster.running(ids.getFirst()).member().ingest().sealedLog("s2");
+        assertThat(world.runUntil(() -> log.sealedBefore() > reached, Duration.ofSeconds(30)))
+                .isTrue();
+        return lost;
+    }
+
+    private void cutOff() {
+        Predicate<Machine> inside = machine -> machine.name().startsWith("s2-");
+        heal = world.network().cut(inside, inside.negate());
+    }
+
+    private ExportOutcome export(NodeId member, long window) {
+        var replies = new ArrayList<ExportOutcome>();
+        cluster.machine(member)
+                .run(() -> cluster.running(member)
+                        .member()
+                        .ingest()
+                        .export("s2", "measurements", window, window, false, replies::add));
+        world.runUntil(() -> !replies.isEmpty(), Duration.ofSeconds(9));
+        return replies.getFirst();
     }
 
     private void showWindowsAndLosePower() {

@@ -10,7 +10,9 @@ import dev.braid.control.health.Health;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.wire.Windows;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,8 @@ final class SealMarks {
     /** How far each trio was when it last ran. Its members' reports forget that as they restart. */
     private final Map<String, Long> lastReported = new HashMap<>();
 
+    private final Map<String, List<TrioInput.LastWord>> lastWords = new HashMap<>();
+
     SealMarks(ClusterView view) {
         this.view = view;
     }
@@ -42,16 +46,30 @@ final class SealMarks {
                 .sorted()
                 .toArray();
         long sealedAtTwo = sealed[1], reported = lastReported.getOrDefault(trio.name(), 0L);
-        if (sealedAtTwo > 0) lastReported.put(trio.name(), Math.max(reported, sealed[2]));
-        // A table trio that is behind its mark can go on only by giving up every row.
-        else if (!trio.keepsTables() && reported > Math.max(feed.firstWindow(), feed.sealedBefore()))
-            return feed.withSealedBefore(reported);
+        if (sealedAtTwo > 0) {
+            lastReported.put(trio.name(), Math.max(reported, sealed[2]));
+            noteWords(trio);
+        } else if (mayStopAt(reported, feed, trio))
+            return feed.stoppedAt(reported, lastWords.getOrDefault(trio.name(), List.of()));
         if (sealedAtTwo <= feed.firstWindow()) return feed;
         long missed = 0;
         for (NodeId member : trio.members()) missed = Math.max(missed, missedWindows(member, trio, sealedAtTwo));
         boolean due =
                 feed.sealedBefore() == 0 || (missed >= AWAY_WINDOWS && sealedAtTwo - feed.sealedBefore() > missed / 2);
         return due ? feed.withSealedBefore(sealedAtTwo) : feed;
+    }
+
+    /** A table trio that is behind its mark can go on only by giving up every row. */
+    private static boolean mayStopAt(long reported, TrioInput feed, Trio trio) {
+        return !trio.keepsTables() && reported > feed.firstWindow() && reported >= feed.sealedBefore();
+    }
+
+    private void noteWords(Trio trio) {
+        var words = new ArrayList<TrioInput.LastWord>();
+        for (NodeId member : trio.members())
+            if (view.report(member) instanceof NodeReport report && sealedBefore(report, trio) > 0)
+                words.add(new TrioInput.LastWord(member, report.seating().life(), sealedBefore(report, trio)));
+        lastWords.put(trio.name(), List.copyOf(words));
     }
 
     private long missedWindows(NodeId member, Trio trio, long sealedBefore) {

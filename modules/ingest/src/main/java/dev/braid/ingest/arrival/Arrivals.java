@@ -48,6 +48,12 @@ public final class Arrivals {
         return index.arrival(index.mentionsOf(batch.key(), window), before);
     }
 
+    /** The same, up to the newest seal whose notices are all here. It needs no comparison by the caller. */
+    public long arrivalSoFar(Label batch, long window) {
+        Long arrival = index.isComplete(window) ? arrivalOf(batch, window, index.checkedBefore()) : null;
+        return arrival == null ? ArrivalIndex.NONE : arrival;
+    }
+
     /**
      * The batches that touch a window and had arrived by a later, sealed one. Some may have been on time for it, and late for
      * others. Null until all are here.

@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The one way in for batches and seals, which keeps the store and the roster in step. */
 public final class Admission {
-    /** More batches than a source has in flight. */
-    private static final int MOST_OVERTAKING = 64;
-
     private static final int LEAST_ROOM_BYTES = 32 << 10;
 
     /** Allows for the label, in the record and in the index of every page. */
@@ -235,7 +232,7 @@ public final class Admission {
                 || !roster.expectsMoreOf(batch.source())
                 || roster.newestUntil(batch.source()) != batch.until()) return;
         var later = new ArrayList<Label>();
-        for (Label next = successor(batch); next != null && later.size() < MOST_OVERTAKING; next = successor(next)) {
+        for (Label next = successor(batch); next != null; next = successor(next)) {
             later.add(next);
             if (!next.last()) continue;
             for (Label each : later) roster.copy(each, Roster.UNKNOWN, peers.siteMillis());

@@ -74,6 +74,11 @@ public final class Recovery {
     private final boolean[] merged = new boolean[2];
     private List<NodeId> members = List.of();
     private long knownSealedBefore;
+    private long earlierLifeSealedBefore;
+
+    /** How far the trio's disks reached when this member became ready, and the window of that moment. */
+    private long resumedFrom, resumedIn;
+
     private long newestPlan;
     private long lackingTicks;
     private boolean trustsOneDisk;
@@ -117,9 +122,12 @@ public final class Recovery {
     /**
      * @param heir whether this member's seat can still go back to the node that had it. That node goes on with no merge, so an heir must take no part.
      * @param sealedBefore how far the catalog knows the trio to have sealed
+     * @param earlierSealedBefore the same, by this node's word before its start. That holds for the start even if it is heard long after it.
      * @param plan the last move of the site's buckets that the catalog has planned
      */
-    public void configure(List<NodeId> trioMembers, boolean heir, long sealedBefore, long plan) {
+    public void configure(
+            List<NodeId> trioMembers, boolean heir, long sealedBefore, long earlierSealedBefore, long plan) {
+        earlierLifeSealedBefore = earlierSealedBefore;
         isHeir = heir;
         newestPlan = plan;
         members = trioMembers;
@@ -163,10 +171,12 @@ public final class Recovery {
         return false;
     }
 
-    /** An operator's command: gives up every window until now, so that none passes for empty. False if nothing is lost. */
+    /** An operator's command: gives up every window that may lack batches, so that none passes for empty. False if nothing is lost. */
     public boolean acceptLoss() {
         if (!hasLostHistory() || !lacksHistory()) return false;
-        long first = Math.max(knownSealedBefore, Windows.of(peers.siteMillis()) + 1);
+        long first = refill.resealedBefore();
+        if (lacksSealedWindows() || hasLostTwoDisks())
+            first = Math.max(first, Math.max(knownSealedBefore, Windows.of(peers.siteMillis()) + 1));
         LOG.warn("{} give up all windows before {}", members, first);
         ledger.skipTo(first, first);
         ledger.closeBefore(first);
@@ -261,6 +271,9 @@ public final class Recovery {
     }
 
     public void step() {
+        if (ready && Math.max(resumedFrom, ledger.oldestKept()) < earlierLifeSealedBefore)
+            refill.noteResealedBefore(Math.max(earlierLifeSealedBefore, resumedIn) + Refill.AHEAD_WINDOWS);
+        if (ready && keepsResealedWindows()) stop();
         boolean hasNewDisk = !refill.isFilled() || isBlank();
         if (hasNewDisk && isGreeted(peers.get(0)) && isGreeted(peers.get(1))) recopying.ask();
         if (ready) {
@@ -298,6 +311,8 @@ public final class Recovery {
             readyTicket = store.log().barrier();
         }
         if (isHeir || !isPrepared()) return;
+        resumedFrom = reachedBefore();
+        resumedIn = Windows.of(peers.siteMillis());
         ready = true;
         history.mergedFrom(mergedFrom);
         LOG.info("Merged with {}, from window {} on", members, ledger.sealedBefore());
@@ -344,8 +359,26 @@ public final class Recovery {
                 && loop.nanos() - startedNanos < CATALOG_NANOS;
     }
 
+    /** Puts this member where it would be if the loss had been known at its start. */
+    private void stop() {
+        LOG.warn("{} went on from old disks, and may lack batches before window {}", members, refill.resealedBefore());
+        ready = inherited = merged[0] = merged[1] = false;
+        readyTicket = 0;
+        lackingTicks = LOST_TICKS;
+        for (TrioPeer peer : peers) peer.reset();
+    }
+
     private boolean lacksHistory() {
-        return lacksSealedWindows() || hasLostTwoDisks();
+        return keepsResealedWindows() || lacksSealedWindows() || hasLostTwoDisks();
+    }
+
+    /** What a peer has given up, this member gives up as it merges. */
+    private boolean keepsResealedWindows() {
+        long kept = ledger.oldestKept();
+        for (Side side : sides)
+            if (side.greeting != null)
+                kept = Math.max(kept, side.greeting.progress().oldestKept());
+        return kept < refill.resealedBefore();
     }
 
     /** Whether two members are blank beside one with a history. The two may have acknowledged and sealed anything without it. */
@@ -401,14 +434,18 @@ public final class Recovery {
     /** False while a peer that may have them is still to be heard. */
     private boolean lacksSealedWindows() {
         if (ready || (!isGreeted(peers.get(0)) && !isGreeted(peers.get(1)))) return false;
+        for (TrioPeer peer : peers) if (!merged[peer.slot()] && !isGreeted(peer)) return false;
+        return reachedBefore() < knownSealedBefore;
+    }
+
+    private long reachedBefore() {
         long reached = ledger.closedBefore();
         for (TrioPeer peer : peers) {
-            if (!merged[peer.slot()] && !isGreeted(peer)) return false;
             if (sides[peer.slot()].greeting instanceof Greeting greeting)
                 reached = Math.max(reached, greeting.progress().closedBefore());
             reached = Math.max(reached, peer.status().syncedSealsBefore());
         }
-        return reached < knownSealedBefore;
+        return reached;
     }
 
     private boolean isExcused(TrioPeer peer) {

@@ -23,7 +23,7 @@ public final class Refill {
     private static final long NOTHING = 0, EVERYTHING = Long.MAX_VALUE, UNSAID = -1;
 
     /** A batch may end 10 s ahead. */
-    private static final int AHEAD_WINDOWS = 11;
+    static final int AHEAD_WINDOWS = 11;
 
     /** How far a member closes windows before it tells its peers again. */
     private static final int NEWS_WINDOWS = 10;
@@ -36,6 +36,7 @@ public final class Refill {
         long heard = UNSAID;
         long toldClosedBefore;
         long toldLostBefore;
+        long toldResealedBefore;
         long heardClosedBefore;
     }
 
@@ -52,6 +53,7 @@ public final class Refill {
     private long ticket;
     private long closedByAllBefore;
     private long lostBefore;
+    private long resealedBefore;
     private long bookmarkNanos;
 
     /** How far this disk had closed windows, if it has turned out to be an old one. */
@@ -74,6 +76,7 @@ public final class Refill {
             syncedLacksBefore = noted.lacksBefore();
             closedByAllBefore = noted.closedByAllBefore();
             lostBefore = noted.lostBefore();
+            resealedBefore = noted.resealedBefore();
         }
         mark(syncedLacksBefore);
     }
@@ -101,7 +104,8 @@ public final class Refill {
         Session session = sessions[peer.slot()];
         boolean news =
                 session.told != syncedLacksBefore || syncedClosedBefore >= session.toldClosedBefore + NEWS_WINDOWS;
-        if (!news && session.toldLostBefore == lostBefore) return;
+        if (!news && session.toldLostBefore == lostBefore && session.toldResealedBefore == resealedBefore) return;
+        session.toldResealedBefore = resealedBefore;
         session.toldLostBefore = lostBefore;
         session.told = syncedLacksBefore;
         session.toldClosedBefore = syncedClosedBefore;
@@ -109,7 +113,8 @@ public final class Refill {
                 .varint(syncedLacksBefore)
                 .varint(syncedClosedBefore)
                 .varint(closedByAllBefore)
-                .varint(lostBefore);
+                .varint(lostBefore)
+                .varint(resealedBefore);
     }
 
     /** True if this member can now be filled from the peer. */
@@ -120,6 +125,7 @@ public final class Refill {
         noteClosedBefore(peer, in.varint());
         noteClosedByAll(in.varint());
         noteLostBefore(in.varint());
+        noteResealedBefore(in.varint());
         return lacksBefore != NOTHING && !wasFilled && saysFilled(peer);
     }
 
@@ -181,6 +187,17 @@ public final class Refill {
     void noteLostBefore(long window) {
         if (window <= lostBefore) return;
         lostBefore = window;
+        mark(lacksBefore);
+    }
+
+    /** See {@link Reach#resealedBefore}. */
+    long resealedBefore() {
+        return resealedBefore;
+    }
+
+    void noteResealedBefore(long window) {
+        if (window <= resealedBefore) return;
+        resealedBefore = window;
         mark(lacksBefore);
     }
 
@@ -250,6 +267,12 @@ public final class Refill {
     }
 
     private Reach reach() {
-        return new Reach(lacksBefore, closedByAllBefore, lostBefore, provenance.origin(), provenance.stoppedRun());
+        return new Reach(
+                lacksBefore,
+                closedByAllBefore,
+                lostBefore,
+                provenance.origin(),
+                provenance.stoppedRun(),
+                resealedBefore);
     }
 }

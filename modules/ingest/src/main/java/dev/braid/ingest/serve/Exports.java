@@ -201,6 +201,11 @@ public final class Exports {
         private int unconfirmed;
         private boolean hasEndedOwnBatches;
 
+        /** Whether a batch that it has waited for has yet to arrive. It waits for no other once that has taken too long. */
+        private boolean isAwaiting;
+
+        private long awaitedNanos;
+
         Export(Request request, long shrunkPages, long wholeBefore, Map<Digest, Long> aboutToArrive) {
             stream = request.stream;
             first = request.first;
@@ -353,6 +358,14 @@ public final class Exports {
                 if (countsNowhere
                         && (standing == Disputes.Standing.LOST
                                 || (arrived == ArrivalIndex.NONE && isUnsettled(label, content)))) continue;
+                if (arrived == ArrivalIndex.NONE
+                        && !late.isEmpty()
+                        && sealedBefore() > last
+                        && announcer.concerns(label, content)) {
+                    arrived = arrivals.arrivalSoFar(label, Math.max(first, label.firstWindow()));
+                    if (arrived != ArrivalIndex.NONE) isAwaiting = false;
+                    else if (awaitsArrival(label, content, late, countsNowhere)) break;
+                }
                 batches.add(new ExportOutcome.SavedBatch(
                         store.batch(content),
                         late,
@@ -360,6 +373,19 @@ public final class Exports {
                 size += content.size();
             }
             return batches;
+        }
+
+        /**
+         * A batch that counts in one window can't be left out, though its rows for another had no notice when the export began.
+         * Its source may never send it again, so they get one now. A batch that counts is on two disks, and has no rival.
+         */
+        private boolean awaitsArrival(Label batch, Content content, List<Long> late, boolean countsNowhere) {
+            if (!isAwaiting) {
+                isAwaiting = true;
+                awaitedNanos = loop.nanos();
+                if (!countsNowhere) announcer.announce(batch, content, late, _ -> {});
+            }
+            return loop.nanos() - awaitedNanos < ARRIVAL_NANOS;
         }
 
         /** Whether a late batch that has not arrived had no receipt when the export began, so that a rival may yet beat it. */

@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param lostBefore two disks that are gone may have sealed any earlier window
  * @param origin where this member last knew its log to be current
  * @param stoppedRun names the process that wrote this, if that had been told to end, or is 0
+ * @param resealedBefore the trio has gone on from old disks, and so may lack batches of any earlier window
  */
-public record Reach(long lacksBefore, long closedByAllBefore, long lostBefore, Origin origin, int stoppedRun) {
+public record Reach(
+        long lacksBefore, long closedByAllBefore, long lostBefore, Origin origin, int stoppedRun, long resealedBefore) {
     /** A segment's number, and its file's {@linkplain dev.braid.platform.Disk#birth birth}. */
     public record Origin(long segment, long birth) {
         public static final Origin UNKNOWN = new Origin(0, 0);
@@ -23,13 +25,14 @@ public record Reach(long lacksBefore, long closedByAllBefore, long lostBefore, O
         if (in.remaining() == 0) return null;
         long lacksBefore = in.varint(), closedByAllBefore = in.varint();
         // Release 0.5 wrote no more.
-        if (in.remaining() == 0) return new Reach(lacksBefore, closedByAllBefore, 0, Origin.UNKNOWN, 0);
+        if (in.remaining() == 0) return new Reach(lacksBefore, closedByAllBefore, 0, Origin.UNKNOWN, 0, 0);
         return new Reach(
                 lacksBefore,
                 closedByAllBefore,
                 in.varint(),
                 new Origin(in.varint(), in.i64()),
-                in.remaining() == 0 ? 0 : in.i32());
+                in.remaining() == 0 ? 0 : in.i32(),
+                in.remaining() == 0 ? 0 : in.varint());
     }
 
     void write(WireWriter out) {
@@ -38,6 +41,7 @@ public record Reach(long lacksBefore, long closedByAllBefore, long lostBefore, O
                 .varint(lostBefore)
                 .varint(origin.segment)
                 .i64(origin.birth);
-        if (stoppedRun != 0) out.i32(stoppedRun);
+        if (stoppedRun != 0 || resealedBefore != 0) out.i32(stoppedRun);
+        if (resealedBefore != 0) out.varint(resealedBefore);
     }
 }
