@@ -87,6 +87,16 @@ class SendersTest {
                                 .doesNotContain("one_off"));
     }
 
+    @Test
+    void aSealedExportGivesNoLateRowsThatHaveYetToArrive() throws IOException {
+        var late = List.of(new ExportOutcome.SavedBatch(RELAY, List.of(1L)));
+        var pages = new ArrayDeque<>(List.of(late, List.<ExportOutcome.SavedBatch>of()));
+        node.member.exportOutcome = (ExportOutcome.Pages) (page, _) -> page.accept(pages.remove());
+        assertThat(node.call("GET", BATCHES + "?from=1&to=1&sealed=true", READ, "").body())
+                .contains("yet to arrive")
+                .doesNotContain("late_windows");
+    }
+
     private Wire.Reply postWithNodes(String others) throws IOException {
         return node.call(
                 "POST", BATCHES, INGEST, TestNode.batch(1), "Braid-Nodes: 127.0.0.1:" + node.port + "," + others);
