@@ -92,7 +92,8 @@ class SendersTest {
         var late = List.of(new ExportOutcome.SavedBatch(RELAY, List.of(1L)));
         var pages = new ArrayDeque<>(List.of(late, List.<ExportOutcome.SavedBatch>of()));
         node.member.exportOutcome = (ExportOutcome.Pages) (page, _) -> page.accept(pages.remove());
-        assertThat(node.call("GET", BATCHES + "?from=1&to=1&sealed=true", READ, "").body())
+        assertThat(node.call("GET", BATCHES + "?from=1&to=1&sealed=true", READ, "")
+                        .body())
                 .contains("yet to arrive")
                 .doesNotContain("late_windows");
     }
