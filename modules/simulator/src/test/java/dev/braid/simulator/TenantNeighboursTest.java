@@ -91,9 +91,13 @@ class TenantNeighboursTest extends TableScenario {
         for (int turn = 0; turn < 8; turn++) {
             List<Control.Response> read = Requests.begin(cluster, operatorsNode, "GET tables/rules/rows", "");
             world.runFor(Duration.ofSeconds(7));
-            assertThat(send("POST sql", insert("b", 1))).as("the insertion before the script").isEqualTo(200);
+            assertThat(send("POST sql", insert("b", 1)))
+                    .as("the insertion before the script")
+                    .isEqualTo(200);
             String script = "CREATE TABLE t%d (k BIGINT PRIMARY KEY); INSERT INTO t%d VALUES (1)".formatted(turn, turn);
-            assertThat(send("POST sql", script)).as("the script of turn %d", turn).isEqualTo(200);
+            assertThat(send("POST sql", script))
+                    .as("the script of turn %d", turn)
+                    .isEqualTo(200);
             assertThat(read).as("the read beside the script").isEmpty();
             world.runUntil(() -> !read.isEmpty(), Duration.ofSeconds(180));
         }
