@@ -458,3 +458,5 @@ A model ran these once each, with seed 1 where they take one, at a load of 30 to
 `drawn-faults.py` demanded that a batch with one 422 is saved by no request. [No system can keep that](bugs/held-up-hedge-is-saved-after-a-422.md), and the manual speaks of the request.
 
 It now records every request. Such a batch may be saved only if another request was sent when it was within the limit, or went to a node while that was cut off from its senders. A pause, a restart or a cut between members is no excuse. It also checks what it didn't before: each 422 is for a batch over 10 s ahead of its `server_time`, and no receipt comes earlier than that limit. Its faults, load and seeds are the same. The model that made this change has not had it read by another.
+
+Two more changed with it. `TenantNeighboursTest.norAScriptThatAsksThePlacer` is expected to fail, and passed by luck once the catalog had grown by a few bytes. It now demands the same of eight scripts. `BoundedWaitsTest.norDoesABatchThatItsSourcesLastHasOvertaken` has 1 or 70 batches of 10 ms overtake, where it had one of 250 ms.
