@@ -2,9 +2,35 @@
 
 A reviewer (a model) read each change against release 0.3, and asked what the old test would have caught that the new one lets pass.
 
+## A second reading of the changes after d4c1b238
+
+These judgements are model-labelled, by a model that didn't write the changes. It read them up to 6ed2452a, and ran nothing. The authors' notes are in the later sections.
+
+| Test | Judgement |
+| --- | --- |
+| `TenantNeighboursTest.aReadLastsAsLongAsItsPartsCome…` | It is new, and has its first demands. But **a later one was reversed:** at fe77fffb a slow read had to survive a small read beside it, and now it must get 503. The README lists that, and no test is expected to fail for it. Moving the script out was right, since the read's end raced with it. |
+| `TenantNeighboursTest.norAScriptThatAsksThePlacer` | Eight turns are stricter. But **its pattern `the script` matches all three assertions,** so a refused insertion looks expected too. |
+| `results/mend-changes-given-windows` | **It covers less.** Its first case had restarts after an exit, and demanded no gap. It now has no restart. With one, the guarantees now allow a gap, as [the cost of a fix](bugs/function-exits.md). |
+| `campaigns/drawn-faults.py` | **Looser on a 422,** since a later request may save the batch. That is right while a resend must be saved, and the excuse needs its cause. The README lists it, and a test is expected to fail. Its check of the 10 s is new. |
+| `flood` | Stricter than at d4c1b238, though its 25 ms end 8 s sooner. **It is not quite the first form,** which had probes that come and go, and excused no window. It is known to fail. |
+| `LargeParsesTest.unusedShares…` | Slightly looser: it no longer shows that a real batch's estimate fits. Only a script outside the gate has that batch. |
+| `AbandonedDropTest` | Stricter, with four kinds. But the drop and the creation are no longer one script. |
+| `ChangeOrderTest.pipelinedChanges…` | The test was wrong, and is as strict on order. It no longer bounds the first four changes to 2.25 s, which was never promised. |
+| `KafkaInputTest` | As strict. One agent must still give the words, both must exit with 2, and every row is counted. The take-over is a further demand. |
+| `connectors/take-over-after-expiry-drops-new-records` | As strict on rows. It accepts a refusal that changes nothing. It doesn't try the named step where that counts records twice. |
+| `campaigns/alerts-against-a-model.py` | The old model contradicted the manual. Stricter, since it compares rows. Like the recipe, it unmutes an alert whose rule got another condition, was then muted, and is then deleted. |
+| `many-rules.py` | Stricter. `--starved` has its first load. As always, the best of the last ten windows decides. |
+| `record.py` | Stricter. A 421 is excused for any request that was sent before the swap's end and answered after its start. |
+| `EverydayMovesTest` | Stricter: 11 s for 13.5, and 12.5 s for the one seed that is expected to fail. |
+| `MendTest.consolesAgreeAfterAFunction…` | As strict. The note has the same bytes, and the order of starts makes sure of the trigger. |
+| `MovesTest`, now in `TriosTest` | As strict. It has the same batch and times, and reads what a console gets. |
+| `BoundedWaitsTest`, `ClosingAcrossRestartsTest`, `FpingTest`, `FeedsTest`, `CustomerPageTest`, `RawRowsTest`, `MembersTest`, `StateSectionsTest`, `CoverageTest`, `few-deaths-hold-a-shard.py`, `rig/topics.py` | As strict |
+| `WaitCheck`, `TextCheck`, `ShareCheck`, the simulator's replacements, `DrawnChangesTest`, `FallingBehindTest`, `DeliveryTest`, `QuorumReadTest`, `InventoryTest`, `MoveModel`, `SeatModel`, `CopyModel`, `held-agents-behind-nginx`, `waiting-reader-fills-latest-from-young-panes` | Stricter |
+| All other changed tests and scripts | New cases, signatures or output only |
+
 ## Changed after d4c1b238, in ingest
 
-These are the author's notes, and await a second reader.
+These are the author's notes. They have had [a second reader](#a-second-reading-of-the-changes-after-d4c1b238).
 
 | Test | Change | Why |
 | --- | --- | --- |
@@ -406,7 +432,7 @@ These judgements are model-labelled, by a model that wrote none of the changes. 
 
 ## Changed with the heap's loans and the guard on exits
 
-These have had no second reader yet.
+These are the author's notes. They have had [a second reader](#a-second-reading-of-the-changes-after-d4c1b238).
 
 | Test | Change | Why |
 | --- | --- | --- |
@@ -429,7 +455,7 @@ These have had no second reader yet.
 
 ## The eased scenarios, a third time
 
-A model ran these once each, with seed 1 where they take one, at a load of 30 to 230. It also made the changes, which need a second reader.
+A model ran these once each, with seed 1 where they take one, at a load of 30 to 230. It also made the changes, which have had [a second reader](#a-second-reading-of-the-changes-after-d4c1b238).
 
 | Test | Form | Outcome |
 | --- | --- | --- |
@@ -457,6 +483,6 @@ A model ran these once each, with seed 1 where they take one, at a load of 30 to
 
 `drawn-faults.py` demanded that a batch with one 422 is saved by no request. [No system can keep that](bugs/held-up-hedge-is-saved-after-a-422.md), and the manual speaks of the request.
 
-It now records every request. Such a batch may be saved only if another request was sent when it was within the limit, or went to a node while that was cut off from its senders. A pause, a restart or a cut between members is no excuse. It also checks what it didn't before: each 422 is for a batch over 10 s ahead of its `server_time`, and no receipt comes earlier than that limit. Its faults, load and seeds are the same. The model that made this change has not had it read by another.
+It now records every request. Such a batch may be saved only if another request was sent when it was within the limit, or went to a node while that was cut off from its senders. A pause, a restart or a cut between members is no excuse. It also checks what it didn't before: each 422 is for a batch over 10 s ahead of its `server_time`, and no receipt comes earlier than that limit. Its faults, load and seeds are the same. The change has had [a second reader](#a-second-reading-of-the-changes-after-d4c1b238).
 
 Two more changed with it. `TenantNeighboursTest.norAScriptThatAsksThePlacer` is expected to fail, and passed by luck once the catalog had grown by a few bytes. It now demands the same of eight scripts. `BoundedWaitsTest.norDoesABatchThatItsSourcesLastHasOvertaken` has 1 or 70 batches of 10 ms overtake, where it had one of 250 ms.
