@@ -5,7 +5,7 @@
 **Cause.** Nothing stood between the call and the JVM's shutdown. A dying node noted the window, and the stop trusted that no node had got past it. Otherwise the mend's rerun would have ended the nodes again.
 That trust was false for a function that exits on some machines only, as a library may when it lacks a file.
 
-**Fix.** The JDK logs each `Runtime.exit` on the caller's thread before it acts. `ExitGuard` holds a function's thread in that logger, and `FunctionWatch` stops the query. A rerun then costs no node, so no exit's window is trusted any more, not even in a note of 0.5.
+**Fix.** `ExitGuard` refuses the exit, and `FunctionWatch` stops the query. It first held the thread in the JDK's logger, and [now throws](exit-keeps-a-lock.md). A rerun then costs no node, so no exit's window is trusted any more, not even in a note of 0.5.
 
 | Option | Why not |
 | --- | --- |
@@ -16,6 +16,6 @@ That trust was false for a function that exits on some machines only, as a libra
 
 **Tests.** `isolation/function-exits` failed before. `MendTest.consolesAgreeAfterAFunctionHasEndedOnlyOneNode` was expected to fail, and passes.
 
-**Cost.** Each such call keeps a sleeping thread and its stage's state until the node restarts, and holds a core's place for 3 s. If a console node is silent or has just restarted as a function exits, the mend skips the windows that it may have given.
+**Cost.** If a console node is silent or has just restarted as a function exits, [the mend skips](exit-beside-restart-skips-windows.md) the windows that it may have given.
 
-**Left.** A library that resets `java.util.logging`, or exits on a thread of its own, gets past the guard. So do [`Runtime.halt` and native code](function-halts-or-spins.md).
+**Left.** [`Runtime.halt` and native code](function-halts-or-spins.md) get past the guard.

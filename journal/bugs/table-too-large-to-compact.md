@@ -10,4 +10,4 @@
 
 **Test.** `LastResortsTest.aTableThatOutgrowsTheHeapLetsTheLogExpire`. It went on failing after that fix, because its heap of 4 MiB was smaller than one part. It now has ten times the heap, and eight times the rows.
 
-**Left.** A compaction waits while the heap has no room for one window's changes and a part.
+**Left.** A compaction waits while the heap has no room for [one window's changes](second-of-changes-blocks-a-table.md) and a part.

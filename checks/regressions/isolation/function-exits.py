@@ -3,8 +3,10 @@
 from rig import *
 
 own_network()
-functions("Bad", "public class Bad { @UserFunction public static long risky(long x) { if (x < 0) System.exit(3); return x; } }")
-c = Cluster({"ams": 3}, NUMBERS + "CREATE QUERY bystander AS SELECT COUNT(*) AS n FROM measurements;").form()
+functions("Bad", """public class Bad { @UserFunction public static long risky(long x) { if (x < 0) System.exit(3); return x; }
+    @UserFunction public static long aside(long x) { if (x < 0) new Thread(() -> System.exit(3)).start(); return x; } }""")
+c = Cluster({"ams": 3}, NUMBERS + """CREATE QUERY bystander AS SELECT COUNT(*) AS n FROM measurements;
+CREATE FUNCTION aside AS 'Bad.aside'; CREATE QUERY on_its_own_thread AS SELECT SUM(aside(x)) AS v FROM measurements;""").form()
 c.probe("ams")
 bystander = c.watch("ams-1", "bystander")
 for name, value in ("at_site", "SUM(risky(x))"), ("later", "risky(MIN(x))"), ("again", "MAX(risky(x))"):

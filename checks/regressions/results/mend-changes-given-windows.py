@@ -46,6 +46,8 @@ c.probe("ams")
 console = create("exits")
 spawn(c.call, "ams-1", "/v1/streams/measurements/batches", {"source": "hand", "rows": [{"k": 1, "x": -1}]})
 await_stop("exits")
+restart()  # The exit itself once did this. exit-beside-restart-skips-windows restarts them before the stop.
+await_stop("exits")
 mend("exits", console, gap=False)
 
 consoles = {name: create(name) for name in ("restored", "lost")}

@@ -2,6 +2,10 @@ package dev.braid.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.frame.BatchParser;
+import dev.braid.frame.Field;
+import dev.braid.frame.Schema;
+import dev.braid.frame.Type;
 import dev.braid.platform.Heap;
 import dev.braid.platform.HeapUse;
 import dev.braid.platform.Loop;
@@ -10,6 +14,7 @@ import dev.braid.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LargeParsesTest {
@@ -38,12 +43,13 @@ class LargeParsesTest {
     @Test
     void unusedSharesShutNoLargeBatchOutButFullBuffersDelayIt() {
         start(170);
+        long tenMebibytes = BatchParser.heapBytes(numbers(14), 10 << 20, false, 190_000);
         Heap.Room replies = loop.heap().room(HeapUse.UNREAD_REPLIES);
         replies.set(96 * MIB);
-        assertThat(reserve(77)).isNull();
+        assertThat(reserveBytes(tenMebibytes)).isNull();
         replies.set(0);
-        assertThat(reserve(77)).isNotNull();
-        assertThat(reserve(77)).as("a second at once").isNull();
+        assertThat(reserveBytes(tenMebibytes)).isNotNull();
+        assertThat(reserveBytes(tenMebibytes)).as("a second at once").isNull();
     }
 
     @Test
@@ -90,9 +96,19 @@ class LargeParsesTest {
         loop.heap().takeFromQueriesWith(loop, bytes -> queries.add(-bytes));
     }
 
+    private static Schema numbers(int columns) {
+        return Schema.of(IntStream.range(0, columns)
+                .mapToObj(column -> new Field("c" + column, Type.BIGINT, true))
+                .toArray(Field[]::new));
+    }
+
     private Runnable reserve(long mebibytes) {
+        return reserveBytes(mebibytes * MIB);
+    }
+
+    private Runnable reserveBytes(long bytes) {
         var answers = new ArrayList<Runnable>();
-        machine.run(() -> parses.reserve(loop, mebibytes * MIB, answers::add));
+        machine.run(() -> parses.reserve(loop, bytes, answers::add));
         world.runFor(Duration.ofSeconds(1));
         assertThat(answers).hasSize(1);
         return answers.getFirst();

@@ -3,7 +3,6 @@ package dev.braid.node;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.node.shell.EscapingLog;
-import dev.braid.node.shell.ExitGuard;
 import dev.braid.node.shell.LastWords;
 import dev.braid.platform.Tool;
 import dev.braid.sql.SqlPlanner;
@@ -32,9 +31,8 @@ public final class NodeCommand implements Tool {
         if (!cluster.topology().contains(self))
             throw new MalformedException(clusterFile + " has no node named " + name);
         System.setErr(new EscapingLog(System.err));
-        ExitGuard.install();
         var lastWords = new LastWords(data);
-        Thread.setDefaultUncaughtExceptionHandler((_, cause) -> lastWords.halt(cause));
+        Thread.setDefaultUncaughtExceptionHandler((_, cause) -> lastWords.uncaught(cause));
         Runtime.getRuntime().addShutdownHook(new Thread(lastWords::exiting));
         try (var node =
                 new RunningNode(cluster, self, data, RunningNode.Shell.ofThisProcess(lastWords::halt), platform -> {

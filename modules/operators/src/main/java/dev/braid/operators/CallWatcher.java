@@ -17,10 +17,8 @@ public interface CallWatcher {
 
     default void leave() {}
 
-    /** The call is about to end the process. True if its query is stopped instead, so that the thread must go no further. */
-    default boolean refusesExit() {
-        return false;
-    }
+    /** The call has been kept from ending the process. Whatever it does next, its query must stop. */
+    default void triedToExit() {}
 
     default <T> T watch(Supplier<T> work) {
         return ScopedValue.where(CURRENT, this).call(work::get);

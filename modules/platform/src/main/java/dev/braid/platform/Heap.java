@@ -81,6 +81,11 @@ public final class Heap {
         return takenBytes + more <= 90 * onePercent;
     }
 
+    /** Whether a task of a second or so can take so much more, and still leave the queries and the live path their shares. */
+    public boolean canSpare(long more) {
+        return more <= untakenBytes(HeapUse.Rank.STATE) - keptForQueries();
+    }
+
     /** What the buffers hold, less the part of the caches that they should have given up. */
     public long countedBytes() {
         long all = heldByUse.values().stream().mapToLong(AtomicLong::get).sum();
@@ -131,9 +136,12 @@ public final class Heap {
         return Math.max(0, leastUncountedBytes - heldBytes(HeapUse.UNCOUNTED));
     }
 
+    private long keptForQueries() {
+        return Math.max(0, QUERIES_PERCENT_BESIDE_READERS * onePercent - heldBytes(HeapUse.QUERIES));
+    }
+
     private long lendableBytes(HeapUse use) {
-        long forQueries = use == HeapUse.LARGE_PARSES ? 0 : QUERIES_PERCENT_BESIDE_READERS * onePercent;
-        return untakenBytes(use.rank) - unmeasuredBytes() - Math.max(0, forQueries - heldBytes(HeapUse.QUERIES));
+        return untakenBytes(use.rank) - unmeasuredBytes() - (use == HeapUse.LARGE_PARSES ? 0 : keptForQueries());
     }
 
     private synchronized void count(Room room) {

@@ -31,10 +31,6 @@ public record CrashNote(String version, String reason) {
         return suspect == null ? null : of(suspect, "it ran a node out of memory");
     }
 
-    static CrashNote ofExit(QueryCode code) {
-        return of(code, "a Java function of it ended a node's process");
-    }
-
     /** Release 0.5 added a stage and a window to the version, which other nodes may have got past. */
     static List<CrashNote> read(Disk disk) {
         return pairsIn(disk, FILE).stream()

@@ -274,11 +274,6 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
-    public @Nullable CrashNote blameForExit(long threadId) {
-        return context.meter().queryOf(threadId) instanceof QueryCode culprit ? CrashNote.ofExit(culprit) : null;
-    }
-
-    @Override
     public void tellOfCalls(Consumer<List<String>> functions) {
         context.meter().functions.tell(functions);
     }

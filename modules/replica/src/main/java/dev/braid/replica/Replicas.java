@@ -102,11 +102,6 @@ public interface Replicas {
         return null;
     }
 
-    /** The query to blame if a Java function is ending the process from this thread. Any thread may ask. */
-    default @Nullable CrashNote blameForExit(long threadId) {
-        return null;
-    }
-
     /** Has workers say which Java functions they are inside, each as {@code class.method}, whenever that changes. */
     default void tellOfCalls(Consumer<List<String>> functions) {}
 

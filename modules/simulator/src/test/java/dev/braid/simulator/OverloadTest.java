@@ -6,11 +6,16 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.ClusterFile;
+import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.control.Control;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.Planner;
+import dev.braid.platform.Heap;
+import dev.braid.platform.HeapUse;
+import dev.braid.platform.Loop;
+import dev.braid.replica.Failure;
 import dev.braid.simulator.check.ResultCheck;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.Deliveries;
@@ -73,6 +78,22 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
         raiseLoad(600);
         await(() -> slices() > 1, 25);
         assertCarriesOn();
+    }
+
+    @Test
+    void aStageThatPausesForALargeBatchIsNotSplit() {
+        start(1, BY_TARGET.formatted(20), 2, 384 << 20);
+        raiseLoad(200);
+        world.runFor(Duration.ofSeconds(10));
+        for (Node node : cluster.topology.nodes()) {
+            Loop loop = cluster.running(node.id()).loop();
+            Heap.Room parse = loop.heap().room(HeapUse.LARGE_PARSES, loop.heap().bytes());
+            loop.schedule(0, () -> parse.takeFromQueries(parse.freeWithoutQueries() - 1000, _ -> parse.set(0)));
+        }
+        await(() -> String.valueOf(costly().pausedBecause()).contains(Failure.BESIDE_A_BATCH), 10);
+        world.runFor(Duration.ofSeconds(30));
+        assertThat(slices()).isOne();
+        assertThat(consoles).noneMatch(Console::isLagging);
     }
 
     @Test

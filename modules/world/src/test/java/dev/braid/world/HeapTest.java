@@ -99,6 +99,16 @@ class HeapTest {
         assertThat(heap.isFull()).isFalse();
     }
 
+    /** An export's line counts for a third of the heap at most, whatever it takes. */
+    @Test
+    void aLineThatIsLargerThanItsShareFitsOnlyOnAnIdleNode() {
+        heap = new Heap(256 * MIB);
+        assertThat(heap.couldHold(220 * MIB)).isTrue();
+        heap.room(HeapUse.QUERIES).set(60 * MIB);
+        assertThat(heap.room(HeapUse.EXPORTS).isShort()).isFalse();
+        assertThat(heap.couldHold(220 * MIB)).isFalse();
+    }
+
     @Test
     void queriesLeaveRoomForTheLargestBody() {
         heap = new Heap(256 * MIB);

@@ -6,7 +6,7 @@ import java.util.List;
 
 /** The heap that one reading of a table may take, for as long as it is open. */
 public final class TableRoom implements AutoCloseable {
-    /** Rows are copied on their way into a reply or a batch. */
+    /** Rows are copied on their way into a reply or a batch. Their frames are the first copy. */
     private static final int COPIES = 3;
 
     /** About how much larger rows are than their frames. */
@@ -27,13 +27,21 @@ public final class TableRoom implements AutoCloseable {
         fetched = heap.room(HeapUse.FETCHED_TABLES);
         fetched.set(uncountedBytes);
         room = heap.room(HeapUse.TABLE_READS);
-        bytes = Math.max(room.limitBytes(), room.mostBytes() / LEAST_SHARE) / COPIES;
-        room.add(COPIES * Math.min(bytes, UNPACKING * bytesOf(frames)));
+        long most = mostBytes(heap), frameBytes = bytesOf(frames);
+        bytes = heap.canSpare(needFor(most, frameBytes))
+                ? most
+                : Math.max(room.limitBytes(), room.mostBytes() / LEAST_SHARE) / COPIES;
+        room.add(needFor(Math.min(bytes, UNPACKING * frameBytes), frameBytes));
     }
 
     /** For frames that nothing else counts. */
     static TableRoom withFrames(Heap heap, List<byte[]> frames) {
         return new TableRoom(heap, frames, bytesOf(frames));
+    }
+
+    /** Beside the frames. */
+    private static long needFor(long rowBytes, long frameBytes) {
+        return COPIES * rowBytes - Math.min(rowBytes, frameBytes);
     }
 
     private static long bytesOf(List<byte[]> frames) {

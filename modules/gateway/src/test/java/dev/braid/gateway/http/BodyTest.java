@@ -6,6 +6,7 @@ import dev.braid.platform.Heap;
 import dev.braid.platform.HeapUse;
 import dev.braid.wire.Digest;
 import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,18 @@ class BodyTest {
                     body.release();
                     assertThat(budget.usedBytes()).isZero();
                 }
+    }
+
+    @Test
+    void bracesInTextsOpenNoObjectWhereverABlockEnds() {
+        String row = "{\"t\":\"{\\\"a\\\":{}}\\\\\"},";
+        for (int blanks = 0; blanks < row.length(); blanks++) {
+            byte[] sent = (" ".repeat(blanks) + row.repeat(10_000)).getBytes(StandardCharsets.UTF_8);
+            var body = new Body(budget, 1 << 20, sent.length);
+            body.append(Unpooled.wrappedBuffer(sent));
+            assertThat(body.countObjects()).isEqualTo(10_000);
+            body.release();
+        }
     }
 
     @Test

@@ -7,7 +7,6 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,17 +63,15 @@ public final class LastWords {
         }
     }
 
-    /** A shutdown hook. A function gets here only if its libraries have reset the logging that {@link ExitGuard} relies on. */
-    public void exiting() {
-        if (marks instanceof CallMarks open) open.close();
-        if (!(replicas instanceof Replicas running)) return;
-        Thread.getAllStackTraces().forEach((thread, stack) -> {
-            if (isExiting(stack)) write(running.blameForExit(thread.threadId()));
-        });
+    /** A thread that a function has started may end by a refused exit, which harms no other. */
+    public void uncaught(Throwable cause) {
+        if (cause instanceof ExitGuard.Refused) LOG.warn("A thread has ended in place of the node", cause);
+        else halt(cause);
     }
 
-    private static boolean isExiting(StackTraceElement[] stack) {
-        return Arrays.stream(stack).anyMatch(frame -> frame.getClassName().equals("java.lang.Shutdown"));
+    /** A shutdown hook. A signal is no function's fault. */
+    public void exiting() {
+        if (marks instanceof CallMarks open) open.close();
     }
 
     private void write(@Nullable CrashNote note) {

@@ -24,7 +24,7 @@ public final class FunctionWatch {
         announce();
     }
 
-    /** Call on the loop once a second. {@code hung} hears of each query whose call doesn't return or tries to exit, and why it must stop. */
+    /** Call on the loop once a second. {@code hung} hears of each query whose call doesn't return, and why it must stop. */
     public void review(BiConsumer<QueryCode, String> hung) {
         for (Task task : overdue()) hung.accept(task.code, task.reason());
     }
@@ -38,7 +38,7 @@ public final class FunctionWatch {
         for (Task task : calling) {
             task.idleReviews = task.progressed ? 1 : task.idleReviews + 1;
             task.progressed = false;
-            if (task.givenUp || (task.idleReviews < PATIENCE_REVIEWS && !task.isExiting)) continue;
+            if (task.idleReviews != PATIENCE_REVIEWS) continue;
             task.givenUp = true;
             task.interrupt.run();
             overdue.add(task);
@@ -99,13 +99,12 @@ public final class FunctionWatch {
         }
 
         @Override
-        public boolean refusesExit() {
+        public void triedToExit() {
             isExiting = true;
-            return true;
         }
 
         private void throwIfGivenUp() {
-            if (givenUp) throw new QueryLimitException(reason());
+            if (givenUp || isExiting) throw new QueryLimitException(reason());
         }
 
         private String reason() {

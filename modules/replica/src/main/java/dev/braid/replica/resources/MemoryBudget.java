@@ -198,6 +198,10 @@ public final class MemoryBudget {
 
         private Loan() {}
 
+        public long mostBytes() {
+            return lent.mostBytes();
+        }
+
         /** False if that is too much. It counts all the same, until it is closed. */
         public boolean grow(long more) {
             synchronized (MemoryBudget.this) {

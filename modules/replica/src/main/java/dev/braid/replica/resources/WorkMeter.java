@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Notes what the queries' work on this node costs, and which is under way. */
 public final class WorkMeter {
@@ -35,10 +34,6 @@ public final class WorkMeter {
     /** The query of each task that is running, the oldest first. Any thread may ask. */
     public synchronized List<QueryCode> underWay() {
         return List.copyOf(underWay.values());
-    }
-
-    public synchronized @Nullable QueryCode queryOf(long threadId) {
-        return underWay.get(threadId);
     }
 
     public Sample takeSample() {

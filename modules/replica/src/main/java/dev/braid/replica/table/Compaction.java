@@ -2,8 +2,6 @@ package dev.braid.replica.table;
 
 import dev.braid.frame.LateRows;
 import dev.braid.ingest.SealedLog;
-import dev.braid.operators.Compactor;
-import dev.braid.operators.SiteRunner;
 import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.vector.Limits;
 import dev.braid.replica.resources.MemoryBudget;
@@ -20,9 +18,8 @@ import org.jspecify.annotations.Nullable;
  * gathered in memory, and merged with the checkpoint one part at a time. Every member comes to the same bytes.
  */
 final class Compaction {
-
-    /** Touched only by worker threads, one at a time. */
-    private record Gathering(SiteRunner runner, Compactor changes) {}
+    /** Unpacked, a window's changes take four times their weight. Those that weigh over this part of the most room stay packed. */
+    private static final int HEAVY_SHARE = 12;
 
     final long from;
 
@@ -40,7 +37,7 @@ final class Compaction {
     private @Nullable PartMerger merger;
     private int partsRead;
     private int partsMade;
-    private @Nullable Gathering gathering;
+    private @Nullable GatheredChanges gathering;
     private @Nullable List<byte[]> changes;
     private AsOf asOf;
     private long enoughBytes = Long.MAX_VALUE;
@@ -120,17 +117,13 @@ final class Compaction {
         worker.run(urgent, () -> Limits.lifted(task), done);
     }
 
-    private Gathering gathering() {
-        if (gathering == null) {
-            Compactor gathered = source.newCompactor();
-            gathering = new Gathering(source.newRunner(), gathered);
-            gathering.runner().meter(bytes -> room.resize(bytes + gathered.heapBytes()));
-        }
+    private GatheredChanges gathering() {
+        if (gathering == null) gathering = new GatheredChanges(source, room.mostBytes() / HEAVY_SHARE, room::resize);
         return gathering;
     }
 
     private List<byte[]> changedParts() {
-        List<byte[]> parts = gathering().changes().frames(SharePart.LEAST_PARTS);
+        List<byte[]> parts = gathering().parts();
         room.resize(bytesOf(parts));
         return parts;
     }
@@ -149,25 +142,11 @@ final class Compaction {
 
     private void gather(SealedLog.SealedWindow sealed) {
         if (worker.isStopped()) return;
-        work(
-                () -> {
-                    gathering()
-                            .changes()
-                            .add(sealed.window(), gathering().runner().run(sealed.window(), sealed.batches()));
-                    if (source.takesLateRows())
-                        gathering()
-                                .runner()
-                                .runLate(sealed.arrivals())
-                                .forEach(gathering().changes()::addLate);
-                    long bytes = gathering().changes().heapBytes();
-                    room.resize(bytes);
-                    return bytes;
-                },
-                bytes -> {
-                    next = sealed.window() + 1;
-                    if (bytes >= enoughBytes) asOf = AsOf.startOf(next);
-                    resume();
-                });
+        work(() -> gathering().add(sealed), bytes -> {
+            next = sealed.window() + 1;
+            if (bytes >= enoughBytes) asOf = AsOf.startOf(next);
+            resume();
+        });
     }
 
     private void serve(List<byte[]> changed) {

@@ -26,7 +26,7 @@ final class PartMerger {
     /** First halves, which may yet be joined with what follows. */
     private final List<Weighed> undecided = new ArrayList<>();
 
-    /** {@code changes} has a frame for each of the widest ranges. */
+    /** {@code changes} has a frame for each of the widest ranges, in one round or more. */
     PartMerger(Supplier<Compactor> compactors, List<byte[]> changes, long window, LongConsumer meter) {
         this.compactors = compactors;
         this.changes = changes;
@@ -38,11 +38,12 @@ final class PartMerger {
     List<SharePart> merge(KeyRange range, List<byte[]> older) {
         Compactor compactor = compactors.get();
         older.forEach(compactor::add);
-        byte[] newer = changes.get(range.slice() / (range.slices() / changes.size()));
-        compactor.add(
-                range.slices() == changes.size()
-                        ? newer
-                        : compactor.divide(newer, List.of(range)).getFirst());
+        int widest = range.slice() / (range.slices() / SharePart.LEAST_PARTS);
+        for (int i = widest; i < changes.size(); i += SharePart.LEAST_PARTS)
+            compactor.add(
+                    range.slices() == SharePart.LEAST_PARTS
+                            ? changes.get(i)
+                            : compactor.divide(changes.get(i), List.of(range)).getFirst());
         compactor.forgetBefore(window);
         meter.accept(compactor.heapBytes());
 

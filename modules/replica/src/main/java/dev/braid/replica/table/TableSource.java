@@ -2,10 +2,12 @@ package dev.braid.replica.table;
 
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
+import dev.braid.frame.Batch;
 import dev.braid.operators.Compactor;
 import dev.braid.operators.SiteRunner;
 import dev.braid.operators.plan.TableBranch;
 import dev.braid.replica.flow.QueryCode;
+import java.util.List;
 
 /**
  * How a trio computes a table's changes, taken from any query that reads it.
@@ -15,7 +17,16 @@ import dev.braid.replica.flow.QueryCode;
 record TableSource(TableBranch table, QueryCode code, String stream, Site site, long firstWindow) {
     /** A change to a table with a primary key that turns out late is made again, and a pane has what its log counts. */
     boolean takesLateRows() {
-        return !table.isOfPanes() && !site.name().equals(Topology.TABLES);
+        return !table.isOfPanes() && !hasPrimaryKey();
+    }
+
+    /** The least groups of a window's batches that can be run apart. Any other table may sum them. */
+    List<List<Batch>> divide(List<Batch> batches) {
+        return hasPrimaryKey() ? batches.stream().map(List::of).toList() : List.of(batches);
+    }
+
+    private boolean hasPrimaryKey() {
+        return site.name().equals(Topology.TABLES);
     }
 
     long latenessWindows() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.catalog.Priority;
 import dev.braid.frame.Type;
+import dev.braid.operators.CallWatcher;
 import dev.braid.operators.expr.Evaluator;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.UserFunction;
@@ -35,10 +36,22 @@ public class FunctionWatchTest {
         return 1;
     }
 
+    /** It catches what the node's guard throws, as a library may. */
+    @UserFunction
+    public static long exit() {
+        CallWatcher.CURRENT.get().triedToExit();
+        return 1;
+    }
+
+    @Test
+    void aCallThatHasTriedToExitGivesNoResult() {
+        assertThatThrownBy(call("exit", 1)::join).hasMessageContaining("tried to end");
+    }
+
     /** The interrupt makes the function throw, which would otherwise count as a null. */
     @Test
     void aCallThatNeverReturnsStopsItsQueryAndGivesNoResult() {
-        CompletableFuture<Chunk> work = call(1);
+        CompletableFuture<Chunk> work = call("lookUp", 1);
         CALLED.acquireUninterruptibly();
         review(FunctionWatch.PATIENCE_REVIEWS);
         assertThat(stopped).containsExactly("a call of the Java function lookUp did not return within a minute");
@@ -49,7 +62,7 @@ public class FunctionWatchTest {
     void slowCallsMayTakeAnyTimeTogetherAndAreAnnouncedBeforehand() {
         var heard = new CopyOnWriteArrayList<List<String>>();
         watch.tell(heard::add);
-        CompletableFuture<Chunk> work = call(3);
+        CompletableFuture<Chunk> work = call("lookUp", 3);
         for (int row = 0; row < 3; row++) {
             CALLED.acquireUninterruptibly();
             assertThat(heard.getLast()).hasSize(1);
@@ -65,8 +78,8 @@ public class FunctionWatchTest {
         for (int i = 0; i < times; i++) watch.review((_, reason) -> stopped.add(reason));
     }
 
-    private CompletableFuture<Chunk> call(int rows) {
-        var call = new Expr.UserCall(FunctionWatchTest.class.getName(), "lookUp", List.of(), Type.BIGINT);
+    private CompletableFuture<Chunk> call(String function, int rows) {
+        var call = new Expr.UserCall(FunctionWatchTest.class.getName(), function, List.of(), Type.BIGINT);
         return CompletableFuture.supplyAsync(
                 () -> watch.watch(
                         code, () -> new Evaluator(List.of(call), () -> 0).evaluate(new Chunk(new Vector[0], rows))),
