@@ -26,6 +26,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
@@ -56,6 +57,7 @@ final class KafkaTopic implements Destination {
     static final class Tenure {
         private long startedMillis;
         private boolean begun;
+        private boolean wasFenced;
 
         Tenure() {
             this(System.currentTimeMillis());
@@ -72,7 +74,6 @@ final class KafkaTopic implements Destination {
     private final String query;
     private final boolean mayHaveExpired;
     private final KafkaProducer<String, String> producer;
-    private final Duration transactionTimeout;
     private long leastOffset;
 
     /** Past the marker of an abort, which may still be on its way. */
@@ -95,17 +96,13 @@ final class KafkaTopic implements Destination {
         } catch (KafkaException e) {
             throw failure(e);
         }
-        transactionTimeout = Duration.ofMillis(Long.parseLong(
-                own.getProperty("transaction.timeout.ms", "60000").strip()));
     }
 
     @Override
     public OptionalLong resume() throws IOException {
         try {
             createTopicIfAbsent();
-            // A fenced producer gets the same error as one whose transaction timed out, and a new one would fence the
-            // successor.
-            if (tenure.begun && lastOwnersStart() > tenure.startedMillis) throw takenOver();
+            if (tenure.begun) yieldToASuccessor();
             startTransactions();
             // The last owner's clock may be ahead of this one.
             if (!tenure.begun) tenure.startedMillis = Math.max(tenure.startedMillis, lastOwnersStart() + 1);
@@ -124,7 +121,6 @@ final class KafkaTopic implements Destination {
     public void write(WindowReader.Window window) throws IOException {
         // Lateness describes one delivery, and isn't a part of the result.
         String value = window.event().<ObjectNode>deepCopy().without("late").toString();
-        long beganNanos = System.nanoTime();
         try {
             long offset = sendInTransaction(query + "/" + window.window(), value);
             // The producer rides out a broker's restart by itself, even if that has lost records.
@@ -138,9 +134,6 @@ final class KafkaTopic implements Destination {
             // The commit's marker takes an offset too.
             leastOffset = offset + 2;
         } catch (KafkaException | ExecutionException e) {
-            // Before Kafka 4, a transaction that has timed out gets a rival's error. The next resume tells them apart.
-            if (Duration.ofNanos(System.nanoTime() - beganNanos).compareTo(transactionTimeout.dividedBy(2)) > 0)
-                throw new IOException("Kafka: " + e.getMessage(), e);
             throw failure(e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -219,8 +212,18 @@ final class KafkaTopic implements Destination {
         return owner == null ? 0 : Long.parseLong(new String(owner.value(), StandardCharsets.US_ASCII));
     }
 
-    private static MalformedException takenOver() {
-        return new MalformedException("another sink has taken the topic over, or has the same transactional.id");
+    /**
+     * A producer is fenced by a successor, by a predecessor's retry and by a timeout alike, so only a record's header ends a
+     * sink. Starting again would fence a successor that has yet to write one, so the last writer gives it time.
+     */
+    private void yieldToASuccessor() throws InterruptedException {
+        long owner = lastOwnersStart();
+        for (int waited = 0; tenure.wasFenced && owner == tenure.startedMillis && waited < QUIET_SECONDS; waited++) {
+            Thread.sleep(Duration.ofSeconds(1));
+            owner = lastOwnersStart();
+        }
+        if (owner > tenure.startedMillis) throw new MalformedException("another sink has taken the topic over");
+        tenure.wasFenced = false;
     }
 
     private OptionalLong lastWindow() {
@@ -289,7 +292,7 @@ final class KafkaTopic implements Destination {
     private IOException failure(Exception failure) {
         for (Throwable cause = failure; cause != null; cause = cause.getCause())
             switch (cause) {
-                case ProducerFencedException _ -> throw takenOver();
+                case ProducerFencedException _, InvalidProducerEpochException _ -> tenure.wasFenced = true;
                 case RecordTooLargeException _ ->
                     throw new MalformedException("a window is too large for the topic; raise its max.message.bytes");
                 // The settings have worked, so it is a broker's name that is gone, as a stopped container's is.

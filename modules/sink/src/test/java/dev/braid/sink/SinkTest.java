@@ -526,6 +526,7 @@ class SinkTest {
             assertTheUsersTransactionalIdIsKeptAndRepeatsNoWindow(broker);
             assertAGroupInTheSettingsKeepsItsOffsets(broker);
             assertTheLaterSinkWinsWhateverItsClock(broker);
+            assertTheOldSinksRetryDoesNotEndTheNewOne(broker);
             assertALostTailLeavesNoGap(broker);
             assertATimeoutIsNoRivalUnderKafka3sProtocol(broker);
         }
@@ -594,6 +595,58 @@ class SinkTest {
                     .anyMatch(listed -> listed.transactionalId().equals("team.sink"));
             old.write(window(2));
             assertThatThrownBy(() -> successor.write(window(2))).hasMessageContaining("something else has written");
+        }
+    }
+
+    /** Does what an old sink's retry does, between a record and its commit. */
+    public static final class Fence implements ProducerInterceptor<String, String> {
+        private String broker;
+
+        @Override
+        public ProducerRecord<String, String> onSend(ProducerRecord<String, String> record) {
+            return record;
+        }
+
+        @Override
+        public void onAcknowledgement(RecordMetadata metadata, Exception failure) {
+            try (var admin = Admin.create(Map.of("bootstrap.servers", broker))) {
+                admin.fenceProducers(List.of("braid-sink.contested"))
+                        .all()
+                        .toCompletionStage()
+                        .toCompletableFuture()
+                        .join();
+            }
+        }
+
+        @Override
+        public void configure(Map<String, ?> settings) {
+            broker = (String) settings.get("bootstrap.servers");
+        }
+
+        @Override
+        public void close() {}
+    }
+
+    private static void assertTheOldSinksRetryDoesNotEndTheNewOne(String broker) throws Exception {
+        var settings = new Properties();
+        settings.setProperty("bootstrap.servers", broker);
+        KafkaTopic.Tenure older = new KafkaTopic.Tenure(1000), newer = new KafkaTopic.Tenure(2000);
+        try (var old = new KafkaTopic(settings, "contested", "q", false, older)) {
+            old.resume();
+            old.write(window(1));
+        }
+        settings.setProperty("interceptor.classes", Fence.class.getName());
+        try (var successor = new KafkaTopic(settings, "contested", "q", false, newer)) {
+            settings.remove("interceptor.classes");
+            successor.resume();
+            assertThatThrownBy(() -> successor.write(window(2))).isInstanceOf(IOException.class);
+        }
+        try (var successor = new KafkaTopic(settings, "contested", "q", false, newer);
+                var old = new KafkaTopic(settings, "contested", "q", false, older)) {
+            assertThat(successor.resume()).hasValue(1);
+            successor.write(window(2));
+            assertThatThrownBy(old::resume).hasMessageContaining("taken the topic over");
+            successor.write(window(3));
         }
     }
 
