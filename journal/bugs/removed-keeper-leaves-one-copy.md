@@ -4,8 +4,10 @@
 
 **Cause.** The inventory asked only that some member has each window. That is right for a restart, after which the disk comes back.
 
-**Fix.** A running node that has lost its seat is let go once two machines of the trio have each of its windows. A drain waits for that too. A dead node is judged as before, since waiting gains nothing.
+**Fix.** A running node that has lost its seat is let go once two machines of the trio have each of its windows. A dead node is judged as before, since waiting gains nothing.
+
+At first the drain waited for that too. The tester's script then showed `nodes replace` running out of time behind a narrow link, so the drain now only says that the disk is still needed.
 
 **Test.** `InventoryTest.aNodeThatHasLostItsSeat…`, which failed before, and `copies/removed-keeper-leaves-one-copy`.
 
-**Cost.** A planned replacement lasts until the heir has copied the raw history.
+**Cost.** A replaced member can be removed only once the heir has copied the raw history.

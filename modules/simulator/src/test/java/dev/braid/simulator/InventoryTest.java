@@ -80,7 +80,8 @@ class InventoryTest extends TableScenario {
         assertThat(mayStop("s0-4")).isFalse();
         assertThat(answer("DELETE nodes/s0-4", "")).contains("raw rows");
         lack("s0-1", Gaps.NONE);
-        assertThat(line("s0-4").get("handing_over").asBoolean()).isTrue();
+        assertThat(line("s0-4").toString()).contains("only one machine", "\"handing_over\":false");
+        assertThat(mayStop("s0-4")).isFalse();
         assertThat(answer("DELETE nodes/s0-4", "")).contains("only one machine");
         lack("s0-2", Gaps.NONE);
         assertThat(send("DELETE nodes/s0-4", "")).isEqualTo(200);

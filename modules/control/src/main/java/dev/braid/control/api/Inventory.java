@@ -81,7 +81,7 @@ final class Inventory {
 
     /** A sentence for each thing of which some nodes may have the last copy, apart from what their {@linkplain #doubtAbout trios} copy. */
     List<String> lastCopiesOn(List<NodeId> leaving) {
-        return Stream.of(lastCheckpointsOn(leaving), lastResultsOn(leaving), lastRowsOn(leaving, _ -> true))
+        return Stream.of(lastCheckpointsOn(leaving), lastResultsOn(leaving), rowsOn(leaving, _ -> true, true))
                 .flatMap(List::stream)
                 .toList();
     }
@@ -112,6 +112,10 @@ final class Inventory {
 
     /** Only members' copies count, since no other node answers for a trio. A retired site's rows have gone with it. */
     List<String> lastRowsOn(List<NodeId> leaving, Predicate<Trio> concerned) {
+        return rowsOn(leaving, concerned, false);
+    }
+
+    private List<String> rowsOn(List<NodeId> leaving, Predicate<Trio> concerned, boolean givesUpDisks) {
         var losses = new ArrayList<String>();
         for (Site site : state.topology().sites())
             for (Trio trio : site.trios()) {
@@ -122,16 +126,17 @@ final class Inventory {
                 for (String name : site.streams())
                     if (state.catalog().findStream(name) instanceof StreamDefinition stream
                             && stream.retentionWindows() > 0
-                            && whoHasCopied(name, trio, holders) instanceof String tooFew)
+                            && whoHasCopied(name, trio, holders, givesUpDisks) instanceof String tooFew)
                         losses.add(tooFew + " has yet copied the raw rows of " + name + " that " + keep(holders));
             }
         return losses;
     }
 
     /** Null if enough have. A running node that has lost its seat leaves two copies behind, since nothing presses it to go. */
-    private @Nullable String whoHasCopied(String stream, Trio trio, List<NodeId> holders) {
+    private @Nullable String whoHasCopied(String stream, Trio trio, List<NodeId> holders, boolean givesUpDisks) {
         Function<HistoryGaps, HistoryGaps.Gaps> shelf = history -> history.ofRows(trio.name(), stream);
         if (hasLastFiles(holders, trio.members(), shelf)) return "no other member of " + trio.name();
+        if (!givesUpDisks) return null;
         List<NodeId> former = holders.stream()
                 .filter(node -> !trio.members().contains(node)
                         && gapsIn(view.report(node)).isPresent())
