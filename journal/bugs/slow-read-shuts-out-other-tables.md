@@ -10,4 +10,4 @@ We first let the slow read go on beside the others. The small read then failed i
 
 **Test.** `tables/slow-read-shuts-out-other-tables`, and `TenantNeighboursTest.aReadLastsAsLongAsItsPartsComeAndHoldsUpNoInsertion`. The question's part has none.
 
-**Cost.** A slow read still gets 503 at a node that has other such requests.
+**Cost.** A slow read still gets 503 at a node that has other such requests. `aSlowReadOutlastsASmallOne` is expected to fail for that.

@@ -83,7 +83,7 @@ class TenantNeighboursTest extends TableScenario {
     @Test
     @ExpectedToFail(
             because = "The fetch overloads so narrow a link, which then drops small messages too",
-            with = "the script")
+            with = "the insertion before the script|the script of turn")
     void norAScriptThatAsksThePlacer() {
         startWithRulesBehindANarrowLink(30);
 
@@ -101,6 +101,20 @@ class TenantNeighboursTest extends TableScenario {
             assertThat(read).as("the read beside the script").isEmpty();
             world.runUntil(() -> !read.isEmpty(), Duration.ofSeconds(180));
         }
+    }
+
+    @Test
+    @ExpectedToFail(because = "It gives way, since it may be filling the link", with = "the slow read")
+    void aSlowReadOutlastsASmallOne() {
+        startWithRulesBehindANarrowLink(10);
+        assertThat(send("POST sql", "CREATE TABLE small (k BIGINT PRIMARY KEY)"))
+                .isEqualTo(200);
+
+        List<Control.Response> read = Requests.begin(cluster, operatorsNode, "GET tables/rules/rows", "");
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(send("GET tables/small/rows", "")).isEqualTo(200);
+        world.runUntil(() -> !read.isEmpty(), Duration.ofSeconds(120));
+        assertThat(read.getFirst().status()).as("the slow read").isEqualTo(200);
     }
 
     @Test
