@@ -18,10 +18,10 @@ c.await_expiry("ams", "s", this_window() + 1)
 need(ask(c, old, question, 30) == right and kept(old), "the rows were not kept")
 if not CONTROL:
     narrow(c, new, 50)
-need(c.api(f"nodes/{old}/replace", {"with": new}, at=other)[0] == 200, "the seat did not move")  # The commands wait for the drain.
+need(c.command("nodes", "replace", old, "--with", new, "--at", other).returncode == 0, "the seat did not move")
 if CONTROL:
     need(eventually(lambda: kept(new)), "the heir copied nothing")
-if not eventually(lambda: c.api("nodes/" + old, method="DELETE", at=other)[0] == 200, 20, 1):
+if not eventually(lambda: c.command("nodes", "remove", old, "--at", other).returncode == 0, 45, 3):
     fine("the old keeper may not go yet")
 say("MiB of files:", {node: kept(node) for node in c.nodes})
 c.kill(old)
