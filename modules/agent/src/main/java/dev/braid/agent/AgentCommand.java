@@ -8,6 +8,7 @@ import dev.braid.agent.kafka.TopicReader;
 import dev.braid.agent.sessions.RouteLog;
 import dev.braid.agent.sessions.RouteTable;
 import dev.braid.client.BatchSender;
+import dev.braid.client.Leftovers;
 import dev.braid.client.Nodes;
 import dev.braid.client.RowValues;
 import dev.braid.client.SavedRows;
@@ -160,6 +161,9 @@ public final class AgentCommand implements Tool {
         String name = source != null ? source : InetAddress.getLocalHost().getHostName() + "-" + input.format;
         Nodes reached = nodes();
         Schema own = input.schema();
+        var earlier = new EarlierRuns(reached, input.stream(), progress, this::log);
+        if (SpoolDirectories.inDoubt(spool, input.stream(), name, site, nodes).orElse(null) instanceof Leftovers unsent)
+            earlier.sendFirst(unsent);
         Path directory = SpoolDirectories.find(spool, input.stream(), name, site, nodes, this::log);
         try (var columns = new StreamColumns(
                 () -> BatchSender.columnsOf(reached, site, input.stream(), name, progress::delayed),
@@ -169,13 +173,9 @@ public final class AgentCommand implements Tool {
             var formats = new CopyOnWriteArrayList<Format>();
             try (var writer = new StreamWriter(
                     sender(reached, sent), name, sent, directory, progress.listener(sent, this::flushRoutes))) {
-                var earlier = new EarlierRuns(
-                        SpoolDirectories.beside(directory, input.stream(), name, site),
-                        reached,
-                        input.stream(),
-                        this::log);
+                Thread others = earlier.start(SpoolDirectories.beside(directory, input.stream(), name, site));
                 sendAll(writer, directory, layout, formats, () -> columns.checkNoneIsLeftOut(sent, formats));
-                earlier.finish();
+                EarlierRuns.finish(others);
             } finally {
                 hasSummedUp = true;
                 log(progress.summary());

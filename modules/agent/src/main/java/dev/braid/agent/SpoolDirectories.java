@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -81,18 +82,35 @@ final class SpoolDirectories {
             String named = decode(siteOf(spool));
             if (spool.equals(own) || !StreamWriter.hasUnsentBatches(spool)) continue;
             if (site != null && !named.isEmpty() && !named.equals(site)) continue;
-            List<String> its = lastRun(spool);
-            Stream<String> addresses = its.size() > 1
-                    ? its.stream().skip(1)
-                    : Stream.of(spool.getFileName().toString().substring(prefix.length()));
-            found.add(new Leftovers(
-                    spool,
-                    named.isEmpty() ? null : named,
-                    addresses
-                            .map(address -> URI.create("http://" + decode(address)))
-                            .toList()));
+            found.add(leftoversOf(spool, prefix));
         }
         return found;
+    }
+
+    /** The batches that a run would find in its own spool, if just one of it and the last run names a site and they may be of two. */
+    static Optional<Leftovers> inDoubt(Path root, String stream, String source, @Nullable String site, List<URI> nodes)
+            throws IOException {
+        String prefix = prefixOf(stream, source);
+        Path spool = root.resolve(prefix + encode(nodes.getFirst().getAuthority()));
+        if (!StreamWriter.hasUnsentBatches(spool) || lastRun(spool).size() == 1) return Optional.empty();
+        boolean mayDiffer = site == null
+                ? !lastRun(spool).getFirst().isEmpty()
+                : siteOf(spool).isEmpty() && Files.notExists(Path.of(spool + "@" + encode(site)));
+        return mayDiffer ? Optional.of(leftoversOf(spool, prefix)) : Optional.empty();
+    }
+
+    private static Leftovers leftoversOf(Path spool, String prefix) throws IOException {
+        String named = decode(siteOf(spool));
+        List<String> run = lastRun(spool);
+        Stream<String> addresses = run.size() > 1
+                ? run.stream().skip(1)
+                : Stream.of(spool.getFileName().toString().substring(prefix.length()));
+        return new Leftovers(
+                spool,
+                named.isEmpty() ? null : named,
+                addresses
+                        .map(address -> URI.create("http://" + decode(address)))
+                        .toList());
     }
 
     private static String prefixOf(String stream, String source) {

@@ -17,6 +17,7 @@ import dev.braid.frame.JsonRows;
 import dev.braid.frame.NetText;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
+import dev.braid.testing.ExpectedToFail;
 import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
@@ -339,6 +340,24 @@ class FeedsTest {
         Files.writeString(ams.resolve("site"), "ams\n" + addresses(1, 2, 3) + "\n");
         assertThat(spool("p", "rtm", 1, 2, 3)).isNotEqualTo(ams);
         assertThat(spool("p", "ams", 4, 2, 3)).isEqualTo(ams);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"rtm,,true", ",ams,true", "rtm,rtm,false", "rtm,ams,false", ",,false"})
+    void batchesLeaveFirstIfOnlyOneRunNamesItsSite(String last, String next, boolean leaveFirst) throws Exception {
+        Files.createFile(spool("p", last, 1, 2, 3).resolve("1-2.batch"));
+        assertThat(SpoolDirectories.inDoubt(directory, "m", "p", next, addresses(1, 2, 3))
+                        .isPresent())
+                .isEqualTo(leaveFirst);
+    }
+
+    @Test
+    @ExpectedToFail(because = "A neighbouring site's addresses look like a replaced node", with = "taken along")
+    void orIfNeitherDoesAndTheirAddressesDiffer() throws Exception {
+        Files.createFile(spool("p", null, 1, 2, 3).resolve("1-2.batch"));
+        assertThat(SpoolDirectories.inDoubt(directory, "m", "p", null, addresses(1, 2, 4)))
+                .as("taken along")
+                .isPresent();
     }
 
     private final List<String> remarks = new ArrayList<>();
