@@ -77,6 +77,7 @@ These ran with intents and their fixes, shortly before 8054d1dd:
 | --- | --- |
 | `drawn-faults.py`, seeds 4 and 5 | 9,175 changes through 143 faults broke no promise of tables. Nor did 9,416 with seed 3, before the fixes. |
 | Its checks of batches | **All three runs failed.** Hedges were saved after another member's 422, and with seed 4, four exports lacked an `arrived`. |
+| Seeds 3, 4 and 5 again, with [that fixed](bugs/half-late-batch-lacks-arrived.md) and [the check of 422 replaced](changed-tests.md#the-campaigns-check-of-422) | All passed: 18,735 changes, 119,054 batches and 2,275 exports through 269 faults. The runs were shorter. One of 62 faults also passed without the fix, so they don't prove it. |
 | `DrawnChangesTest`, five seeds, after that commit | 1,972 changes, and nothing wrong |
 | The first testers' 29 scripts on tables | All hold. |
 | `drawn-conversations.py 10000 7` | No verdict. It was stopped after 21 minutes on an overloaded machine. |
