@@ -407,6 +407,15 @@ These judgements are model-labelled, by a model that wrote none of the changes. 
 | `DrawnChangesTest` | Always draws deletions by a condition | Stricter |
 | `AbandonedDropTest` | Four kinds of object, and the cut heals just after the new one is made | Stricter |
 
+Testers judged the first and the last of these to be weaker than at d4c1b238, so both were changed again.
+
+| Test | What it now demands |
+| --- | --- |
+| `AbandonedDropTest` | Its first form is back, with its timing. The four other cases had looked only for a word in a backup. They now demand the same declarations as before the heal, and that the object works. |
+| The pipelined changes | In a second case, the first four arrive 3 s before their turns, as they did at first. They must take under 2.25 s, which the first form implied. The last arrives only 800 ms before the newer change. |
+
+The first form of the pipelined case can't return unchanged. Intents add a round trip to each change, so its last request now arrives 721 ms before the newer one. The two then count as rivals, and 200 is a right answer.
+
 ## Blind spots in the checks of tables
 
 | Test | What it now demands |

@@ -81,3 +81,5 @@ These ran with intents and their fixes, shortly before 8054d1dd:
 | `DrawnChangesTest`, five seeds, after that commit | 1,972 changes, and nothing wrong |
 | The first testers' 29 scripts on tables | All hold. |
 | `drawn-conversations.py 10000 7` | No verdict. It was stopped after 21 minutes on an overloaded machine. |
+
+At 6168a451, `drawn-conversations.py` ran seeds 0 to 9,999, in eight parts of about 3 minutes. **None of the 10,000 differed from PostgreSQL.** 8,085 were alike to the end, and Braid refused a step in 1,814. In the rest, only PostgreSQL refused a null before the commit.

@@ -13,11 +13,11 @@ import java.util.function.BiConsumer;
 final class BatchEndpoint {
     private final Doorkeeper doorkeeper;
     private final BatchIntake intake;
-    private final BiConsumer<Exchange, HttpError> unknownStreams;
+    private final BiConsumer<Exchange, HttpError> unknownNames;
 
     BatchEndpoint(NodeView node, Inlet inlet, LargeParses largeParses, Doorkeeper doorkeeper, Metrics metrics) {
         this.doorkeeper = doorkeeper;
-        unknownStreams = new UnknownStreams(node)::refuse;
+        unknownNames = new UnknownNames(node)::refuse;
         intake = new BatchIntake(node, inlet, largeParses, metrics);
     }
 
@@ -33,7 +33,7 @@ final class BatchEndpoint {
     }
 
     private void serve(Exchange exchange, Doorkeeper.Pass pass, BatchHeaders headers) {
-        exchange.onNotFound(unknownStreams);
+        exchange.onNotFound(unknownNames);
         intake.serve(exchange, pass, headers);
     }
 

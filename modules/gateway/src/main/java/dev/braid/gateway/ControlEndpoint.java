@@ -1,5 +1,7 @@
 package dev.braid.gateway;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.control.Control;
 import dev.braid.gateway.access.Quotas;
 import dev.braid.gateway.access.Right;
@@ -7,6 +9,8 @@ import dev.braid.gateway.http.Exchange;
 import dev.braid.gateway.http.HttpError;
 import dev.braid.gateway.http.Json;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Hands the calls of the control API to this node's control, saying who makes them. */
 record ControlEndpoint(Backend backend, Doorkeeper doorkeeper, Quotas quotas) {
+    private static final ObjectMapper JSON = new ObjectMapper();
     private static final Control.Response REVOKED = refusal(401, "the token is no longer good");
 
     void serve(Exchange exchange, List<String> path) {
@@ -32,7 +37,8 @@ record ControlEndpoint(Backend backend, Doorkeeper doorkeeper, Quotas quotas) {
                 place.release();
                 boolean isWithheld = method.equals("GET") && !request.allowed().getAsBoolean();
                 Control.Response response = isWithheld ? REVOKED : made;
-                exchange.reply(response.status(), Json.CONTENT_TYPE, response.json());
+                if (response.status() == 404) exchange.refuse(new HttpError(404, errorIn(response)));
+                else exchange.reply(response.status(), Json.CONTENT_TYPE, response.json());
             };
             backend.loop().defer(() -> {
                 // After a pause this may be a change that its caller has since reversed.
@@ -75,6 +81,18 @@ record ControlEndpoint(Backend backend, Doorkeeper doorkeeper, Quotas quotas) {
                 () -> doorkeeper.stillAdmits(pass),
                 turn,
                 abandoned);
+    }
+
+    static JsonNode bodyOf(Control.Response response) {
+        try {
+            return JSON.readTree(response.json());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static String errorIn(Control.Response refusal) {
+        return bodyOf(refusal).path("error").asText();
     }
 
     private static Control.Response refusal(int status, String error) {

@@ -31,6 +31,7 @@ public final class Gateway implements HttpServer.Handler {
     private final Logins admission;
     private final MetricsPage metricsPage;
     private final ConsoleFiles consoleFiles;
+    private final UnknownNames unknownNames;
 
     public Gateway(
             Backend backend,
@@ -58,6 +59,7 @@ public final class Gateway implements HttpServer.Handler {
         admission = new PostgresAdmission(doorkeeper, quotas, selects, control, loop);
         metricsPage = new MetricsPage(backend, metrics);
         consoleFiles = new ConsoleFiles(backend.loop());
+        unknownNames = new UnknownNames(backend);
     }
 
     /** Tokens and streams that none of these secrets signed stop working. */
@@ -122,6 +124,7 @@ public final class Gateway implements HttpServer.Handler {
     private void serveApi(Exchange exchange, List<String> path) {
         String method = exchange.request().method();
         allowAnyOrigin(exchange);
+        exchange.onNotFound(unknownNames::refuse);
         if (method.equals("OPTIONS")) {
             answerPreflight(exchange);
         } else if (matches(path, "streams", "batches")) {

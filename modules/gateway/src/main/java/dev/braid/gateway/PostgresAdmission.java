@@ -1,7 +1,6 @@
 package dev.braid.gateway;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.control.Caller;
 import dev.braid.control.Control;
 import dev.braid.frame.Schema;
@@ -14,8 +13,6 @@ import dev.braid.history.ask.Questions;
 import dev.braid.history.job.Unanswered;
 import dev.braid.history.postgres.Logins;
 import dev.braid.history.postgres.Visit;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 record PostgresAdmission(
         Doorkeeper doorkeeper, Quotas quotas, SelectEndpoint selects, ControlEndpoint control, Executor loop)
         implements Logins {
-    private static final ObjectMapper JSON = new ObjectMapper();
-
     @Override
     public Visit admit(String text) {
         Quotas.Hold connection = onLoop(() -> quotas.openSession(reader(text)));
@@ -90,20 +85,14 @@ record PostgresAdmission(
     }
 
     private static List<Long> deletions(Control.Response response) {
-        try {
-            JsonNode reply = JSON.readTree(response.json());
-            if (response.status() >= 300)
-                throw unanswered(response.status(), reply.path("error").asText());
-            JsonNode change = reply.at("/changes/0");
-            return change.has("deleted_by_each")
-                    ? change.get("deleted_by_each")
-                            .valueStream()
-                            .map(JsonNode::asLong)
-                            .toList()
-                    : List.of(change.path("deleted").asLong());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        if (response.status() >= 300) throw unanswered(response.status(), ControlEndpoint.errorIn(response));
+        JsonNode change = ControlEndpoint.bodyOf(response).at("/changes/0");
+        return change.has("deleted_by_each")
+                ? change.get("deleted_by_each")
+                        .valueStream()
+                        .map(JsonNode::asLong)
+                        .toList()
+                : List.of(change.path("deleted").asLong());
     }
 
     private <T> T onLoop(Supplier<T> step) {

@@ -269,6 +269,23 @@ class CoverageTest {
     }
 
     @Test
+    void aNodeThatMayNotKnowEveryColumnAnswersOnlyAboutThoseThatAreNamed() {
+        cluster.amend(List.of(table("t", "k VARCHAR")), 0);
+        cluster.tablePage = () -> "{\"rows\":[]}";
+        start();
+        cluster.oldCatalogs.put("a", cluster.catalog);
+        for (String columns : List.of("*", "s", "COLUMNS('n.*')")) {
+            String question = "SELECT " + columns + " FROM s WHERE site = 'a'";
+            assertThatThrownBy(() -> cluster.ask("a", question)).hasMessageContaining("may not know every column");
+            assertThat(cluster.ask("b", question)).hasSize(10);
+        }
+        assertThat(cluster.ask("a", "FROM (SELECT n FROM s WHERE site = 'a')")).hasSize(10);
+        assertThatThrownBy(() -> cluster.ask("a", "SELECT added FROM t"))
+                .hasMessageContaining("may not know every column");
+        assertThatThrownBy(() -> cluster.ask("a", "SELECT added")).hasMessageStartingWith("Binder Error");
+    }
+
+    @Test
     void aStreamsColumnsMayHaveAnyName() {
         stream("window_time BIGINT, Änderung BIGINT", 0, "\"window_time\": 7, \"Änderung\": 8");
         start();

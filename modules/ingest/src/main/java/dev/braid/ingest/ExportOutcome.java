@@ -33,6 +33,11 @@ public sealed interface ExportOutcome {
             return Long.MAX_VALUE;
         }
 
+        /** The first window that was not sealed when the export began. A late batch never lowers it. */
+        default long openFrom() {
+            return sealedBefore();
+        }
+
         /** What the site's clock showed as the export was handed out. */
         default long siteMillis() {
             return Long.MAX_VALUE;

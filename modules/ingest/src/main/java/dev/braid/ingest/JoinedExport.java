@@ -10,6 +10,7 @@ final class JoinedExport implements ExportOutcome.Pages {
     private final ArrayDeque<ExportOutcome.Pages> parts = new ArrayDeque<>();
 
     private long sealedBefore = Long.MAX_VALUE;
+    private long openFrom = Long.MAX_VALUE;
     private long siteMillis = Long.MAX_VALUE;
 
     /** The latest start among the parts that lack some of the range, or 0. */
@@ -47,6 +48,11 @@ final class JoinedExport implements ExportOutcome.Pages {
     }
 
     @Override
+    public long openFrom() {
+        return openFrom;
+    }
+
+    @Override
     public long siteMillis() {
         return siteMillis;
     }
@@ -58,6 +64,7 @@ final class JoinedExport implements ExportOutcome.Pages {
                 parts.add(pages);
                 siteMillis = pages.siteMillis();
                 sealedBefore = Math.min(sealedBefore, pages.sealedBefore());
+                openFrom = Math.min(openFrom, pages.openFrom());
             } else if (oldestWindow == 0) {
                 reply.accept(outcome);
                 return;

@@ -128,7 +128,8 @@ final class LocalShard {
                         withArrivals,
                         outcome -> answer.accept(
                                 outcome instanceof ExportOutcome.Pages pages
-                                        ? new MailedPages(loop, pages, pages.sealedBefore(), pages.siteMillis())
+                                        ? new MailedPages(
+                                                loop, pages, pages.sealedBefore(), pages.openFrom(), pages.siteMillis())
                                         : outcome)),
                 reply);
     }
@@ -191,7 +192,8 @@ final class LocalShard {
         });
     }
 
-    private record MailedPages(ShardLoop loop, ExportOutcome.Pages pages, long sealedBefore, long siteMillis)
+    private record MailedPages(
+            ShardLoop loop, ExportOutcome.Pages pages, long sealedBefore, long openFrom, long siteMillis)
             implements ExportOutcome.Pages {
         @Override
         public void next(Consumer<List<ExportOutcome.SavedBatch>> page, Consumer<String> failed) {

@@ -12,7 +12,7 @@ import java.util.function.LongFunction;
 
 /** The wire forms of answers to forwarded requests. */
 final class Outcomes {
-    private record RemotePages(ExportOutcome.Pages pages, long sealedBefore, long siteMillis)
+    private record RemotePages(ExportOutcome.Pages pages, long sealedBefore, long openFrom, long siteMillis)
             implements ExportOutcome.Pages {
         @Override
         public void next(Consumer<List<ExportOutcome.SavedBatch>> page, Consumer<String> failed) {
@@ -57,7 +57,11 @@ final class Outcomes {
         var out = new WireWriter(32);
         return switch (outcome) {
             case ExportOutcome.Pages pages ->
-                out.u8(0).i64(id).i64(pages.sealedBefore()).i64(pages.siteMillis());
+                out.u8(0)
+                        .i64(id)
+                        .i64(pages.sealedBefore())
+                        .i64(pages.openFrom())
+                        .i64(pages.siteMillis());
             case ExportOutcome.NotYet(var reason) -> out.u8(1).text(reason);
             case ExportOutcome.Gone(long oldest) -> out.u8(2).varint(oldest);
         };
@@ -65,7 +69,7 @@ final class Outcomes {
 
     static ExportOutcome readExport(WireReader in, LongFunction<ExportOutcome.Pages> pages) {
         return switch (in.bounded(2)) {
-            case 0 -> new RemotePages(pages.apply(in.i64()), in.i64(), in.i64());
+            case 0 -> new RemotePages(pages.apply(in.i64()), in.i64(), in.i64(), in.i64());
             case 1 -> new ExportOutcome.NotYet(in.text());
             default -> new ExportOutcome.Gone(in.varint());
         };

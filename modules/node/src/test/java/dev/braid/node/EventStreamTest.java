@@ -11,6 +11,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EventStreamTest {
     private TestNode node;
@@ -65,6 +67,14 @@ class EventStreamTest {
         assertThat(node.call("GET", "/v1/queries/other/windows", READ, "").status())
                 .isEqualTo(404);
         assertThat(node.call("GET", WINDOWS + "?from=now", READ, "").status()).isEqualTo(400);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"queries/unknown/windows", "queries/unknown", "streams/unknown/batches?from=1&to=1"})
+    void aNodeThatIsCutOffDeniesNoName(String path) throws IOException {
+        assertThat(node.call("GET", "/v1/" + path, READ, "").status()).isEqualTo(404);
+        node.member.reachesMembers = false;
+        assertThat(node.call("GET", "/v1/" + path, READ, "").status()).isEqualTo(503);
     }
 
     @Test

@@ -272,6 +272,10 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultSeries, C
             heldReply = reply;
             return;
         }
+        if (request.path().contains("unknown")) {
+            reply.accept(new Control.Response(404, "{\"error\":\"no such name\"}".getBytes(StandardCharsets.UTF_8)));
+            return;
+        }
         String echo = "{\"echo\":\"" + request.method() + " " + request.path() + " " + request.parameters() + " "
                 + new String(request.body(), StandardCharsets.UTF_8) + "\"}";
         reply.accept(new Control.Response(200, echo.getBytes(StandardCharsets.UTF_8)));

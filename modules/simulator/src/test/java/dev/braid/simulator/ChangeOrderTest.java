@@ -53,20 +53,26 @@ class ChangeOrderTest extends TableScenario {
         assertThat(rowsAfter(10)).isEqualTo("1=12");
     }
 
-    @Test
-    void pipelinedChangesFollowEachOtherButLoseToANewerOne() {
-        world.runFor(Duration.ofSeconds(5));
+    /** They came at one moment, or each 3 s before its turn. The last came only just too early to count as a rival of the newer one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pipelinedChangesFollowEachOtherButLoseToANewerOne(boolean cameTogether) {
+        // How many of them cross a window's end must not depend on how long the cluster took to form.
+        world.runFor(Duration.ofMillis(5000 + Math.floorMod(600 - world.millis(), 1000)));
+        long newerMillis = world.millis();
         sql("INSERT INTO owners VALUES (1, 12)");
-        long sentMillis = world.millis() - 3000;
+        long firstTurnMillis = world.millis();
         List<Integer> statuses = Stream.of(
                         "INSERT INTO owners VALUES (2, 20)",
                         "INSERT INTO owners VALUES (2, 21)",
                         "DELETE FROM owners WHERE v = 21",
-                        "INSERT INTO owners VALUES (2, 22)",
-                        "INSERT INTO owners VALUES (1, 11)")
-                .map(script -> pipelinedAt(sentMillis, script))
+                        "INSERT INTO owners VALUES (2, 22)")
+                .map(script -> pipelinedAt((cameTogether ? firstTurnMillis : world.millis()) - 3000, script))
                 .toList();
-        assertThat(statuses).containsExactly(200, 200, 200, 200, 503);
+        assertThat(statuses).containsExactly(200, 200, 200, 200);
+        assertThat(world.millis() - firstTurnMillis).isLessThan(2250);
+        long lastMillis = cameTogether ? firstTurnMillis - 3000 : newerMillis - 800;
+        assertThat(pipelinedAt(lastMillis, "INSERT INTO owners VALUES (1, 11)")).isEqualTo(503);
         assertThat(rowsAfter(3)).isEqualTo("1=12 2=22");
     }
 
@@ -85,6 +91,19 @@ class ChangeOrderTest extends TableScenario {
         node.loop().schedule(0, () -> node.member().control().handle(request, answers::add));
         world.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(30));
         return answers.getFirst().status();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-60, -8, 60})
+    void aMemberWithAWrongClockTakesEveryChangeOfALoneWriter(int seconds) {
+        cluster.machine(troubled).stepClock(seconds * 1000L);
+        world.runFor(Duration.ofSeconds(5));
+        for (int key = 100; key < 140; key++)
+            for (String script : List.of("INSERT INTO owners VALUES (%d, %<d)", "DELETE FROM owners WHERE v = %d")) {
+                world.runFor(Duration.ofMillis(key * 137 % 1000));
+                Requests.ok(cluster, troubled, "POST sql", script.formatted(key));
+            }
+        assertThat(rowsAfter(0)).isEqualTo("1=10");
     }
 
     @Test

@@ -104,7 +104,7 @@ final class OpenChanges {
                 case ExportOutcome.Pages pages -> {
                     progress.run();
                     trioAheadMillis = pages.siteMillis() - steadyMillis();
-                    long open = Math.max(pages.sealedBefore(), table.table().firstWindow());
+                    long open = Math.max(pages.openFrom(), table.table().firstWindow());
                     arrivedMillis =
                             Math.min(arrivalBy.applyAsLong(pages.siteMillis()), Windows.endMillis(present(pages)) - 1);
                     boolean hasAll = open >= readFrom && Windows.of(arrivedMillis) >= first;
@@ -138,7 +138,7 @@ final class OpenChanges {
                     for (ExportOutcome.SavedBatch batch : page)
                         if (batch.lateWindows().isEmpty()) soFar.saved().add(batch.batch());
                     done = page.isEmpty();
-                    if (done) reply.accept(sorted(soFar, pages.sealedBefore()));
+                    if (done) reply.accept(sorted(soFar, pages.openFrom()));
                     else readPages(pages, soFar);
                 },
                 reason -> {
@@ -159,7 +159,7 @@ final class OpenChanges {
 
     /** The trio's clock only tells whether the first unsealed window has ended already. */
     private long present(ExportOutcome.Pages pages) {
-        long window = Math.clamp(Windows.of(pages.siteMillis()), pages.sealedBefore(), pages.sealedBefore() + 1);
+        long window = Math.clamp(Windows.of(pages.siteMillis()), pages.openFrom(), pages.openFrom() + 1);
         return Math.max(table.table().firstWindow(), window);
     }
 

@@ -48,31 +48,32 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
         return referrals.refer(request, relations.live().view(_ -> false).peers(), own, effort);
     }
 
-    /** A name is unknown only if the newest catalog lacks it. */
+    /** A name or a column is unknown only if the newest catalog lacks it. */
     Answer answer(Job.Text asked, Questions.Wanted wanted) throws IOException, InterruptedException {
         long version = relations.requireReady().version();
+        QuestionInputs outline = seat.report(new Job.Check(asked), QuestionInputs.class);
         try {
-            return answerByOwnCatalog(asked, wanted);
+            return answerByOwnCatalog(asked, outline, wanted);
         } catch (Unanswered refusal) {
-            if (refusal.why() != Unanswered.Cause.UNKNOWN_NAME && refusal.why() != Unanswered.Cause.NOT_VISIBLE)
-                throw refusal;
+            String unknown = switch (refusal.why()) {
+                case UNKNOWN_NAME, NOT_VISIBLE -> "name";
+                case BAD_SQL -> "column";
+                default -> throw refusal;
+            };
+            if (outline.reads().isEmpty()) throw refusal;
             seat.leave();
-            if (!sites.areAllKnown()) throw doubting("name", refusal);
+            if (!sites.areAllKnown())
+                throw new Unanswered(
+                        Unanswered.Cause.UNAVAILABLE,
+                        "this node can't reach most of the catalog's members, so it may not know every " + unknown
+                                + ": " + refusal.reason());
             if (relations.requireReady().version() == version) throw refusal;
-            return answerByOwnCatalog(asked, wanted);
+            return answerByOwnCatalog(asked, outline, wanted);
         }
     }
 
-    private static Unanswered doubting(String what, Unanswered refusal) {
-        return new Unanswered(
-                Unanswered.Cause.UNAVAILABLE,
-                "this node can't reach most of the catalog's members, so it may not know every " + what + ": "
-                        + refusal.reason());
-    }
-
-    private Answer answerByOwnCatalog(Job.Text asked, Questions.Wanted wanted)
+    private Answer answerByOwnCatalog(Job.Text asked, QuestionInputs outline, Questions.Wanted wanted)
             throws IOException, InterruptedException {
-        QuestionInputs outline = seat.report(new Job.Check(asked), QuestionInputs.class);
         var wish = new Relations.Wish(outline, asked.nowMillis(), wanted, asker);
         if (wanted == Questions.Wanted.ROWS) awaitNewest(outline, asked.nowMillis());
         List<Job.LeftOut> leftOut = relations.leftOut(wish);
@@ -117,16 +118,9 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
                         new Relations.Wish(outline, text.nowMillis(), Questions.Wanted.COLUMNS, asker),
                         scratch.inner(0),
                         effort);
-                split = divide(new Job.Divide(text, directory, empty, placesIn(catalog)), knowsAllSites);
+                split = seat.report(new Job.Divide(text, directory, empty, placesIn(catalog)), Split.class);
                 seat.leave();
-                if (!knowsAllSites && !split.parts().stream().allMatch(Split.Part::namesItsSites))
-                    throw new Unanswered(
-                            Unanswered.Cause.LACKS_A_SPAN,
-                            "this node can't reach most of the catalog's members " + catalog.members()
-                                    + ", so it may not know every site. Name the sites to ask about, as in: site IN ('"
-                                    + catalog.topology()
-                                            .siteOf(relations.live().self())
-                                            .name() + "')");
+                if (!knowsAllSites) requireAllNamed(split, catalog);
                 partFiles = fromSites(split, text, catalog, scratch);
                 seat.take();
             }
@@ -134,13 +128,18 @@ record Inquiry(Relations relations, Sites sites, Seat seat, Effort effort, Asker
         }
     }
 
-    private Split divide(Job.Divide job, boolean isCatalogCurrent) throws IOException, InterruptedException {
-        try {
-            return seat.report(job, Split.class);
-        } catch (Unanswered refusal) {
-            if (isCatalogCurrent || refusal.why() != Unanswered.Cause.BAD_SQL) throw refusal;
-            throw doubting("column", refusal);
-        }
+    /** What a question leaves unnamed may have been added to the catalog meanwhile. */
+    private void requireAllNamed(Split split, Catalog catalog) {
+        String doubt = "this node can't reach most of the catalog's members " + catalog.members()
+                + ", so it may not know every ";
+        if (!split.parts().stream().allMatch(Split.Part::namesItsSites))
+            throw new Unanswered(
+                    Unanswered.Cause.LACKS_A_SPAN,
+                    doubt + "site. Name the sites to ask about, as in: site IN ('"
+                            + catalog.topology().siteOf(relations.live().self()).name() + "')");
+        if (!split.parts().stream().allMatch(Split.Part::namesItsColumns))
+            throw new Unanswered(
+                    Unanswered.Cause.LACKS_A_SPAN, doubt + "column. Name the stream's columns in place of *");
     }
 
     private Answer select(

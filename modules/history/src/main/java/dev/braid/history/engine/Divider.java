@@ -45,13 +45,16 @@ record Divider(Database database, Syntax syntax, Job.Divide job) {
                             "a question may read streams in " + MOST_PARTS + " places at most");
                 List<String> sites = sitesOf(reading, stream.name());
                 Span bounds = QuestionSpans.of(database, reading, RawColumns.TIME);
-                String sql = replace(new Clauses(database, reading, stream), parts.size(), types);
+                var clauses = new Clauses(database, reading, stream);
+                boolean namesItsColumns = new RowsAtSites(clauses).namesItsColumns();
+                String sql = replace(clauses, parts.size(), types);
                 parts.add(new Split.Part(
                         stream.name(),
                         stream.columns(),
                         sql,
                         bounds.hasWindows() ? sites : List.of(),
                         !bounds.hasWindows() || namesItsSites(reading, stream.name()),
+                        namesItsColumns,
                         bounds));
             }
         return new Split(rewritten(), parts);

@@ -3,30 +3,36 @@ package dev.braid.history.engine;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.sql.SQLException;
 import java.util.HashSet;
-import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A part that sends the rows which pass the conditions. If only the first few count, each trio sends only its own first. */
 record RowsAtSites(Clauses clauses) {
-    /** Null if the SELECT can use a column without naming it. */
+    /** Whether the SELECT can use no column without naming it. */
+    boolean namesItsColumns() {
+        JsonNode select = clauses.select();
+        return !select.isEmpty()
+                && !Clauses.hasClass(select, "STAR", "POSITIONAL_REFERENCE")
+                && !select.findValuesAsText("ref_type").contains("NATURAL")
+                && namePaths()
+                        .noneMatch(path -> path.size() == 1
+                                && path.get(0)
+                                        .asText()
+                                        .equalsIgnoreCase(clauses.reading().alias()));
+    }
+
+    private Stream<JsonNode> namePaths() {
+        return Stream.of("column_names", "using_columns").flatMap(field -> clauses.select().findValues(field).stream());
+    }
+
+    /** Null unless the tree shows every column that the SELECT can use. */
     @Nullable
     String withNamedColumns() throws SQLException {
-        JsonNode select = clauses.select();
+        if (!namesItsColumns() || Clauses.has(clauses.select(), Syntax::isDotCall)) return null;
         var named = new HashSet<String>();
-        for (String field : List.of("column_names", "using_columns"))
-            for (JsonNode names : select.findValues(field)) {
-                if (names.size() == 1
-                        && names.get(0)
-                                .asText()
-                                .equalsIgnoreCase(clauses.reading().alias())) return null;
-                names.forEach(name -> named.add(Syntax.folded(name.asText())));
-            }
-        if (select.isEmpty()
-                || Clauses.has(select, Syntax::isDotCall)
-                || Clauses.hasClass(select, "STAR", "POSITIONAL_REFERENCE")
-                || select.findValuesAsText("ref_type").contains("NATURAL")) return null;
+        namePaths().flatMap(JsonNode::valueStream).forEach(name -> named.add(Syntax.folded(name.asText())));
         String columns = clauses.columns().stream()
                 .filter(named::contains)
                 .map(Database::name)

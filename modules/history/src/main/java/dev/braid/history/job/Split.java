@@ -15,6 +15,7 @@ public record Split(String sql, List<Part> parts) {
      *
      * @param columns the stream's
      * @param namesItsSites whether its conditions rule out every other site, known or not
+     * @param namesItsColumns whether a column that the stream has gained would have no effect
      * @param bounds rows with a time outside this span have no effect
      */
     public record Part(
@@ -23,5 +24,6 @@ public record Split(String sql, List<Part> parts) {
             String sql,
             List<String> sites,
             boolean namesItsSites,
+            boolean namesItsColumns,
             Span bounds) {}
 }

@@ -265,6 +265,11 @@ public final class Exports {
         }
 
         @Override
+        public long openFrom() {
+            return wholeBefore;
+        }
+
+        @Override
         public long siteMillis() {
             return peers.siteMillis();
         }
