@@ -41,11 +41,23 @@ public final class SameRows {
         return true;
     }
 
-    /** Equal for rows that have the same values in these columns. */
+    /** Equal for rows that have the same values in these columns, in whatever form they were sent. */
     public static Digest digestOf(Rows rows, int row, List<Integer> columns) {
         var out = new WireWriter();
-        for (int column : columns) write(rows.column(column), row, out);
+        for (int column : columns) writeMeaning(rows, column, row, out);
         return Digest.of(out.array(), 0, out.size());
+    }
+
+    private static void writeMeaning(Rows rows, int column, int row, WireWriter out) {
+        Column values = rows.column(column);
+        if (values instanceof NetColumn nets) {
+            Net net = nets.get(row).unmapped();
+            out.bool(nets.isNull(row)).i64(net.high()).i64(net.low()).varint(net.shape());
+        } else if (rows.schema().field(column).type().equals(Type.DOUBLE)) {
+            // Adding zero turns minus zero into zero.
+            double number = Double.longBitsToDouble(rows.longs(column).get(row)) + 0.0;
+            out.bool(values.isNull(row)).i64(Double.doubleToRawLongBits(number));
+        } else write(values, row, out);
     }
 
     private static boolean skipTo(Digest wanted, Iterator<Digest> sorted) {

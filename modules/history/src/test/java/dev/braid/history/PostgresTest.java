@@ -133,6 +133,21 @@ class PostgresTest {
     }
 
     @Test
+    void aNumericParameterRoundsNoColumn() throws Exception {
+        for (String options : List.of("prepareThreshold=0", "preferQueryMode=simple"))
+            try (Connection client = connect("good", options);
+                    var statement = client.prepareStatement(
+                            "SELECT coalesce(v, ?) AS found, v * ? AS product FROM (SELECT 90000000000000.25::DECIMAL(18, 4) AS v)")) {
+                statement.setBigDecimal(1, BigDecimal.ZERO);
+                statement.setBigDecimal(2, new BigDecimal("2000.0"));
+                ResultSet row = statement.executeQuery();
+                assertThat(row.next()).isTrue();
+                assertThat(row.getBigDecimal("found")).as(options).isEqualByComparingTo("90000000000000.25");
+                assertThat(row.getBigDecimal("product")).as(options).isEqualByComparingTo("180000000000000500");
+            }
+    }
+
+    @Test
     void aSessionOutlivesErrorsAndCancellingButNotItsToken() throws Exception {
         assertThatThrownBy(() -> connect("bad", "")).hasMessageContaining("a bad token");
         try (Connection client = connect("good for now", "");

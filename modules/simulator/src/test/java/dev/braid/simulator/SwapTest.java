@@ -2,14 +2,18 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.cluster.NodeId;
 import dev.braid.control.Caller;
 import dev.braid.control.Control;
+import dev.braid.world.Machine;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,6 +68,65 @@ class SwapTest extends TableScenario {
         }
     }
 
+    /** The cut comes at each step between the change's arrival and its receipt, and heals as the swap ends. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            INSERT INTO rules VALUES ('c7', #, 3)      | 1 | 3 | 1000
+            DELETE FROM rules WHERE c = 'c7' AND k = # | 1 | 0 | 6000
+            INSERT INTO rules VALUES ('c7', #, 3)      | 0 | 3 | 1000
+            INSERT INTO rules VALUES ('c7', #, 3)      | 0 | 3 | 6000
+            """)
+    void aSlowChangeThatOneMissesHasTheLastWordOrIsRefused(String statement, int before, int outcome, int cutMillis) {
+        caller = Caller.NODE;
+        startWith("c, k", "");
+        NodeId near = cluster.topology.tableTrio().members().getFirst(), slow = new NodeId("s1-3");
+        Predicate<Machine> isSlow = cluster.machine(slow)::equals;
+        for (int millis = 0; millis < 1200; millis += 60, key++) {
+            if (before > 0) assertThat(statusOf(swap(0, before))).isEqualTo(200);
+            world.runFor(Duration.ofSeconds(2));
+            AtomicInteger ordinary = post(slow, "sql", statement.replace("#", "" + key));
+            world.runFor(Duration.ofMillis(millis % 240));
+            Runnable heal = world.network().cut(isSlow, isSlow.negate());
+            world.runFor(Duration.ofMillis(cutMillis));
+            heal.run();
+            world.runFor(Duration.ofMillis(millis / 240 * 100));
+            int swapped = statusOf(post(near, "tables/rules/swap", "[" + row(before) + ", " + row(2) + "]"));
+            assertThat(statusOf(ordinary) == 200 ? outcome : swapped == 200 ? 2 : before)
+                    .as("step %d", millis)
+                    .isEqualTo(value());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"INET, '\"::ffff:192.0.2.7\"'", "DOUBLE, -0.0"})
+    void itFindsAKeyInAnyForm(String type, String json) {
+        caller = Caller.NODE;
+        startScript("CREATE TABLE rules (k " + type + " PRIMARY KEY);" + query("n", "rules"), PLANNER);
+        for (int status : List.of(200, 409))
+            assertThat(statusOf(post("tables/rules/swap", "[null, {\"k\": " + json + "}]")))
+                    .isEqualTo(status);
+    }
+
+    @Test
+    void changesThatHaveEndedRefuseNone() {
+        caller = Caller.NODE;
+        startWith("c, k", OF_TENANTS);
+        NodeId at = cluster.topology.tableTrio().members().getFirst();
+        for (int millis = 1000; millis < 3000; millis += 250, key++) {
+            assertThat(statusOf(post(at, "sql", "DELETE FROM rules WHERE v < 0")))
+                    .isEqualTo(200);
+            world.runFor(Duration.ofMillis(millis));
+            assertThat(statusOf(swap(0, 1))).as("%d ms after a DELETE", millis).isEqualTo(200);
+        }
+
+        List<AtomicInteger> together = Stream.of("c5", "c6", "c7")
+                .map(tenant -> post(at, "tables/rules/swap", "[null, " + row(1).replace("c7", tenant) + "]"))
+                .toList();
+        assertThat(together).map(this::statusOf).containsOnly(200);
+        caller = TENANT;
+        assertThat(statusOf(swap(1, 2))).isEqualTo(200);
+    }
+
     @Test
     void eachFollowsTheChangeJustBeforeIt() {
         startWith("c, k", OF_TENANTS);
@@ -105,10 +168,14 @@ class SwapTest extends TableScenario {
     }
 
     private AtomicInteger post(String path, String body) {
+        var nodes = cluster.topology.nodes();
+        return post(nodes.get(random.nextInt(nodes.size())).id(), path, body);
+    }
+
+    private AtomicInteger post(NodeId at, String path, String body) {
         var request = new Control.Request(
                 "POST", List.of(path.split("/")), Map.of(), body.getBytes(StandardCharsets.UTF_8), caller, () -> true);
-        var nodes = cluster.topology.nodes();
-        var node = cluster.running(nodes.get(random.nextInt(nodes.size())).id());
+        var node = cluster.running(at);
         var status = new AtomicInteger();
         node.loop()
                 .schedule(0, () -> node.member().control().handle(request, response -> status.set(response.status())));

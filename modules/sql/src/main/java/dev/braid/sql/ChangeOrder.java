@@ -33,7 +33,6 @@ public final class ChangeOrder {
     private final long writer;
     private final long date;
     private final List<Integer> keyColumns;
-    private final long concurrentFromNumber;
     private final long laterFromNumber;
     private final Set<Digest> laterKeys = new HashSet<>();
     private final Set<String> tenantsThatDeletedLater = new HashSet<>();
@@ -49,7 +48,6 @@ public final class ChangeOrder {
                 .toList();
         date = numberAt(arrivedMillis + doubtMillis);
         number = numberAt(arrivedMillis + Math.min(doubtMillis, CONCURRENT_MILLIS - 1));
-        concurrentFromNumber = numberAt(arrivedMillis - CONCURRENT_MILLIS);
         laterFromNumber = numberAt(arrivedMillis + CONCURRENT_MILLIS);
     }
 
@@ -62,7 +60,7 @@ public final class ChangeOrder {
         return (int) writer == (int) other;
     }
 
-    private static long numberAt(long millis) {
+    static long numberAt(long millis) {
         long window = Windows.of(millis), perMilli = TableDefinition.firstNumber(1) / Windows.LENGTH_MILLIS;
         return TableDefinition.firstNumber(window) + (millis - Windows.startMillis(window)) * perMilli;
     }
@@ -106,13 +104,12 @@ public final class ChangeOrder {
         else wasDeletedFromLater = true;
     }
 
-    long number() {
-        return number;
+    void giveWayAt(Set<Digest> keys) {
+        laterKeys.addAll(keys);
     }
 
-    /** One that puts a change before those that race with it, if the least allows. */
-    long earlyNumber(long least) {
-        return Math.min(number, Math.max(least, concurrentFromNumber));
+    long number() {
+        return number;
     }
 
     /** The latest that the request can have arrived, as a number. */

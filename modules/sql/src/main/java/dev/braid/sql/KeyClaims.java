@@ -41,6 +41,7 @@ final class KeyClaims {
     private final List<Integer> keyColumns;
     private final Map<Digest, Set<Claim>> byKey = new HashMap<>();
     private final Set<Long> released = new HashSet<>();
+    private final Set<String> toldTenants = new HashSet<>();
     private boolean hasClaimed;
 
     KeyClaims(TableDefinition table, long window, long writer) {
@@ -53,6 +54,10 @@ final class KeyClaims {
 
     static boolean isTenantsClaim(Rows changes, int row) {
         return isStep(TENANTS_CLAIM, changes, row);
+    }
+
+    static boolean isSwapsClaim(Rows changes, int row) {
+        return isStep(SWAPS_CLAIM, changes, row);
     }
 
     static boolean isRelease(Rows changes, int row) {
@@ -74,10 +79,10 @@ final class KeyClaims {
             else if (step != SWAPS_CLAIM || saved.longs(0).get(row) >= millis - SWAPS_REACH_MILLIS)
                 byKey.computeIfAbsent(keyOf(saved, row), _ -> new HashSet<>())
                         .add(new Claim(itsWriter, step, step == SWAPS_CLAIM ? "" : tenantOf(saved, row)));
-            if (itsWriter == writer && !hasClaimed) {
-                hasClaimed = true;
-                add(saved, row, RELEASE, changes);
-            }
+            if (itsWriter != writer) continue;
+            hasClaimed = true;
+            // A tenant that reads only its own part must find a release there.
+            if (toldTenants.add(table.hasTenantInKey() ? tenantOf(saved, row) : "")) add(saved, row, RELEASE, changes);
         }
     }
 

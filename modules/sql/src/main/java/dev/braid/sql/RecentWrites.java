@@ -34,13 +34,12 @@ final class RecentWrites {
         sinceMillis = arrivedMillis - TenantView.RECENT_WINDOWS * Windows.LENGTH_MILLIS;
     }
 
-    void follow(Rows saved) {
-        if (table.tenantColumn() == null) return;
+    void follow(long writer, Rows saved) {
+        if (table.tenantColumn() == null || writer == ownWriter) return;
         int tenantColumn =
                 TableDefinition.FIRST_COLUMN + table.plan().tenantIndex().orElseThrow();
         for (int row = 0; row < saved.size(); row++) {
-            long writer = saved.longs(KeyClaims.WRITER).get(row);
-            if (writer == ownWriter || saved.longs(0).get(row) < sinceMillis) continue;
+            if (saved.longs(0).get(row) < sinceMillis) continue;
             Write write = byTenantAndWriter
                     .computeIfAbsent(saved.texts(tenantColumn).get(row), _ -> new HashMap<>())
                     .computeIfAbsent(writer, _ -> new Write());

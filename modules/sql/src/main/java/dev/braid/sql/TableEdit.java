@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -80,7 +81,7 @@ public final class TableEdit implements TableView {
         changeOrder = new ChangeOrder(
                 table, writer, arrivedMillis, Math.min(doubtMillis, Windows.endMillis(window) - arrivedMillis));
         namedRows = new NamedRows(table);
-        swaps = new Swaps(table);
+        swaps = new Swaps(table, arrivedMillis);
         claims = new KeyClaims(table, window, writer);
         recentWrites = new RecentWrites(table, arrivedMillis, writer);
         changes = new Rows(table.changes());
@@ -114,8 +115,8 @@ public final class TableEdit implements TableView {
         batch.appendTo(saved);
         changeOrder.follow(batch, saved);
         claims.follow(saved, changes);
-        swaps.follow(batch);
-        recentWrites.follow(saved);
+        swaps.follow(batch, saved);
+        recentWrites.follow(Objects.requireNonNull(batch.oneOff()).id().high(), saved);
         frames.add(frameOf(batch));
     }
 
@@ -124,9 +125,11 @@ public final class TableEdit implements TableView {
         changeOrder.giveWayTo(deletion);
     }
 
-    /** Takes an intent whose changes the reading lacks. */
+    /** Takes an intent whose changes the reading lacks, after the saved batches. */
     public void addUnderWay(Intent intent) {
-        if (intent.writer() != writer) swaps.follow(intent);
+        if (intent.writer() == writer) return;
+        swaps.follow(intent);
+        changeOrder.giveWayAt(swaps.keysTakenBy(intent));
     }
 
     /** False only if none of these statements' conditions could select a row of that insertion. */
@@ -157,7 +160,7 @@ public final class TableEdit implements TableView {
                 return delete(select(selection), null);
             }
             case TableChange.Swap swap -> {
-                return swap(swap, rows());
+                return swap(swap, select(table.plan()));
             }
             case TableChange.DeleteKey(Rows key) -> {
                 if (!namedRows.knows(key)) namedRows.find(List.of(change), () -> select(table.plan()), changes);
@@ -315,15 +318,11 @@ public final class TableEdit implements TableView {
         return wasThere ? 1 : 0;
     }
 
-    /** @param seen the rows that its sender may see */
+    /** @param seen the rows that its sender may see, with their order */
     int swap(TableChange.Swap swap, Rows seen) {
         swaps.check(swap, seen);
-        begin(
-                changes,
-                changeOrder.earlyNumber(swaps.leastNumber(swap, changes)),
-                writer,
-                -changes.size(),
-                !swap.deletes());
+        Swaps.Order order = swaps.orderOf(swap, seen, changes, writer);
+        begin(changes, order.number(), order.writer(), order.step(), !swap.deletes());
         for (int column = 0; column < table.columns().size(); column++) {
             Column values = changes.column(TableDefinition.FIRST_COLUMN + column);
             if (swap.deletes() && !table.key().contains(column)) values.addNull();

@@ -99,7 +99,7 @@ public final class TenantView implements TableView {
     private int apply(TableChange change) {
         return switch (change) {
             case TableChange.Insert(Rows rows) when own(rows).size() == rows.size() -> edit.apply(change);
-            case TableChange.Swap swap when own(swap.either()).size() > 0 -> edit.swap(swap, rows());
+            case TableChange.Swap swap when own(swap.either()).size() > 0 -> edit.swap(swap, ownRows());
             case TableChange.Insert _, TableChange.Swap _, TableChange.Fill _, TableChange.Compare _ ->
                 throw new ForbiddenException(
                         "this token may insert only rows whose " + table.tenantColumn() + " is '" + tenant + "'");

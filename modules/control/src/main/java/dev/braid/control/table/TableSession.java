@@ -185,7 +185,13 @@ final class TableSession {
     }
 
     private long earlierWindows() {
-        return announcement.deletes() ? OpenChanges.INTENT_WINDOWS : 0;
+        return announcement.deletes() || swaps() ? OpenChanges.INTENT_WINDOWS : 0;
+    }
+
+    private boolean swaps() {
+        return requests.stream()
+                .flatMap(request -> request.changes().stream())
+                .anyMatch(TableChange.Swap.class::isInstance);
     }
 
     private void takeOwn(OpenChanges.Found changes, TenantParts.Part part) {
@@ -334,10 +340,7 @@ final class TableSession {
     }
 
     private long claimWindows() {
-        boolean swaps = requests.stream()
-                .flatMap(request -> request.changes().stream())
-                .anyMatch(TableChange.Swap.class::isInstance);
-        return swaps ? Swaps.MOST_WINDOWS : CLAIM_WINDOWS;
+        return swaps() ? Swaps.MOST_WINDOWS : CLAIM_WINDOWS;
     }
 
     /** Saves a batch that changes no row, and then makes the edit again. */

@@ -96,9 +96,18 @@ record Argument(int oid, @Nullable String text) {
             return list.contains("DECIMAL") && type == ClientType.NUMERIC ? list : list + "::" + name + "[]";
         }
         String value = text == null ? "NULL" : Values.quote(plain(type, text));
-        if (type == ClientType.NUMERIC && text != null)
-            return value + "::DECIMAL(38, " + Math.max(0, number(text).scale()) + ")";
+        if (type == ClientType.NUMERIC && text != null) return value + "::" + decimalFor(plain(type, text));
         return name.equals("text") ? value : value + "::" + name;
+    }
+
+    /**
+     * The engine's type for a number without an exponent. Where two types need over 38 digits together, the engine rounds, so this one
+     * leaves room for any column's places. With under 19 digits, its products could overflow.
+     */
+    static String decimalFor(String number) {
+        long digits = number.chars().filter(Character::isDigit).count();
+        int places = number.contains(".") ? number.length() - 1 - number.indexOf('.') : 0;
+        return "DECIMAL(" + Math.clamp(digits, 19, 38) + ", " + places + ")";
     }
 
     /** As a constant of a script. */

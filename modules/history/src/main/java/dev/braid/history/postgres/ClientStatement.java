@@ -33,9 +33,9 @@ record ClientStatement(List<String> tokens) {
 
     private static final Pattern COMMENT_MARK = Pattern.compile("/\\*|\\*/");
     private static final Pattern ESCAPE = Pattern.compile("''|\\\\(.)", Pattern.DOTALL);
-    private static final Pattern QUOTED_NUMBER = Pattern.compile("'-?\\d*+\\.?(\\d*+)'");
+    private static final Pattern QUOTED_NUMBER = Pattern.compile("'(-?\\d*+\\.?\\d*+)'");
     private static final int MOST_OPERAND_TOKENS = 1000;
-    private static final int NUMERIC_SCALE = 12;
+    private static final String BARE_NUMERIC = "DECIMAL(38, 12)";
     private static final Set<String> OBJECT_TYPES = Set.of("regclass", "regnamespace", "regtype", "regproc");
     private static final Pattern ALIAS = Pattern.compile(
             "(?i)(?!(where|group|having|order|limit|offset|union|except|intersect|join|inner|left|right|full|cross|natural|on|using|with|window|fetch)$)\\w+");
@@ -160,8 +160,7 @@ record ClientStatement(List<String> tokens) {
             else if (OBJECT_TYPES.contains(tokens.get(at))) {
                 sql.append("text");
                 at++;
-            } else if (isBareNumeric(at))
-                sql.append("DECIMAL(38, ").append(scaleOfCast(at++)).append(')');
+            } else if (isBareNumeric(at)) sql.append(typeOfCast(at++));
             else if (spells(at, "current_setting", "(") && spells(at + 3, ")")) {
                 sql.append(Values.quote(settings.apply(Settings.unquoted(tokens.get(at + 2)))));
                 at += 4;
@@ -270,9 +269,9 @@ record ClientStatement(List<String> tokens) {
         return spells(at - 2, ":", ":") ? !spells(next, "(") : spells(at - 2, "as", BLANK) && spells(next, ")");
     }
 
-    private int scaleOfCast(int at) {
+    private String typeOfCast(int at) {
         Matcher number = QUOTED_NUMBER.matcher(at < 3 ? "" : tokens.get(at - 3));
-        return number.matches() ? number.group(1).length() : NUMERIC_SCALE;
+        return number.matches() ? Argument.decimalFor(number.group(1)) : BARE_NUMERIC;
     }
 
     boolean spells(int at, String... words) {
