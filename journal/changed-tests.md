@@ -447,6 +447,7 @@ These are the author's notes. They have had [a second reader](#a-second-reading-
 | --- | --- | --- |
 | `results/mend-changes-given-windows` | Its first case no longer waits for a node to exit, or restarts any. | `System.exit` ends none now. The trigger and the checks are the same, and its other cases still restart every node. |
 | `results/mend-changes-given-windows`, again | It restarts every node between the stop and the mend. The old case, in which they restart before the stop, is `results/exit-beside-restart-skips-windows`. | A tester (a model) judged the first change weaker, and was right: [the old case fails](bugs/exit-beside-restart-skips-windows.md), and is now listed as open. |
+| `isolation/exit-keeps-a-lock` | It also fails if any thread still has the lock. | The sound query can go on through one free replica, so the script could miss the bug. |
 | `MendTest.consolesAgreeAfterAFunction…` | It is no longer expected to fail. | It writes the same note, in another way. |
 | `LargeParsesTest.unusedShares…` | It asks for 77 MiB, where it named a batch of that estimate. | The estimate has moved to `BatchParser`. The assertions are the same. That no longer tested the estimate, so **the batch is back:** 10 MiB, 190,000 rows and 14 columns. |
 

@@ -186,6 +186,18 @@ With the same seed, that probe's unexcused late windows went from 60 to none.
 **Why the last windows don't come after a collapse.** We traced one, in which a starved site was two minutes behind. Its probes stop for good when the run's time is up, with batches unsent and no `last`. All are then silent, which is an outage, and the site waits 5 minutes for them, as it must.
 `pause-at-peak.yaml` likewise ended with 8,804 batches that had no receipt. We did not trace the ramps themselves.
 
+## In virtual time
+
+`RetryStormTest` stalls a site for 2 s, and its probes hedge blindly. All of these loads were on time before the stall. One seed each:
+
+| Probes | The slowest receipt, 26 s after the stall |
+| --- | --- |
+| 700, 850 | Under 150 ms |
+| 1,000 | 8.1 s, and growing. `soDoesABusierOne` has this load, and is expected to fail. |
+| 1,150; 1,300 | 10.8 s; 15.0 s |
+
+We also tried to show a site that falls a minute behind with no fault. With 1,000 probes, its machines ran at a third of their speed for 3 s. Receipts took up to 4.8 s, but were back under 150 ms within 26 s. So that report still has no test.
+
 ## The reference probe
 
 `examples/probe.py` now has the Java client's budget: an early hedge for every ten receipts, and otherwise only the one that keeps its failover time. `PythonProbeTest.earlyHedgesHaveABudget` fails without it.

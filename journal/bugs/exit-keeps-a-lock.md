@@ -20,6 +20,6 @@ The logger, and the crash note for an exit, are gone.
 
 The JVM at first refused its ahead-of-time cache, since an agent adds a module. Every node now has that module.
 
-**Tests.** `isolation/exit-keeps-a-lock` failed before. `ExitGuardTest` and the new case of `FunctionWatchTest` were written with the fix. `isolation/function-exits` now also exits on a thread of the function's own.
+**Tests.** `isolation/exit-keeps-a-lock` failed for the tester, but held in both our runs of the old guard. It now also looks for a thread that has the lock, and so failed before. `ExitGuardTest` and the new case of `FunctionWatchTest` were written with the fix. `isolation/function-exits` now also exits on a thread of the function's own.
 
 **Cost.** Only nodes with `BRAID_CLASSPATH` load the agent. In one run on a busy machine, that added 0.06 s to a start.

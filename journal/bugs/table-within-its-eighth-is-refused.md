@@ -15,4 +15,6 @@
 
 **Tests.** `isolation/table-within-its-eighth-is-refused` and `TableRoomTest` failed before.
 
+**Left.** Beside queries of 73 MiB, and just after replies of 30 MB, one run's reads had 7 to 21 MiB. A node with no query had 32.
+
 **Cost.** For the second that a whole read takes, the counted heap can reach 80%, where it stopped at 75%.

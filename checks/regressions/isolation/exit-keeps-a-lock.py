@@ -19,4 +19,11 @@ c.send(c.nodes, {"source": "hand", "rows": [{"k": 1, "x": -1}]}, stream="measure
 need(eventually(lambda: c.must("queries/exits")["state"] == "stopped", 90), "the query did not stop")
 goal = this_window() + 5
 eventually(lambda: sound.last() >= goal or c.must("queries/sound")["state"] == "stopped", 100, 1)
-conclude(sound.last() < goal and f"the sound query has given nothing for {this_window() - sound.last()} s: {sound.end or c.problems()}")
+if sound.last() < goal:
+    bug(f"the sound query has given nothing for {this_window() - sound.last()} s: {sound.end or c.problems()}")
+# One free replica keeps the query going, so the others are checked by their threads.
+for process in c.processes.values():
+    process.send_signal(signal.SIGQUIT)
+need(eventually(lambda: len(c.logged("JNI global refs")) == len(c.nodes)), "the threads were not listed")
+held = c.logged("(a java.lang.Class for Lib)")
+conclude(c.logged("at Lib.risky") and held and f"a thread still has the lock: {held}")

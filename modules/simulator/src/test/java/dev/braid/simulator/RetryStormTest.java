@@ -12,6 +12,7 @@ import dev.braid.ingest.SaveOutcome;
 import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.RememberingPlanner;
 import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.testing.ExpectedToFail;
 import dev.braid.world.CpuCosts;
 import dev.braid.world.Machine;
 import dev.braid.world.World;
@@ -48,6 +49,16 @@ class RetryStormTest {
 
     @Test
     void theSiteRecoversFromAStallAtUnchangedLoad() {
+        stallAndRecover(PROBES);
+    }
+
+    @Test
+    @ExpectedToFail(because = "While every batch is hedged, the site falls further behind", with = "after the stall")
+    void soDoesABusierOne() {
+        stallAndRecover(1000);
+    }
+
+    private void stallAndRecover(int probes) {
         var topology = DrawnGeography.withTrios(DrawnGeography.draw(2, world.forkRandom()), 4);
         cluster =
                 new SimulatedCluster(world, ClusterFile.of(topology, new byte[32], SQL), new RememberingPlanner(), 150);
@@ -57,7 +68,7 @@ class RetryStormTest {
         nodes = cluster.ingestNodes(site);
         schema = cluster.catalog().findStream(DrawnGeography.MEASUREMENTS).schema();
         for (NodeId node : nodes) cluster.machine(node).costs = CpuCosts.MEASURED.times(SLOWDOWN);
-        for (int number = 0; number < PROBES; number++) new Probe(number).start();
+        for (int number = 0; number < probes; number++) new Probe(number).start();
 
         watch(2);
         assertThat(watch(1)).isLessThan(HEDGE.toMillis());
@@ -66,7 +77,7 @@ class RetryStormTest {
         watch(2);
         for (NodeId node : nodes) cluster.machine(node).resume();
         watch(5);
-        assertThat(watch(1)).isLessThan(HEDGE.toMillis());
+        assertThat(watch(1)).as("after the stall").isLessThan(HEDGE.toMillis());
         assertThat((double) requests / (double) receipts).isLessThan(1.1);
     }
 
