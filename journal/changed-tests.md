@@ -28,6 +28,19 @@ These judgements are model-labelled, by a model that didn't write the changes. I
 | `WaitCheck`, `TextCheck`, `ShareCheck`, the simulator's replacements, `DrawnChangesTest`, `FallingBehindTest`, `DeliveryTest`, `QuorumReadTest`, `InventoryTest`, `MoveModel`, `SeatModel`, `CopyModel`, `held-agents-behind-nginx`, `waiting-reader-fills-latest-from-young-panes` | Stricter |
 | All other changed tests and scripts | New cases, signatures or output only |
 
+It then read what followed, up to 297d73f5.
+
+| Test | Judgement |
+| --- | --- |
+| `results/mend-changes-given-windows` | It has its restart again, but after the stop. The old order is a script of its own, which **is expected to fail,** and is in the README. |
+| `TenantNeighboursTest` | The reversed demand is back, and **expected to fail.** The other expected failure no longer covers a read that ends early. It still covers a refused insertion, which the README lists. |
+| `ChangeOrderTest.pipelinedChanges…` | Stricter at the 800 ms, and it has its 2.25 s again. But **it now starts at a chosen point of the second,** so it shows that bound only there. |
+| `InventoryTest.aNodeThatHasLostItsSeat…` | It wants a drain to end while the heir copies, where it wanted a wait. Removal and `ok-to-stop` must still refuse, so it is as strict on data. |
+| `AbandonedDropTest`, `LargeParsesTest` | Their first forms are back, beside the new cases. |
+| `isolation/exit-keeps-a-lock`, `isolation/function-exits` | Stricter |
+| `copies/removed-keeper-leaves-one-copy` | Changed, and changed back |
+| `RetryStormTest`, `SwapTest`, `FunctionWatchTest`, `SinkTest` and the rest | New cases or signatures only |
+
 ## Changed after d4c1b238, in ingest
 
 These are the author's notes. They have had [a second reader](#a-second-reading-of-the-changes-after-d4c1b238).
