@@ -17,6 +17,7 @@ import dev.braid.history.postgres.PostgresServer;
 import dev.braid.history.postgres.Visit;
 import dev.braid.platform.FreePorts;
 import dev.braid.platform.Heap;
+import dev.braid.testing.ExpectedToFail;
 import java.math.BigDecimal;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -145,6 +146,18 @@ class PostgresTest {
                 assertThat(row.getBigDecimal("found")).as(options).isEqualByComparingTo("90000000000000.25");
                 assertThat(row.getBigDecimal("product")).as(options).isEqualByComparingTo("180000000000000500");
             }
+    }
+
+    @Test
+    @ExpectedToFail(
+            because = "The engine rounds where two types need over 38 digits together",
+            with = "expected: .*1.25")
+    void norDoesOneInAProduct() throws Exception {
+        try (Connection client = connect("good", "");
+                var statement = client.prepareStatement("SELECT coalesce(1.25, 1::BIGINT * ?) AS found")) {
+            statement.setBigDecimal(1, BigDecimal.TWO);
+            assertThat(column(statement.executeQuery(), "found").getFirst()).isEqualTo("1.25");
+        }
     }
 
     @Test

@@ -107,6 +107,22 @@ class ChangeOrderTest extends TableScenario {
     }
 
     @Test
+    void ofTwoLoadsThatReplaceAllRowsOneRemains() {
+        for (int apartMillis = 0; apartMillis < 1000; apartMillis += 80)
+            for (List<NodeId> nodes : List.of(List.of(sound, troubled), List.of(troubled, sound))) {
+                String load = "[{\"k\": %d, \"v\": " + apartMillis + "}]", line = "PUT tables/owners/rows";
+                List<Control.Response> first = Requests.begin(cluster, nodes.getFirst(), line, load.formatted(2));
+                world.runFor(Duration.ofMillis(apartMillis));
+                int second = Requests.send(cluster, nodes.getLast(), line, load.formatted(3))
+                        .status();
+                assertThat(rowsAfter(4)).isIn("2=" + apartMillis, "3=" + apartMillis);
+                assertThat(List.of(first.getFirst().status(), second))
+                        .isSubsetOf(200, 503)
+                        .contains(200);
+            }
+    }
+
+    @Test
     void aDropThatLayAtAPausedNodeIsRefused() {
         cluster.machine(troubled).pause();
         Requests.begin(cluster, troubled, "POST sql", "DROP TABLE owners");

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * See journal/order-of-changes.md.
  *
  * @param earliestMillis when its request can have arrived
+ * @param replaces whether it deletes all rows, and inserts others
  * @param tenant whose rows it concerns, or null for anyone's
  * @param rows all that its writer will insert, or null if it doesn't say
  */
@@ -29,13 +30,14 @@ public record Intent(
         long doubtMillis,
         boolean inserts,
         boolean deletes,
+        boolean replaces,
         @Nullable String tenant,
         @Nullable Rows rows) {
     /** Requests that arrive a second apart keep their order, if neither's date is further off than this. */
     public static final long MOST_ERROR_MILLIS = (1000 - ChangeOrder.CONCURRENT_MILLIS) / 2;
 
     private static final String SOURCE = "intent", END_SOURCE = "intent-end";
-    private static final long INSERTS = 1, DELETES = 2, OF_ITS_TENANT = 4;
+    private static final long INSERTS = 1, DELETES = 2, OF_ITS_TENANT = 4, REPLACES = 16;
 
     /** One of the rows, as a deletion that every change to its key beats. */
     private static final long PREVIEW = 8;
@@ -49,6 +51,11 @@ public record Intent(
                 && earliestMillis + doubtMillis - other.earliestMillis >= ChangeOrder.CONCURRENT_MILLIS;
     }
 
+    /** Whether the rows of both would remain if neither saw the other's. */
+    public boolean rivals(Intent other) {
+        return replaces && other.replaces && writer != other.writer && (other.tenant == null || concerns(other.tenant));
+    }
+
     public boolean concerns(String someTenant) {
         return tenant == null || tenant.equals(someTenant);
     }
@@ -59,6 +66,7 @@ public record Intent(
         for (Intent intent : intents) {
             long kind = (intent.inserts ? INSERTS : 0)
                     | (intent.deletes ? DELETES : 0)
+                    | (intent.replaces ? REPLACES : 0)
                     | (intent.tenant == null ? 0 : OF_ITS_TENANT);
             ChangeOrder.addKeyless(rows, table, window, intent.doubtMillis, kind, intent.tenant);
         }
@@ -138,6 +146,7 @@ public record Intent(
                 rows.longs(KeyClaims.WRITER).get(row),
                 (kind & INSERTS) != 0,
                 (kind & DELETES) != 0,
+                (kind & REPLACES) != 0,
                 (kind & OF_ITS_TENANT) == 0 ? null : ChangeOrder.tenantOf(table, rows, row),
                 previews);
     }
@@ -145,11 +154,12 @@ public record Intent(
     /** For a tenant's reading, so without the rows. */
     public void write(WireWriter out) {
         out.i64(writer).i64(earliestMillis).varint(doubtMillis);
-        out.bool(inserts).bool(deletes).bool(tenant != null);
+        out.bool(inserts).bool(deletes).bool(replaces).bool(tenant != null);
         if (tenant != null) out.text(tenant);
     }
 
     public static Intent read(WireReader in) {
-        return new Intent(in.i64(), in.i64(), in.varint(), in.bool(), in.bool(), in.bool() ? in.text() : null, null);
+        return new Intent(
+                in.i64(), in.i64(), in.varint(), in.bool(), in.bool(), in.bool(), in.bool() ? in.text() : null, null);
     }
 }

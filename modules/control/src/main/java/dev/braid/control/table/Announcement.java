@@ -49,6 +49,11 @@ final class Announcement {
     private List<Intent> intents = List.of();
     private long sentThrough = NO_WINDOW, savedThrough = NO_WINDOW, wantedThrough = NO_WINDOW;
     private long standsSinceNanos;
+
+    /** The writers that were also replacing all rows. Null before the first reading. */
+    private @Nullable List<Long> rivals;
+
+    private long rivalsReadNanos;
     private @Nullable Runnable waiting;
     private Loop.Timer renewal = () -> {};
     private boolean isSending, isDateChecked, hasEnded;
@@ -147,10 +152,20 @@ final class Announcement {
         return savedThrough != NO_WINDOW && standsSinceNanos - arrival.earliestNanos() >= PROMPT_NANOS;
     }
 
-    /** The insertions whose end its deletions must wait for. */
-    List<Intent> earlier(List<Intent> underWay) {
+    /** The insertions whose end its deletions must wait for, by a reading that began then. */
+    List<Intent> earlier(List<Intent> underWay, long sinceNanos) {
+        // A rival that comes after the first reading sees these intents, so a steady run of them refuses nobody.
+        if (rivals == null || !coversReading(rivalsReadNanos)) {
+            rivalsReadNanos = sinceNanos;
+            rivals = underWay.stream()
+                    .filter(other -> intents.stream().anyMatch(own -> own.rivals(other)))
+                    .map(Intent::writer)
+                    .toList();
+        }
+        List<Long> known = rivals;
         return underWay.stream()
-                .filter(other -> intents.stream().anyMatch(own -> own.comesAfter(other)))
+                .filter(other ->
+                        known.contains(other.writer()) || intents.stream().anyMatch(own -> own.comesAfter(other)))
                 .toList();
     }
 

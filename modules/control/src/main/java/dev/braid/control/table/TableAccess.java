@@ -125,7 +125,10 @@ public final class TableAccess {
             boolean deletes = changes.stream()
                     .filter(change -> !(change instanceof TableChange.Swap))
                     .anyMatch(change -> tenant == null ? change instanceof TableChange.Delete : change.deletes());
-            return new Intent(writer, arrivedMillis, doubtMillis, inserts, deletes, tenant, rows);
+            boolean replaces = inserts
+                    && changes.contains(
+                            new TableChange.Delete(table.definition().plan()));
+            return new Intent(writer, arrivedMillis, doubtMillis, inserts, deletes, replaces, tenant, rows);
         }
 
         boolean isSmall() {

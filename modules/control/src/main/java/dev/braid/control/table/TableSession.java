@@ -202,7 +202,7 @@ final class TableSession {
     /** @param parts null if the earlier rows have yet to be read */
     private void take(OpenChanges.Found changes, @Nullable List<byte[]> parts) {
         if (claimedAtMillis.isEmpty()) announcement.checkDate(changes, readSinceNanos);
-        awaited = announcement.earlier(changes.underWay()).stream()
+        awaited = announcement.earlier(changes.underWay(), readSinceNanos).stream()
                 .filter(intent -> !unrelatedWriters.contains(intent.writer()))
                 .toList();
         if (hasWaited && !awaited.isEmpty()) awaitInsertions();
