@@ -11,3 +11,10 @@
 **Test.** `PostgresTest.aNumericParameterRoundsNoColumn`, which failed before, and the script.
 
 **Cost.** None.
+
+## Still open
+
+A second tester found that a parameter times a `BIGINT` has 38 digits again, and so rounds a column in `coalesce`, `CASE` or `UNION`. A `sum` has 38 too, and rounds a parameter with more places in `greatest` or `= ANY`.
+
+We tried giving a parameter only its own digits. That mended the product. But the engine then multiplied a `DECIMAL(18, 4)` in 64 bits, and refused with an overflow what it had answered before. It would do nothing for sums. So it was undone.
+`PostgresTest.norDoesOneInAProduct` is expected to fail.
