@@ -83,3 +83,11 @@ These ran with intents and their fixes, shortly before 8054d1dd:
 | `drawn-conversations.py 10000 7` | No verdict. It was stopped after 21 minutes on an overloaded machine. |
 
 At 6168a451, `drawn-conversations.py` ran seeds 0 to 9,999, in eight parts of about 3 minutes. **None of the 10,000 differed from PostgreSQL.** 8,085 were alike to the end, and Braid refused a step in 1,814. In the rest, only PostgreSQL refused a null before the commit.
+
+These ran on the last code of tables, with the fixes for [a slow clock](bugs/slow-clock-refuses-a-lone-writer.md), [swaps](swaps.md) and [racing loads](bugs/racing-loads-leave-both.md):
+
+| Check | Result |
+| --- | --- |
+| `drawn-faults.py`, seeds 8, 9 and 10, at one site | 12,022 changes through 188 kills, pauses and cuts broke no promise. It sends no swaps or loads. |
+| The same with seeds 6 and 7, before the fix for loads | 8,809 changes through 136 faults broke no promise of tables. Both failed the two checks of batches above, since that build lacked the fix of exports and the new check of 422. |
+| The first testers' 29 scripts on tables, before the fix for loads | All hold. |
