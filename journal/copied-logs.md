@@ -48,7 +48,7 @@ A site that is cut off starts with no word from the placer. When the cut heals, 
 | It lies between the disks' reach and the start's time | Rejected on paper. A trio that catches up passes through those windows, and can be cut off again there. |
 | It says so by a clock | Rejected on paper. Clocks are least sure just after a start. |
 | The member has withheld its reports until it saw a current catalog | Rejected on paper. Its peers' reports move the mark too. |
-| **It names an earlier process of this very node** | Built. Only a stop writes those names, so the marks that follow the heal leave them alone. |
+| **It names an earlier process of this very node** | Built. Only a stop writes those names, so the marks that follow the heal leave them alone. The other process [can be a later one](bugs/undone-swap-stops-a-sound-trio.md), so a clock rules those out. |
 
 | The trio then | Outcome |
 | --- | --- |

@@ -76,8 +76,8 @@ public final class Recovery {
     private long knownSealedBefore;
     private long earlierLifeSealedBefore;
 
-    /** How far the trio's disks reached when this member became ready, and the window of that moment. */
-    private long resumedFrom, resumedIn;
+    /** How far the trio's disks reached when this member became ready, and that moment as a window and by the steady clock. */
+    private long resumedFrom, resumedIn, resumedNanos;
 
     private long newestPlan;
     private long lackingTicks;
@@ -271,7 +271,7 @@ public final class Recovery {
     }
 
     public void step() {
-        if (ready && Math.max(resumedFrom, ledger.oldestKept()) < earlierLifeSealedBefore)
+        if (ready && resumedBehindAnEarlierLife())
             refill.noteResealedBefore(Math.max(earlierLifeSealedBefore, resumedIn) + Refill.AHEAD_WINDOWS);
         if (ready && keepsResealedWindows()) stop();
         boolean hasNewDisk = !refill.isFilled() || isBlank();
@@ -313,6 +313,7 @@ public final class Recovery {
         if (isHeir || !isPrepared()) return;
         resumedFrom = reachedBefore();
         resumedIn = Windows.of(peers.siteMillis());
+        resumedNanos = loop.nanos();
         ready = true;
         history.mergedFrom(mergedFrom);
         LOG.info("Merged with {}, from window {} on", members, ledger.sealedBefore());
@@ -357,6 +358,16 @@ public final class Recovery {
                 && !peers.get(0).status().ready()
                 && !peers.get(1).status().ready()
                 && loop.nanos() - startedNanos < CATALOG_NANOS;
+    }
+
+    /**
+     * The other life can be a later one, if a swap of machines was undone. Its word then lies after this one's start, which is
+     * dated back from now, since clocks are least sure just after a start.
+     */
+    private boolean resumedBehindAnEarlierLife() {
+        if (Math.max(resumedFrom, ledger.oldestKept()) >= earlierLifeSealedBefore) return false;
+        long resumedMillis = peers.siteMillis() - (loop.nanos() - resumedNanos) / 1_000_000;
+        return earlierLifeSealedBefore <= Math.max(resumedIn, Windows.of(resumedMillis)) + Refill.AHEAD_WINDOWS;
     }
 
     /** Puts this member where it would be if the loss had been known at its start. */
