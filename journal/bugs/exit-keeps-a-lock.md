@@ -19,6 +19,7 @@ The logger, and the crash note for an exit, are gone.
 | Guard `Runtime.halt` too | A node halts when its heap is full, so that check could allocate nothing. A halt counts as [a crash](function-halts-or-spins.md), as before. Not built. |
 
 The JVM at first refused its ahead-of-time cache, since an agent adds a module. Every node now has that module.
+An independent tester (a model) then found that such a node did not start if Braid's path had a `=`, where the JVM ends an agent's name. The launcher then passes the jar as an open file. We checked that by one run from such a folder, and it has no test.
 
 **Tests.** `isolation/exit-keeps-a-lock` failed for the tester, but held in both our runs of the old guard. It now also looks for a thread that has the lock, and so failed before. `ExitGuardTest` and the new case of `FunctionWatchTest` were written with the fix. `isolation/function-exits` now also exits on a thread of the function's own.
 

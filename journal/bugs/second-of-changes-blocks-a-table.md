@@ -13,6 +13,9 @@ The parts depend on the rows alone, so members with different heaps still come t
 | Refuse changes past a limit for each second | Each member takes its own, so they would have to agree first. It would not free a table that is stuck already. |
 | Read the log once for each range | It takes eight passes, and the window's batches are still read whole. Not built. |
 
+**A second cause** showed in `customers/many-full-tenants-refuse-backups`. A checkpoint that had gathered some changes had no room to run a batch of 16 MiB beside them, and tried the same windows again for ever.
+It now saves the windows that it has gathered, so the heavy one comes by itself. This part has no Java test.
+
 **Tests.** `isolation/second-of-changes-blocks-a-table` and `HeavySecondTest.aSixthOfTheHeap…` failed before. The script also held with five writers, which is 60 MB.
 
 **Cost.** A compaction reads each window's frame once more, to weigh it.

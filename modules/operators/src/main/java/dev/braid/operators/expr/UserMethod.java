@@ -105,7 +105,10 @@ final class UserMethod extends RowKernel {
             String reason = method.getName() + " failed: " + error;
             if (isFullStack(error) && overflowsALargeStack(args)) throw new EndlessRecursionException(reason);
             throw new QueryLimitException(reason, error);
-        } catch (IllegalAccessException | LinkageError e) {
+        } catch (OutOfMemoryError | StackOverflowError e) {
+            throw e;
+        } catch (IllegalAccessException | Error e) {
+            // What a class's initialiser throws comes unwrapped, if it is an error.
             throw new QueryLimitException(method.getName() + " can't be called: " + e, e);
         } finally {
             watcher().returned();

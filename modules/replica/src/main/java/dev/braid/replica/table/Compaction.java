@@ -77,6 +77,11 @@ final class Compaction {
         return asOf.window();
     }
 
+    /** The first window whose changes it has yet to gather. */
+    long gatheredUntil() {
+        return next;
+    }
+
     /** Not while it waits for the log to seal more. */
     boolean isWorking() {
         return busy && !worker.isStopped();

@@ -219,8 +219,11 @@ final class TrioTable {
 
     private void checkpoint(long base, long window) {
         Worker worker = newWorker(() -> {
+            long gathered = compaction == null ? base : compaction.gatheredUntil();
             endWriting();
-            retryFromWindow = log.sealedBefore() + WAIT_FOR_ROOM_WINDOWS;
+            // A heavy window may fit only by itself.
+            if (base < gathered && gathered < window) checkpoint(base, gathered);
+            else retryFromWindow = log.sealedBefore() + WAIT_FOR_ROOM_WINDOWS;
         });
         var begun = new Compaction(
                 source, checkpoints, log, worker, memory.lend(), base, AsOf.startOf(window), false, () -> {

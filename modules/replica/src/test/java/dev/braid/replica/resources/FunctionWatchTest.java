@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.braid.catalog.Priority;
 import dev.braid.frame.Type;
 import dev.braid.operators.CallWatcher;
+import dev.braid.operators.QueryLimitException;
 import dev.braid.operators.expr.Evaluator;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.UserFunction;
@@ -14,6 +15,7 @@ import dev.braid.operators.vector.Vector;
 import dev.braid.replica.flow.QueryCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.ServiceConfigurationError;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
@@ -48,6 +50,25 @@ public class FunctionWatchTest {
         assertThatThrownBy(call("exit", 1)::join).hasMessageContaining("tried to end");
     }
 
+    public static final class Unready {
+        private static final long VALUE = fail();
+
+        private static long fail() {
+            throw new ServiceConfigurationError("no provider");
+        }
+
+        @UserFunction
+        public static long value() {
+            return VALUE;
+        }
+    }
+
+    /** Any other error would end the node. */
+    @Test
+    void anErrorOfAClassesInitialiserStopsOnlyItsQuery() {
+        assertThatThrownBy(call(Unready.class, "value", 1)::join).hasCauseInstanceOf(QueryLimitException.class);
+    }
+
     /** The interrupt makes the function throw, which would otherwise count as a null. */
     @Test
     void aCallThatNeverReturnsStopsItsQueryAndGivesNoResult() {
@@ -79,7 +100,11 @@ public class FunctionWatchTest {
     }
 
     private CompletableFuture<Chunk> call(String function, int rows) {
-        var call = new Expr.UserCall(FunctionWatchTest.class.getName(), function, List.of(), Type.BIGINT);
+        return call(FunctionWatchTest.class, function, rows);
+    }
+
+    private CompletableFuture<Chunk> call(Class<?> owner, String function, int rows) {
+        var call = new Expr.UserCall(owner.getName(), function, List.of(), Type.BIGINT);
         return CompletableFuture.supplyAsync(
                 () -> watch.watch(
                         code, () -> new Evaluator(List.of(call), () -> 0).evaluate(new Chunk(new Vector[0], rows))),
