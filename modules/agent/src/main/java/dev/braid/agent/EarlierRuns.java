@@ -29,6 +29,7 @@ record EarlierRuns(Nodes nodes, String stream, SendProgress progress, Consumer<S
 
     /** Empties a spool that this run is about to take, since its own site would get what is left. */
     void sendFirst(Leftovers leftovers) throws IOException, InterruptedException {
+        if (!leftovers.hasRows()) return;
         var sending = new FutureTask<>(() -> send(leftovers));
         finish(Thread.startVirtualThread(sending));
         if (sending.state() != Future.State.SUCCESS || !sending.resultNow())
@@ -49,8 +50,8 @@ record EarlierRuns(Nodes nodes, String stream, SendProgress progress, Consumer<S
             return true;
         } catch (IOException | MalformedException e) {
             log.accept("an earlier run's batches stay in " + leftovers.spool() + ": " + e.getMessage());
-            // A run that was refused before it had a site is mended by naming one.
-            return !(e instanceof RefusedException) || leftovers.site() == null;
+            // The new run's options are how one mends a run that had no site, or named one that doesn't exist.
+            return !(e instanceof RefusedException refusal) || leftovers.site() == null || refusal.status() == 404;
         } catch (InterruptedException _) {
             log.accept("the next run goes on with the batches in " + leftovers.spool());
             Thread.currentThread().interrupt();

@@ -19,6 +19,16 @@ import org.jspecify.annotations.Nullable;
  * @param addresses those of its run
  */
 public record Leftovers(Path spool, @Nullable String site, List<URI> addresses) {
+    public boolean hasRows() throws IOException {
+        for (Path file : Spool.unsentIn(spool))
+            try {
+                if (Spool.read(file).stream().anyMatch(batch -> batch.rowCount() > 0)) return true;
+            } catch (NoSuchFileException | MalformedException _) {
+                // Its owner has sent it, or nobody can.
+            }
+        return false;
+    }
+
     /** Returns once all are saved, or their owner is back. Those that can't be saved stay, and it throws for the last of them. */
     public void send(Nodes nodes, String stream, StreamWriter.Listener listener)
             throws IOException, InterruptedException {
