@@ -14,4 +14,4 @@ A read can now last minutes. So changes that read no rows pass it, and [its turn
 
 **Test.** `TenantNeighboursTest.aReadLastsAsLongAsItsPartsComeAndHoldsUpNoInsertion` and `aReadLastsAsLongAsBusyMembersPrepareIt`, `BackupsTest.aPartThatFindsNoRoomIsSentAgain`, and the two scripts.
 
-**Cost.** A change still has 20 s in all. So the script of many tenants stays open: it held three times at a load of 50 to 70, but at 110 to 175 its restore got 503 twice, we think for those 20 s. Jitter [still slows a fetch](../fetches.md#a-second-try-at-jitter).
+**Cost.** A change still has 20 s in all. We blamed those when the restore of many tenants got 503, wrongly: [the members' checkpoints found no room](second-of-changes-blocks-a-table.md). Jitter [still slows a fetch](../fetches.md#a-second-try-at-jitter).
