@@ -14,4 +14,5 @@ A read can now last minutes. So changes that read no rows pass it, and [its turn
 
 **Test.** `TenantNeighboursTest.aReadLastsAsLongAsItsPartsComeAndHoldsUpNoInsertion` and `aReadLastsAsLongAsBusyMembersPrepareIt`, `BackupsTest.aPartThatFindsNoRoomIsSentAgain`, and the two scripts.
 
-**Cost.** A change still has 20 s in all. We blamed those when the restore of many tenants got 503, wrongly: [the members' checkpoints found no room](second-of-changes-blocks-a-table.md). Jitter [still slows a fetch](../fetches.md#a-second-try-at-jitter).
+**Cost.** A change still has 20 s in all. We blamed those when the restore of many tenants got 503, wrongly: [the members' checkpoints found no room](second-of-changes-blocks-a-table.md).
+That script stays open. It held twice with the checkpoint's fix alone, and failed twice on the build that followed. The one message that we kept said that the heap had room for only 12 MiB of the table's rows. We guess that the node's own checkpoint held the rest. Jitter [still slows a fetch](../fetches.md#a-second-try-at-jitter).
