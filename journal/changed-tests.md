@@ -510,3 +510,8 @@ A model ran these once each, with seed 1 where they take one, at a load of 30 to
 It now records every request. Such a batch may be saved only if another request was sent when it was within the limit, or went to a node while that was cut off from its senders. A pause, a restart or a cut between members is no excuse. It also checks what it didn't before: each 422 is for a batch over 10 s ahead of its `server_time`, and no receipt comes earlier than that limit. Its faults, load and seeds are the same. The change has had [a second reader](#a-second-reading-of-the-changes-after-d4c1b238).
 
 Two more changed with it. `TenantNeighboursTest.norAScriptThatAsksThePlacer` is expected to fail, and passed by luck once the catalog had grown by a few bytes. It now demands the same of eight scripts. `BoundedWaitsTest.norDoesABatchThatItsSourcesLastHasOvertaken` has 1 or 70 batches of 10 ms overtake, where it had one of 250 ms.
+
+## A question that raced its node's consoles
+
+`campaigns/answers.py`, seed 32, stopped after 5,919 right answers. It had drawn a node just before its own step switched that site's consoles off, and took the right 404 for a refusal with no cause.
+It now excuses that one message, during a step, from a node whose consoles it has itself switched off.

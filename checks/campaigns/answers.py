@@ -125,7 +125,8 @@ def ask_and_judge(draw, node, kind):
     status, reply = c.call(node, "/v1/select", sql, 150)
     under_way.discard(began)
     if status != 200:
-        if began_in_calm or status not in (0, 429, 503) and not (status == 400 and kind in REMADE):
+        consoles_went = status == 404 and "has no consoles" in str(reply) and node not in operator.console_nodes()
+        if began_in_calm or status not in (0, 429, 503) and not (status == 400 and kind in REMADE or consoles_went):
             bug(f"a refusal has no cause: {node} answers {sql[:200]} with {status} {reply}; {c.problems(FOUNDERS)}")
         tally["refusals"] += 1
         if status:
