@@ -63,9 +63,11 @@ public final class LastWords {
         }
     }
 
-    /** A thread that a function has started may end by a refused exit, which harms no other. */
+    /** A thread that a function has started may fail, or end by a refused exit, which harms no other. */
     public void uncaught(Throwable cause) {
         if (cause instanceof ExitGuard.Refused) LOG.warn("A thread has ended in place of the node", cause);
+        else if (!(cause instanceof VirtualMachineError) && FunctionThreads.endedBy(cause))
+            LOG.warn("A Java function's own thread has failed", cause);
         else halt(cause);
     }
 
