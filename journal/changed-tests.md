@@ -502,7 +502,6 @@ A model ran these once each, with seed 1 where they take one, at a load of 30 to
 | `RawRowsTest.aFormerMemberAtAnotherSite…` | None in the end. For an hour it also started the third member. | The test was right, and [the fix that broke it](bugs/former-member-trusts-a-stale-no.md) was not. |
 | `InventoryTest.aNodeThatHasLostItsSeat…` | It wants a refusal until a second member has the rows. | [Stricter](bugs/removed-keeper-leaves-one-copy.md) |
 
-
 ## The campaign's check of 422
 
 `drawn-faults.py` demanded that a batch with one 422 is saved by no request. [No system can keep that](bugs/held-up-hedge-is-saved-after-a-422.md), and the manual speaks of the request.
@@ -515,3 +514,9 @@ Two more changed with it. `TenantNeighboursTest.norAScriptThatAsksThePlacer` is 
 
 `campaigns/answers.py`, seed 32, stopped after 5,919 right answers. It had drawn a node just before its own step switched that site's consoles off, and took the right 404 for a refusal with no cause.
 It now excuses that one message, during a step, from a node whose consoles it has itself switched off.
+
+## The simulator's checks of tables and arrivals
+
+`ResultCheck` now takes a region's earlier rows from [its own checkpoints](bugs/new-site-brings-back-suspended-rows.md), also without a rewind. It still compares every row, and allows a left-out site's rows only in windows that name it in `kept_in_tables`.
+
+`ArrivalWatch` puts off its verdict [while a bucket's move is undecided in the catalog](bugs/arrival-sought-in-the-old-trio.md). The batch must still be found.

@@ -1,6 +1,8 @@
 package dev.braid.simulator.check;
 
 import dev.braid.catalog.TrioInput;
+import dev.braid.cluster.BucketMove;
+import dev.braid.cluster.Buckets;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.LateRows;
@@ -119,8 +121,17 @@ public final class ArrivalWatch {
                         .run(() -> log.readWithArrivals(
                                 place.window, place.stream, found -> note(place, found), () -> {}));
         }
+        if (allRead && mayHaveMoved(batch)) return true;
         if (allRead && first >= log.oldestKept()) throw new Violation("never-arrived", batch.toString());
         return !allRead;
+    }
+
+    /** A site acts on a move once it has agreed to it, which the catalog may learn much later. */
+    private boolean mayHaveMoved(Awaited batch) {
+        Buckets buckets = cluster.topology.site(batch.sent.site.name()).buckets();
+        return buckets.planned() instanceof BucketMove move
+                && move.startMillis() <= batch.sent.batch.from()
+                && move.moves(buckets.bucketOf(batch.sent.batch.source()));
     }
 
     private Trio trioOf(Awaited batch) {

@@ -184,18 +184,26 @@ public final class ResultCheck {
             if (use.baseline() instanceof Baseline baseline
                     && !baseline.isBeginning()
                     && !baseline.checkpoints().isEmpty()
-                    && window < baseline.in(region).fromWindow() - (use.table().isOfPanes() ? 0 : 1)) {
+                    && window
+                            < checkpointedBefore(baseline, region)
+                                    - (use.table().isOfPanes() ? 0 : 1)) {
                 var absent = new HashSet<>(query.leftOutSites());
                 keptInTables(query).forEach(absent::remove);
                 List<Baseline.Checkpoint> own = baseline.checkpointsFor(List.of(region));
-                boolean isRewound = !own.isEmpty() && !baseline.in(region).equals(baseline);
-                Query writer = cluster.asCreated((isRewound ? own : baseline.checkpoints())
+                Query writer = cluster.asCreated((own.isEmpty() ? baseline.checkpoints() : own)
                         .getFirst()
                         .partition()
                         .query());
                 return inputs(writer, window, region).filter(input -> !absent.contains(input.site()));
             }
         return ownInputs(query, window).stream().filter(input -> input.region().equals(region));
+    }
+
+    /** A region that was left out whole has older checkpoints than the rest, with or without a rewind. */
+    private static long checkpointedBefore(Baseline baseline, String region) {
+        return baseline.checkpointsFor(List.of(region)).stream()
+                .mapToLong(Baseline.Checkpoint::window)
+                .reduce(baseline.in(region).fromWindow(), Math::min);
     }
 
     private List<ReferenceRun.Input> ownInputs(Query query, long window) {
