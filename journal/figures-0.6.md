@@ -14,3 +14,18 @@ Every window was on time, and nothing was wrong, missing, repeated or lost. The 
 
 Over whole runs, 1bd2f7ff had a p99 of 1,231 to 1,289 ms, and 0.5 one of 841 to 1,212. Their worst windows took 1,460 and 1,282 ms.
 6168a451 had a p99 of 1,228 to 1,233 ms, and 0.5 beside it one of 1,219 to 1,248. Their worst windows took 1,386 and 1,463 ms. So no cost in delay shows. The three comparisons have 5%, 1% and 3% more CPU, so the fixes probably cost about 3%.
+
+## Other scenarios
+
+These ran on the same quiet machine at 5cd4f7bc. Nothing was wrong, missing, repeated or lost in any.
+
+| Scenario | Seeds | Outcome | On time, % | p99, ms | Cores |
+| --- | --- | --- | --- | --- | --- |
+| `busy-site-faults` | 625749020 to 22 | Passed three times | 100 | 1,202 to 1,209 | 1.57 to 1.71 |
+| The same on 0.5, in turn | The same | Passed three times | 100 | 1,194 to 1,224 | 1.48 to 1.83 |
+| `disk-loss` | 87929631 | Passed | 100 | 260 | 3.67 |
+| `lanternet-faults` | 985947756 | Passed. Its isolated site's windows are only reported. | 71 | 30,076 | 11.04 |
+| `island` | 62007741 | **Failed** R7, S3 (116 of 4,489,010 batches) and T1. Its round waited 593 s for the host's CPUs, and the others 2 to 179 s. | 27 | 54,079 | 11.12 |
+
+On a shared machine, 9832b6a6 passed `backlog-returns` (seed 595905076). It failed `busy-site-faults` with seed 625749020 there: one window took 2.35 s, just after a member woke from a pause of 12 s, while half of the cores were busy.
+To see whether that was ours, we ran four such pauses on it and on 0.5 side by side. Other work filled the machine, and both fell over 70 s behind alike. `island` was invalid there.
