@@ -520,3 +520,10 @@ It now excuses that one message, during a step, from a node whose consoles it ha
 `ResultCheck` now takes a region's earlier rows from [its own checkpoints](bugs/new-site-brings-back-suspended-rows.md), also without a rewind. It still compares every row, and allows a left-out site's rows only in windows that name it in `kept_in_tables`.
 
 `ArrivalWatch` puts off its verdict [while a bucket's move is undecided in the catalog](bugs/arrival-sought-in-the-old-trio.md). The batch must still be found.
+
+A model that didn't write that change found it as strict, but for that one 404. It also read the simulator's two changed checks. `ArrivalWatch` only defers its verdict. `ResultCheck` **no longer sees** [suspended rows that come back](bugs/new-site-brings-back-suspended-rows.md), which now have only their own test.
+
+## The outside script `feed-table-after-replace`
+
+It is unclear on 0.6, since it expects a replacement's new table to begin at its first window, where that [now begins with the answer](bugs/replacement-misses-rows-sent-after-it.md). Its later replacements also need `force` now.
+A copy with those two changes held in all four rounds, with the query and its feed equal to the receipts. That copy had no second reader, and is not kept.

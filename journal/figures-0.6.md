@@ -29,3 +29,7 @@ These ran on the same quiet machine at 5cd4f7bc. Nothing was wrong, missing, rep
 
 On a shared machine, 9832b6a6 passed `backlog-returns` (seed 595905076). It failed `busy-site-faults` with seed 625749020 there: one window took 2.35 s, just after a member woke from a pause of 12 s, while half of the cores were busy.
 To see whether that was ours, we ran four such pauses on it and on 0.5 side by side. Other work filled the machine, and both fell over 70 s behind alike. `island` was invalid there.
+
+At baed441b, `island` ran once more on the quiet machine, in turn with 0.5, and both waited under 15 s for the host. Both passed: 50.6% and 50.0% on time, with 8.39 and 8.50 cores. So the failure above was probably the host's. Its 116 late batches on starved nodes were not traced.
+
+One run of *everyday* at baed441b passed with every window on time (seed 59579566). It had a p99 of 1,242 ms, 1,490 ms near faults, and took 7.05 cores, while it waited 151 s for the host. It had no run of 0.5 beside it.
