@@ -12,4 +12,4 @@ Refusing everything would pass that. So after each step every console node must 
 
 At a19d894f it fails in its first step, on an added column. On 0.6 it found [that a wrong clock moved `now()`](bugs/wrong-clock-moves-now.md). `DrawnFaultsTest` is its short relative in CI.
 
-At d4c1b238, seed 31 gave 6,489 answers that equalled the receipts, and 238 refusals, through 56 faults and changes. 1,240 of them were the monthly report.
+At d4c1b238, seed 31 gave 6,489 answers that equalled the receipts, and 238 refusals, through 56 faults and changes. 1,240 of them were the monthly report. At baed441b, seed 32 gave 6,781 right answers and 215 refusals.

@@ -21,3 +21,5 @@ It now goes by each region's own checkpoints, and their window. All windows of t
 **Test.** `NewSiteInSuspendedRegionTest`. One case wants the rows to stay out, and is expected to fail. The other checks that the windows name the site, that they have just the checkpoints' rows, and that a resume loses none. It failed with the old reference run.
 
 **Cost.** None in the product.
+
+That run passed 3,589 fresh seeds and failed four. Seed 52003412 also gave a wrong `peaks` after `s1` was suspended and `s2` added to its region, and passes with the mended reference. It was not traced further.
