@@ -56,6 +56,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class ReleasedDataTest {
     private static final List<String> STREAMS = List.of("measurements", "route_changes");
+    private static final List<String> FROM_0_5 = List.of("a19d894f", "7e0386d6");
     private static final int WINDOWS_AFTER = 70;
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final ObjectMapper JSON = new ObjectMapper();
@@ -69,7 +70,7 @@ class ReleasedDataTest {
     private SimulatedCluster cluster;
 
     @ParameterizedTest
-    @ValueSource(strings = {"79992af", "c73b1ab", "f52223d5", "38dce010", "38dce010-tables", "a19d894f"})
+    @ValueSource(strings = {"79992af", "c73b1ab", "f52223d5", "38dce010", "38dce010-tables", "a19d894f", "7e0386d6"})
     void everythingIsThereAndTheQueriesGoOnFromTheirState(String release) throws IOException {
         Map<String, byte[]> files = unpack(release);
         List<String> delivered = Files.readAllLines(directory.resolve("windows.jsonl"));
@@ -90,7 +91,7 @@ class ReleasedDataTest {
             for (NodeId node : nodes)
                 assertThat(export(node, stream, last - lines.size() + 1, last))
                         // Exports have these fields from 0.5 on.
-                        .map(line -> release.equals("a19d894f")
+                        .map(line -> FROM_0_5.contains(release)
                                 ? line
                                 : line.replaceAll("\"saved_as\":\"\\p{XDigit}{32}\",|,\"arrived\":\\d+", ""))
                         .containsExactlyInAnyOrderElementsOf(lines);
@@ -98,20 +99,13 @@ class ReleasedDataTest {
                 if (line.contains("\"late_windows\":[]")) batches.get(stream).add(parse(stream, line));
                 else if (line.contains("\"arrived\"")) noteArrival(stream, line);
         }
-        for (NodeId node : nodes)
-            for (String line : delivered) {
-                JsonNode event = JSON.readTree(line);
-                assertThat(line)
-                        .endsWith(rows(
-                                        node,
-                                        event.get("query").asText(),
-                                        event.get("window").asLong()) + "}");
-            }
-        if (release.equals("a19d894f"))
+        assertAreUnchanged(delivered, nodes);
+        if (FROM_0_5.contains(release))
             assertThat(JSON.readTree(request(nodes.getFirst(), "GET", "tables/owners/rows", ""))
                             .findValuesAsText("customer"))
                     .containsExactlyInAnyOrder("Aurora", "Cirrus");
-        if (release.startsWith("38dce010") || release.equals("a19d894f")) {
+        if (release.equals("7e0386d6")) assertTenantsKeepTheirRows(nodes.getFirst(), last + WINDOWS_AFTER);
+        if (release.startsWith("38dce010") || FROM_0_5.contains(release)) {
             assertThat(cluster.catalog().queries().stream()
                             .filter(query -> query.name().equals("replaced"))
                             .map(query -> query.lineage().firstVersion())
@@ -129,7 +123,7 @@ class ReleasedDataTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"c73b1ab", "f52223d5", "38dce010", "a19d894f"})
+    @ValueSource(strings = {"c73b1ab", "f52223d5", "38dce010", "a19d894f", "7e0386d6"})
     void aTableOfAnEarlierReleaseOutlivesItsInputAndItsQuerysVersion(String release) throws IOException {
         Map<String, byte[]> files = unpack(release);
         long last = JSON.readTree(
@@ -260,6 +254,68 @@ class ReleasedDataTest {
                                 .filter(batch -> batch.rowCount() > 0)
                                 .map(Batch::source)
                                 .toList());
+    }
+
+    @Test
+    void aSuspensionGoesOnAndItsSiteCountsAgainAfterAResume() throws IOException {
+        Map<String, byte[]> files = unpack("7e0386d6-sites");
+        // The virtual network takes its delays from these.
+        Path file = directory.resolve("cluster.yaml");
+        Files.writeString(file, Files.readString(file).replace("europe\n", "europe\n    location: [52, 5]\n"));
+        List<String> delivered = Files.readAllLines(directory.resolve("windows.jsonl"));
+        long last = JSON.readTree(delivered.getLast()).get("window").asLong();
+        List<NodeId> nodes = start(files, Windows.endMillis(last));
+        NodeId node = nodes.getFirst(), far = nodes.get(3);
+        long next = feed(node, last + 1, 10);
+        assertAreUnchanged(delivered, nodes.subList(0, 3));
+        assertTenantsKeepTheirRows(node, next - 1);
+        assertThat(rows(node, "kept", next - 1)).isEqualTo("[{\"n\":3}]");
+        long withoutIt = sum(rows(node, "day_of_rows", next - 1), "sent");
+
+        request(node, "POST", "sites/fra/resume", "");
+        long resumed = next;
+        while (next < resumed + 30) {
+            next = feed(node, next, 1);
+            String cover = "{\"source\": \"far\", \"from\": %d000, \"until\": %d000, \"rows\": []}";
+            Batch batch = parse("measurements", cover.formatted(next == resumed + 1 ? last + 1 : next - 1, next));
+            assertThat(this.<SaveOutcome>ask(
+                            far, (member, reply) -> member.ingest().save("fra", "measurements", batch, reply)))
+                    .isInstanceOf(SaveOutcome.Saved.class);
+        }
+        long itsRows = 0;
+        for (String line : Files.readAllLines(directory.resolve("fra.jsonl")))
+            if (line.contains("\"late_windows\":[]"))
+                itsRows += parse("measurements", line).rowCount();
+        assertThat(itsRows).isGreaterThan(500);
+        assertThat(sum(rows(node, "day_of_rows", next - 1), "sent")).isEqualTo(withoutIt + 3 * 30 + itsRows);
+    }
+
+    private static long sum(String rows, String column) throws IOException {
+        return JSON.readTree(rows).findValues(column).stream()
+                .mapToLong(JsonNode::asLong)
+                .sum();
+    }
+
+    private void assertAreUnchanged(List<String> delivered, List<NodeId> nodes) throws IOException {
+        for (NodeId node : nodes)
+            for (String line : delivered) {
+                JsonNode event = JSON.readTree(line);
+                assertThat(line)
+                        .endsWith(rows(
+                                        node,
+                                        event.get("query").asText(),
+                                        event.get("window").asLong()) + "}");
+            }
+    }
+
+    /** The key of {@code rules} lacks its tenant column, and that of {@code notes} has it. */
+    private void assertTenantsKeepTheirRows(NodeId node, long window) throws IOException {
+        assertThat(JSON.readTree(request(node, "GET", "tables/rules/rows", "")).findValuesAsText("most"))
+                .containsExactlyInAnyOrder("10", "25");
+        assertThat(JSON.readTree(request(node, "GET", "tables/notes/rows", "")).findValuesAsText("note"))
+                .containsExactly("a");
+        assertThat(rows(node, "ruled", window))
+                .isEqualTo("[{\"customer\":\"Aurora\",\"most\":10},{\"customer\":\"Borealis\",\"most\":25}]");
     }
 
     /** Returns the window after those that it has sent. */
