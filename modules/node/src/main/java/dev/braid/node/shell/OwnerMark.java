@@ -9,8 +9,8 @@ import java.util.regex.Pattern;
 
 /** Says whose a data directory is, and which releases may open it. An earlier one would take newer files for damaged, and delete them. */
 record OwnerMark(int format, String node) {
-    /** Releases up to 0.4 wrote 1, and 0.5 wrote 2. Raise it in each release that stores what the one before can't read. */
-    static final int FORMAT = 3;
+    /** Releases up to 0.4 wrote 1, 0.5 wrote 2 and 0.6 wrote 3. Raise it in each release that stores what the one before can't read. */
+    static final int FORMAT = 4;
 
     private static final Pattern LINE = Pattern.compile("Braid data, format ([0-9]{1,9}), of the node (\\S+)");
 
@@ -26,7 +26,7 @@ record OwnerMark(int format, String node) {
 
     /** Releases up to 0.4 quote it as they refuse to start, and then advise an empty directory. */
     String text() {
-        return "Braid data, format %d, of the node %s\nIt needs Braid 0.6 or later: upgrade, and do not empty it.\n"
+        return "Braid data, format %d, of the node %s\nIt needs Braid 0.7 or later: upgrade, and do not empty it.\n"
                 .formatted(format, node);
     }
 }

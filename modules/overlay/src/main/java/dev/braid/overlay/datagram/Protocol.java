@@ -5,7 +5,7 @@ package dev.braid.overlay.datagram;
  * {@link Header} and its seal, so that a node can tell who it is that it refuses.
  */
 public final class Protocol {
-    public static final int VERSION = 5;
+    public static final int VERSION = 6;
 
     private Protocol() {}
 }
