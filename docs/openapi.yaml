@@ -60,6 +60,29 @@ paths:
           description: One batch on each line
           content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Batch"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/streams/{name}/pending:
+    parameters:
+      - $ref: "#/components/parameters/name"
+      - {name: site, in: query, description: The default is this node's site., schema: {type: string}}
+    post:
+      summary: A heads-up, which asks the windows up to a time to wait for a source's failover
+      description: Nothing is saved. The node passes it to the source's whole trio.
+      x-role: ingest
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [source, until, failover_ms]
+              properties:
+                source: {type: string}
+                until: {type: integer, format: int64}
+                failover_ms: {type: integer, minimum: 0, maximum: 5000}
+                site: {type: string}
+      responses:
+        "204": {description: Passed on}
+        default: {$ref: "#/components/responses/Error"}
   /v1/queries/{name}/windows:
     parameters:
       - $ref: "#/components/parameters/name"

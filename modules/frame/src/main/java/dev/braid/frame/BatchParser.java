@@ -54,6 +54,10 @@ public final class BatchParser {
         rowReader = new JsonRowReader(rows);
     }
 
+    public static boolean isSource(String name) {
+        return RowSieve.isSource(name);
+    }
+
     /** About the most heap that a request's columns and its batch take, beside its body. */
     public static long heapBytes(Schema schema, int bodyBytes, boolean isBinary, long claimedRows) {
         long rows = Math.min(claimedRows, Math.min(MAX_ROWS, MAX_VALUES / schema.size()));

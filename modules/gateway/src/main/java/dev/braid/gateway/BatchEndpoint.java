@@ -9,16 +9,18 @@ import dev.braid.platform.Metrics;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.function.BiConsumer;
 
-/** Lets in the batches that one loop reads. */
+/** Lets in the batches and heads-ups that one loop reads. */
 final class BatchEndpoint {
     private final Doorkeeper doorkeeper;
     private final BatchIntake intake;
+    private final HeadsUpIntake headsUps;
     private final BiConsumer<Exchange, HttpError> unknownNames;
 
     BatchEndpoint(NodeView node, Inlet inlet, LargeParses largeParses, Doorkeeper doorkeeper, Metrics metrics) {
         this.doorkeeper = doorkeeper;
         unknownNames = new UnknownNames(node)::refuse;
         intake = new BatchIntake(node, inlet, largeParses, metrics);
+        headsUps = new HeadsUpIntake(node, inlet);
     }
 
     /** Of a request that is repeated, only what may have changed since is checked again. */
@@ -34,7 +36,8 @@ final class BatchEndpoint {
 
     private void serve(Exchange exchange, Doorkeeper.Pass pass, BatchHeaders headers) {
         exchange.onNotFound(unknownNames);
-        intake.serve(exchange, pass, headers);
+        if (exchange.request().isHeadsUp) headsUps.serve(exchange, pass, headers);
+        else intake.serve(exchange, pass, headers);
     }
 
     void turnedAway(Exchange exchange) {

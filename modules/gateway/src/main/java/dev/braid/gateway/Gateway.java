@@ -88,7 +88,8 @@ public final class Gateway implements HttpServer.Handler {
         List<String> path = exchange.request().path();
         if (exchange.request().method().equals("POST")
                 && !path.isEmpty()
-                && matches(path.subList(1, path.size()), "streams", "batches")) batches.turnedAway(exchange);
+                && (exchange.request().isHeadsUp || matches(path.subList(1, path.size()), "streams", "batches")))
+            batches.turnedAway(exchange);
     }
 
     @Override
@@ -129,6 +130,11 @@ public final class Gateway implements HttpServer.Handler {
             answerPreflight(exchange);
         } else if (matches(path, "streams", "batches")) {
             serveBatches(exchange, path.get(1));
+        } else if (matches(path, "streams", "pending")) {
+            if (!method.equals("POST")) throw onlyMethods(exchange, "POST");
+            if (!exchange.request().isHeadsUp)
+                throw new HttpError(404, "write this address as /v1/streams/STREAM/pending");
+            batches.serve(exchange);
         } else if (matches(path, "queries", "windows")) {
             eventStreams.serveOne(exchange, admitListener(exchange), path.get(1));
         } else if (path.equals(List.of("windows"))) {

@@ -64,6 +64,9 @@ public interface Ingest extends IngestCondition {
         taken.run();
     }
 
+    /** Passes a heads-up to every member of its source's trio. */
+    default void headsUp(String site, HeadsUp headsUp) {}
+
     /** Runs a task once the live batches so far have reached their shards. Until then they count as waiting among the {@link Readers}. */
     default void whenTaken(Runnable task) {
         task.run();

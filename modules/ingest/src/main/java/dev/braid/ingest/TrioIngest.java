@@ -2,6 +2,8 @@ package dev.braid.ingest;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.TrioInput;
+import dev.braid.cluster.BucketMove;
+import dev.braid.cluster.Buckets;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Shard;
 import dev.braid.cluster.Site;
@@ -14,6 +16,7 @@ import dev.braid.ingest.closing.ReadThrough;
 import dev.braid.ingest.closing.SeatlessWitness;
 import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.link.TrioPeer;
+import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Beat;
@@ -221,6 +224,27 @@ public final class TrioIngest implements Ingest {
         if (route(site, offer, reply) instanceof LocalShard shard)
             shard.askAtLeisure((member, outcome) -> member.take(offer, outcome), reply, taken);
         else taken.run();
+    }
+
+    @Override
+    public void headsUp(String site, HeadsUp headsUp) {
+        if (!(findSite(site) instanceof Site found)) return;
+        Buckets buckets = found.buckets();
+        int bucket = buckets.bucketOf(headsUp.source().name());
+        String owner = buckets.ownerAt(bucket, headsUp.until());
+        passOn(headsUp, owner);
+        // The batch that is pending may have begun before its bucket's last move.
+        if (buckets.lastMoveBy(bucket, headsUp.until()) instanceof BucketMove move
+                && headsUp.until() - move.startMillis() <= Label.MAX_SPAN_MILLIS) passOn(headsUp, move.oldShard());
+    }
+
+    private void passOn(HeadsUp headsUp, String shard) {
+        String trio = Shard.trioOf(shard);
+        if (findShard(shard) instanceof LocalShard local) local.tell(member -> member.headsUp(headsUp));
+        else if (isOpened(trio) && !seats.containsKey(trio))
+            for (NodeId member :
+                    Objects.requireNonNull(catalog).topology().trio(trio).members())
+                ownLoop.calls.tell(member, shard, Calls.Request.HEADS_UP, headsUp.write(new WireWriter()));
     }
 
     @Override
@@ -552,6 +576,7 @@ public final class TrioIngest implements Ingest {
                             (member, answer) -> answer.accept(
                                     new WireWriter().bool(member.isStoring() && member.peers.anyStoring())),
                             reply);
+                case HEADS_UP -> shard.serve((member, _) -> member.headsUp(HeadsUp.read(in)), reply);
                 case MOVE -> shard.serve((member, answer) -> answer.accept(member.moves.answer(in)), reply);
                 case EXPORT ->
                     forwarding.serveExport(seat, openTrios(seat.trio().site()).size(), in, reply);

@@ -399,6 +399,11 @@ final class TrioMember implements TrioPeer.Handler {
         } else crossings.save(offer, reply);
     }
 
+    void headsUp(HeadsUp headsUp) {
+        if (witness.hear(headsUp)) for (TrioPeer peer : peers) headsUp.write(peer.send(Item.HEADS_UP));
+        pulse.wake();
+    }
+
     /** Another node may then have refused it for good, though it is within the limit by now. */
     private boolean mayHaveComeTooEarly(Offer offer) {
         long stalledMillis = readThrough.stalledMillis()
@@ -634,6 +639,7 @@ final class TrioMember implements TrioPeer.Handler {
             case ENDORSED -> receipts.receiveEndorsed(peer, in);
             case EVIDENCE -> polls.receiveEvidence(peer, in);
             case JUDGED -> closer.receiveJudged(peer, in);
+            case HEADS_UP -> witness.hear(HeadsUp.read(in));
             case SPAN -> witness.receiveSpan(in);
             case SOURCE -> witness.receiveSource(in);
             case HEAP -> store.heapShare().noteHeap(peer.slot(), in.varint());

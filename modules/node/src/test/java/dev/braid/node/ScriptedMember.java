@@ -10,6 +10,7 @@ import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.frame.Type;
 import dev.braid.ingest.ExportOutcome;
+import dev.braid.ingest.HeadsUp;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.SealedLog;
@@ -51,6 +52,7 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultSeries, C
                     .toList()));
 
     final List<Batch> saved = new CopyOnWriteArrayList<>();
+    final List<HeadsUp> headsUps = new CopyOnWriteArrayList<>();
     final List<String> savedAtSites = new CopyOnWriteArrayList<>();
     private final Map<Digest, Batch> parsed = new HashMap<>();
     final List<Consumer<SaveOutcome>> unanswered = new CopyOnWriteArrayList<>();
@@ -132,6 +134,11 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultSeries, C
         savedAtSites.add(site);
         if (saveOutcome == null) unanswered.add(reply);
         else reply.accept(saveOutcome);
+    }
+
+    @Override
+    public void headsUp(String site, HeadsUp headsUp) {
+        headsUps.add(headsUp);
     }
 
     @Override

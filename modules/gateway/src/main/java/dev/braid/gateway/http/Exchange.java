@@ -16,6 +16,8 @@ public final class Exchange {
     /** A refused body earns time like any other, or closing would destroy the refusal. But not without end. */
     private static final int MOST_TIMED_BYTES = 32 << 20;
 
+    static final int NO_CONTENT = 204;
+
     /** As in nginx's logs. Only the metrics show it. */
     private static final int CLIENT_LEFT = 499;
 
@@ -148,6 +150,10 @@ public final class Exchange {
         if (open) unwritten = new Reply(status, contentType, content);
         connection.server.countReply(status);
         finishAnswer();
+    }
+
+    public void replyWithNoContent() {
+        reply(NO_CONTENT, Json.CONTENT_TYPE, new byte[0]);
     }
 
     /**

@@ -40,8 +40,10 @@ final class ReplyHeaders {
         if (status == 429 || status == 503) head.append("\r\nretry-after: 1");
         if (status == 401) head.append("\r\nwww-authenticate: Bearer");
         if (!keepAlive) head.append("\r\nconnection: close");
-        head.append("\r\ncontent-type: ").append(contentType);
-        if (length >= 0) head.append("\r\ncontent-length: ").append(length);
+        if (status != Exchange.NO_CONTENT) {
+            head.append("\r\ncontent-type: ").append(contentType);
+            if (length >= 0) head.append("\r\ncontent-length: ").append(length);
+        }
         return head.append("\r\n\r\n").toString().getBytes(StandardCharsets.ISO_8859_1);
     }
 }

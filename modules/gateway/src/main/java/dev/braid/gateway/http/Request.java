@@ -1,5 +1,7 @@
 package dev.braid.gateway.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.braid.control.Parameters;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  * differ only in their bodies share one of these, so what follows from it is worked out once.
  */
 public final class Request {
-    private static final Pattern BATCHES = Pattern.compile("/v1/streams/[^/?#]+/batches(\\?|\\z)");
+    private static final Pattern BATCHES = Pattern.compile("/v1/streams/[^/?#]+/(batches|pending)(\\?|\\z)");
+
+    /** What precedes a heads-up on a WebSocket. */
+    static final String HEADS_UP_MARK = "pending ";
 
     /** Stands for a request whose head could not be read. */
     static final Request UNREADABLE = new Request(new DefaultHttpRequest(HttpVersion.HTTP_1_0, HttpMethod.GET, "/"));
@@ -34,14 +40,23 @@ public final class Request {
     final boolean isPost;
     final boolean isHead;
 
-    /** Batches may be saved in any order, and their replies are whole, so one need not wait for another. */
+    /** Batches and heads-ups may be served in any order, and their replies are whole, so one need not wait for another. */
     final boolean isBatch;
+
+    public final boolean isHeadsUp;
+
+    private final boolean isMarked;
 
     private final HttpRequest head;
     private final QueryStringDecoder uri;
     private @Nullable Consumer<Exchange> route;
 
     Request(HttpRequest head) {
+        this(head, false);
+    }
+
+    private Request(HttpRequest head, boolean isMarked) {
+        this.isMarked = isMarked;
         this.head = head;
         uri = new QueryStringDecoder(head.uri());
         takesChunks = head.protocolVersion().isKeepAliveDefault();
@@ -49,7 +64,10 @@ public final class Request {
         expectsContinue = HttpUtil.is100ContinueExpected(head);
         isPost = head.method().equals(HttpMethod.POST);
         isHead = head.method().equals(HttpMethod.HEAD);
-        isBatch = isPost && BATCHES.matcher(head.uri()).lookingAt() && !expectsContinue;
+        Matcher address = BATCHES.matcher(head.uri());
+        boolean isForIngest = isPost && address.lookingAt();
+        isBatch = isForIngest && !expectsContinue;
+        isHeadsUp = isMarked || (isForIngest && address.group(1).equals("pending"));
     }
 
     /** Has every further request with this head served by the route, in place of the server's handler. */
@@ -72,6 +90,17 @@ public final class Request {
         HttpHeaders headers = head.headers().copy().remove(HttpHeaderNames.EXPECT);
         return new Request(
                 new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, head.uri(), headers.setAll(changed)));
+    }
+
+    /** The same request, for a body that begins with {@link #HEADS_UP_MARK}. */
+    Request asHeadsUp() {
+        return new Request(head, true);
+    }
+
+    /** Where the content of a heads-up begins, or the body's length if it lacks its mark. */
+    public int contentOffset(byte[] body) {
+        if (!isMarked) return 0;
+        return new String(body, ISO_8859_1).startsWith(HEADS_UP_MARK) ? HEADS_UP_MARK.length() : body.length;
     }
 
     public String method() {

@@ -35,7 +35,7 @@ final class SharedConversation implements Conversation {
     private static final String HANDSHAKE_SUFFIX = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
     private static final int NORMAL_CLOSURE = 1000, PROTOCOL_ERROR = 1002, POLICY_VIOLATION = 1008;
 
-    /** The one header that may change between messages. No JSON begins with its first letter. */
+    /** The one header that may change between messages. */
     private static final Pattern FAILOVER = Pattern.compile("(?i)(braid-failover-ms): *(\\p{Graph}+)");
 
     private final HttpConnection connection;
@@ -45,6 +45,7 @@ final class SharedConversation implements Conversation {
     private final SequencedSet<Exchange> exchanges = new LinkedHashSet<>();
     private Request textRequest;
     private Request binaryRequest;
+    private final Request headsUpRequest;
     private long begun;
 
     /** Those on the loops that it has left count too. */
@@ -65,6 +66,7 @@ final class SharedConversation implements Conversation {
         this.binaryType = binaryType;
         textRequest = handshake.asPost(typed(Json.CONTENT_TYPE));
         binaryRequest = handshake.asPost(typed(binaryType));
+        headsUpRequest = textRequest.asHeadsUp();
     }
 
     /** Completes the handshake. */
@@ -136,10 +138,12 @@ final class SharedConversation implements Conversation {
             connection.follow(reply.content(), sequel -> ((SharedConversation) sequel).write(number, reply));
             return;
         }
-        byte[] front = ("{\"batch\":" + number + ",\"status\":" + reply.status() + ",").getBytes(ISO_8859_1);
-        int length = front.length + reply.content().length - 1;
+        boolean isEmpty = reply.content().length == 0;
+        byte[] front =
+                ("{\"batch\":" + number + ",\"status\":" + reply.status() + (isEmpty ? "}" : ",")).getBytes(ISO_8859_1);
+        int length = front.length + (isEmpty ? 0 : reply.content().length - 1);
         WebSocketFrames.writeHeader(connection.output(length), TEXT, length).writeBytes(front);
-        connection.writeContent(reply.content(), 1);
+        if (!isEmpty) connection.writeContent(reply.content(), 1);
         connection.flushSoon();
     }
 
@@ -147,8 +151,9 @@ final class SharedConversation implements Conversation {
         switch (header.opcode()) {
             case TEXT, BINARY -> {
                 if (incoming != null || setting != null) throw WebSocketFrames.malformed();
-                if (isSetting(header, input)) readSetting("", header, input);
-                else beginMessage(header);
+                if (header.opcode() == BINARY) beginMessage(header, binaryRequest);
+                else if (beginsWith('b', header, input)) readSetting("", header, input);
+                else beginMessage(header, beginsWith('p', header, input) ? headsUpRequest : textRequest);
             }
             case CONTINUATION -> {
                 if (setting != null) readSetting(setting, header, input);
@@ -169,10 +174,9 @@ final class SharedConversation implements Conversation {
         }
     }
 
-    private boolean isSetting(WebSocketFrames.Header header, ByteBuf input) {
-        return header.opcode() == TEXT
-                && header.length() > 0
-                && Character.toLowerCase((char) frames.firstByte(input)) == 'b';
+    /** No JSON begins like a setting or a heads-up. */
+    private boolean beginsWith(char letter, WebSocketFrames.Header header, ByteBuf input) {
+        return header.length() > 0 && Character.toLowerCase((char) frames.firstByte(input)) == letter;
     }
 
     /** A bad one ends the connection, since the batches that follow it could only be refused for good. */
@@ -196,11 +200,10 @@ final class SharedConversation implements Conversation {
     }
 
     private static HttpError badSetting() {
-        return new HttpError(400, "a text message must be a batch in JSON, or Braid-Failover-Ms: N");
+        return new HttpError(400, "a text message must be a batch in JSON, a heads-up, or Braid-Failover-Ms: N");
     }
 
-    private void beginMessage(WebSocketFrames.Header header) {
-        Request request = header.opcode() == TEXT ? textRequest : binaryRequest;
+    private void beginMessage(WebSocketFrames.Header header, Request request) {
         var exchange = new Exchange(connection, request, begun++, header.last() ? header.length() : -1);
         incoming = exchange;
         frame = header;

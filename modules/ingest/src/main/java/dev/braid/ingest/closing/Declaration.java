@@ -10,6 +10,8 @@ final class Declaration {
 
     private int millis;
     private int formerMillis;
+    private long headsUpUntil;
+    private int headsUpMillis;
     private long formerBindsUntilAt = ReadThrough.NEVER;
     private boolean forwarded;
     private long forwardedAt = ReadThrough.NEVER;
@@ -24,6 +26,14 @@ final class Declaration {
         if (forwarded) forwardedAt = nowAt;
         millis = newMillis;
         forwarded = isForwarded;
+        return true;
+    }
+
+    /** Takes a heads-up, and says whether it is news. */
+    boolean extend(long until, int failoverMillis) {
+        if (until <= headsUpUntil && failoverMillis <= headsUpMillis) return false;
+        headsUpUntil = Math.max(headsUpUntil, until);
+        headsUpMillis = failoverMillis;
         return true;
     }
 

@@ -1,6 +1,7 @@
 package dev.braid.ingest.closing;
 
 import dev.braid.frame.Batch;
+import dev.braid.ingest.HeadsUp;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.closing.Evidence.Standing;
@@ -68,6 +69,13 @@ public final class RequestWitness {
             answered(source, outcome, heldMillis);
             reply.accept(outcome);
         };
+    }
+
+    /** Says whether that is news to this member. */
+    public boolean hear(HeadsUp headsUp) {
+        if (!roster.hasRoomFor(headsUp.source())) return false;
+        long until = Math.min(headsUp.until(), peers.siteMillis() + HeadsUp.MOST_AHEAD_MILLIS);
+        return roster.source(headsUp.source()).declaration.extend(until, headsUp.failoverMillis());
     }
 
     /** The gateway has refused a source's request unparsed. Returns whether that may have been a live one. */

@@ -8,7 +8,6 @@ import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /** Requests and replies outside sessions, for transfers that are large or come from outside the trio. */
 public final class Calls implements Caller {
@@ -33,7 +32,9 @@ public final class Calls implements Caller {
         /** A range of the large batch that ended a page of an export. */
         EXPORT_RANGE,
         /** Whether a member could take a batch now. */
-        STORING;
+        STORING,
+        /** A heads-up that has reached a node outside its source's trio. */
+        HEADS_UP;
 
         /** Whether only the members of one shard ask it of each other, on that shard's loop. */
         public boolean isBetweenPeers() {
@@ -78,13 +79,23 @@ public final class Calls implements Caller {
                     answer -> replied.accept(new WireReader(answer.toBytes())));
             return;
         }
-        LongConsumer send = id -> {
-            WireWriter out = Envelope.REQUEST.begin(64).i64(id).text(to.shard);
-            out.u8(request.ordinal()).u8(to.priority.ordinal());
-            messenger.send(
-                    to.node, Messenger.Channel.INGEST, to.priority, out.toBytes(content.array(), content.size()));
-        };
-        waiting.start(new Waiting(to.node, replied, failed), 1, to.timeoutNanos, send, failed);
+        waiting.start(
+                new Waiting(to.node, replied, failed),
+                1,
+                to.timeoutNanos,
+                id -> send(to, id, request, content),
+                failed);
+    }
+
+    /** Sends another node a request that has no reply. */
+    public void tell(NodeId node, String shard, Request request, WireWriter content) {
+        send(new Target(node, shard, Messenger.Priority.LIVE, 0), 0, request, content);
+    }
+
+    private void send(Target to, long id, Request request, WireWriter content) {
+        WireWriter out = Envelope.REQUEST.begin(64).i64(id).text(to.shard);
+        out.u8(request.ordinal()).u8(to.priority.ordinal());
+        messenger.send(to.node, Messenger.Channel.INGEST, to.priority, out.toBytes(content.array(), content.size()));
     }
 
     public void receiveRequest(NodeId from, WireReader in) {

@@ -28,6 +28,8 @@ public enum Item {
     JUDGED(false),
     /** A source's declared failover time. */
     SOURCE(false, Pace.WITH_THE_BLOCK),
+    /** A source's heads-up. */
+    HEADS_UP(false, Pace.OVERTAKING),
     /** The usual span of the batches of a source that comes from another shard. */
     SPAN(false, Pace.WITH_THE_BLOCK),
     /** An operator has said not to wait for silent sources. */
