@@ -24,6 +24,7 @@ BATCH_MS = 250
 LONGEST_BATCH_MS = 120_000  # a site refuses one of over 5 minutes
 LONGEST_COVERED_GAP_MS = 3_600_000
 FAILOVER_MS = 500
+OVERDUE_MS = 100  # a heads-up must arrive within the site's grace
 MOST_IN_FLIGHT = 4
 HEDGES_PER_RECEIPT = 0.1  # more would keep a busy site from catching up
 MOST_WAITING = 14_400  # an hour of batches
@@ -80,13 +81,13 @@ class Node:
             connection.request(method, self.url.path.rstrip("/") + path, body, headers)
             response = connection.getresponse()
             pause = float(response.getheader("Retry-After", pause))
-            status, reply = response.status, json.load(response)
+            status, reply = response.status, json.loads(response.read() or "{}")
             reply["headers"] = response.headers
             self.idle.put(connection)
         except (OSError, ValueError, TypeError, http.client.HTTPException) as error:
             connection.close()
             self.idle = queue.SimpleQueue()  # the others may be dead too, and each would cost a timeout
-            status, reply = 408 if connected and isinstance(error, socket.timeout) else 0, {"error": str(error), "headers": {}}
+            status, reply = 408 if connected and isinstance(error, socket.timeout) else 0, {"error": str(error), "headers": {}, "unsent": not connected}
         if status != 200:
             self.not_before = time.monotonic() + pause + random.uniform(0, 0.1)
         return status, reply
@@ -94,13 +95,13 @@ class Node:
 
 class Probe:
     def __init__(self, source, stream, urls, token, site=None):
-        self.source, self.site, self.path = source, site, f"/v1/streams/{urllib.parse.quote(stream)}/batches"
+        self.source, self.site, self.path = source, site, f"/v1/streams/{urllib.parse.quote(stream)}/"
         self.given = self.nodes = [Node(url) for url in random.sample(urls, len(urls))]  # the preferred one first
         if len(urls) == 1:  # It may be a proxy, which takes a second request to another node.
             self.given.append(Node(urls[0]))
         self.headers = {"Authorization": f"Bearer {token}"}
         if len(urls) > 1:
-            self.headers["Braid-Failover-Ms"] = str(FAILOVER_MS)
+            self.headers["Braid-Failover-Ms"] = "0"  # its heads-ups ask for time when it needs some
             # Some may be at a neighbouring site, and would otherwise take the rows for their own site's.
             self.headers["Braid-Nodes"] = ",".join(node.url.netloc for node in self.given)
         self.trio_check_at = self.complain_at = self.saved_asked_at = 0.0
@@ -109,9 +110,9 @@ class Probe:
         self.lock, self.joined, self.stopping = threading.Lock(), threading.Event(), threading.Event()
         self.slow_upload = threading.Lock()
         self.rows, self.start, self.newest = [], now_ms() - 1, 0
-        self.waiting = queue.Queue(MOST_WAITING)
+        self.waiting, self.unsaved = queue.Queue(MOST_WAITING), {}
         self.cut()
-        for work in [self.keep_cutting] + [self.keep_sending] * MOST_IN_FLIGHT:
+        for work in [self.keep_cutting] + [self.keep_telling] * (len(urls) > 1) + [self.keep_sending] * MOST_IN_FLIGHT:
             threading.Thread(target=work, daemon=True).start()
         self.joined.wait(5)  # until then the site doesn't wait for this source, and its rows could be late
 
@@ -142,14 +143,35 @@ class Probe:
                 self.start = max(self.start, min([until - LONGEST_COVERED_GAP_MS] + [ts for ts, _ in self.rows[:1]]))
                 end = min(until, self.start + LONGEST_BATCH_MS)
                 rows = [(ts, text) for ts, text in self.rows if ts < end]
+                self.unsaved[self.start] = end
                 self.waiting.put(({"source": self.source, "from": self.start, "until": end, "last": last and end == until}, rows))
                 self.rows, self.start = self.rows[len(rows):], end
+
+    def keep_telling(self):
+        """Sends one heads-up for each ended window that needs a batch whose receipt is overdue."""
+        told, spares = None, {}
+        while True:
+            time.sleep(0.02)
+            now = now_ms()
+            start, until = next(iter(self.unsaved.copy().items()), (now, now))
+            ended = now - now % 1000
+            if now >= until + OVERDUE_MS and start < ended and ended != told:
+                told = ended
+                body = json.dumps({"source": self.source, "until": ended, "failover_ms": FAILOVER_MS}).encode()
+                for node in self.nodes:  # On connections of their own, so that a failure holds back no batch.
+                    spare = spares.setdefault(node.url, Node(node.url.geturl()))
+                    threading.Thread(target=self.tell, args=(spare, body), daemon=True).start()
+
+    def tell(self, node, body):
+        if node.request("POST", self.path_of("pending"), body, self.headers)[0] == 0:  # an idle connection may have ended
+            node.request("POST", self.path_of("pending"), body, self.headers)
 
     def keep_sending(self):
         while True:
             batch, rows = self.waiting.get()
             body = json.dumps(batch)[:-1] + ', "rows": [' + ", ".join(text for _, text in rows) + "]}"
             status, reply = self.deliver_patiently(body.encode())
+            del self.unsaved[batch["from"]]
             if status == 200 and reply["open_from"] <= batch["until"]:
                 self.joined.set()
             late = any(ts // 1000 in reply.get("late_windows", []) for ts, _ in rows)
@@ -160,25 +182,25 @@ class Probe:
 
     def deliver_patiently(self, body):
         """Large batches that time out may be filling the link. They then go one at a time, and get ever longer."""
-        patience = TIMEOUT_SECONDS
-        outcome = self.deliver(body, patience)
+        patience, in_doubt = TIMEOUT_SECONDS, set()
+        outcome = self.deliver(body, patience, in_doubt)
         if outcome:
             return outcome
         with self.slow_upload:
             while not outcome:
                 patience *= 2
-                outcome = self.deliver(body, patience)
+                outcome = self.deliver(body, patience, in_doubt)
         return outcome
 
-    def deliver(self, body, patience):
+    def deliver(self, body, patience, in_doubt):
         """Asks one node, a second if that is slower than usual or fails, and more only at a proxy.
 
         Early hedges have a budget. The one that keeps the declared failover time needs none.
-        Returns None if the body may need more patience.
+        Returns None if the body may need more patience. `in_doubt` has the addresses that may still hold a request for it.
         """
         replies, asked, failing = queue.SimpleQueue(), {}, set()
         tried, refusing, blaming, verdict = set(), set(), set(), None
-        began, retries = time.monotonic(), 0
+        began, retries, ahead = time.monotonic(), 0, False
         while True:
             now = time.monotonic()
             free = [node for node in self.nodes if node not in asked and node.not_before <= now]
@@ -211,17 +233,25 @@ class Probe:
                 return status, reply
             if "Braid-Nodes" in headers:
                 self.respell(headers["Braid-Nodes"].split(","))
+            refused = 400 <= status < 500 and status not in (408, 429)
+            if not refused and not reply.get("unsent"):
+                in_doubt.add(node.url)
+            elif refused and self.given[0].url != self.given[-1].url:  # at a proxy, another node may have answered
+                in_doubt.discard(node.url)
+            ahead = ahead or (status == 422 and "ahead of" in reply.get("error", ""))
+            # A request that arrives when the batch no longer is ahead of the site's clock saves it.
+            final = not (ahead and (asked or in_doubt))
             if status in (409, 422) and "Braid-Batch-Format" in headers:  # the whole trio's word
                 verdict = status, reply
-            if verdict and tried.issuperset(self.given):
+            if verdict and final and tried.issuperset(self.given):
                 return verdict
-            if 400 <= status < 500 and status not in (408, 429):
+            if refused:
                 refusing.add(node)
                 self.refusals_in_a_row += 1
                 if status in (400, 409, 413, 422):
                     blaming.add(node)
                 # One node may have an old catalog or a wrong clock.
-                if 2 * len(blaming) > len(self.nodes) or (refusing.issuperset(self.given) and self.refusals_in_a_row >= REFUSALS_IN_A_ROW):
+                if final and (2 * len(blaming) > len(self.nodes) or (refusing.issuperset(self.given) and self.refusals_in_a_row >= REFUSALS_IN_A_ROW)):
                     return status, reply
             if status != 429 and node.url == self.given[0].url == self.given[-1].url and self.joined.is_set() and retries < PROXY_RETRIES:
                 node.not_before, retries = 0.0, retries + 1
@@ -234,6 +264,7 @@ class Probe:
                 print(f"probe: still trying after: {status} {reply.get('error')}", file=sys.stderr)
             if status == 408 and patience < len(body) / SLOWEST_BYTES_PER_SECOND:
                 self.nodes = sorted(self.nodes, key=lambda other: other is node)
+                in_doubt.update(other.url for other in asked)
                 return None
 
     def may_ask_proxy_again(self, asked, body, now):
@@ -260,8 +291,10 @@ class Probe:
             self.nodes = usable
 
     def ask(self, node, body, patience, replies):
-        path = self.path + (f"?site={urllib.parse.quote(self.site)}" if self.site else "")
-        replies.put((node, *node.request("POST", path, body, self.headers, patience)))
+        replies.put((node, *node.request("POST", self.path_of("batches"), body, self.headers, patience)))
+
+    def path_of(self, call):
+        return self.path + call + (f"?site={urllib.parse.quote(self.site)}" if self.site else "")
 
 
 def main():

@@ -43,6 +43,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [open-in-ingest](open-in-ingest.md) | The losses, late rows and waits that ingest can't tell from sound runs |
 | [saturated-closing](saturated-closing.md) | Telling a saturated site's probes from dead ones and from slow clocks |
 | [hedging-storm](hedging-storm.md) | What a storm of hedges costs, and what ends it |
+| [heads-ups-at-the-sender](heads-ups-at-the-sender.md) | When a sender asks for time, and when it gives up a batch that is ahead |
 | [waiting-line](waiting-line.md) | Paced receipts and a shared queue, neither of which ended that storm |
 
 ## Queries

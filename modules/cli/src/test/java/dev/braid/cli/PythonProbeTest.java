@@ -14,10 +14,13 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
@@ -32,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PythonProbeTest {
     private final List<HttpServer> servers = new ArrayList<>();
     private final List<String> requests = new CopyOnWriteArrayList<>();
+    private final BlockingQueue<String> headsUps = new LinkedBlockingQueue<>();
     private Process probe;
 
     @BeforeEach
@@ -211,6 +215,48 @@ class PythonProbeTest {
     }
 
     @Test
+    void itDeclaresZeroAndAsksForTimeWhileAReceiptIsOverdue() throws Exception {
+        var release = new CompletableFuture<Void>();
+        HttpHandler slow = exchange -> {
+            requests.add(exchange.getRequestHeaders().getFirst("Braid-Failover-Ms"));
+            release.join();
+            reply(exchange, "{\"saved\": 0, \"open_from\": 0}");
+        };
+        start(node(slow), node(slow));
+        assertThat(headsUps.take()).matches("\\{\"source\": \"p\", \"until\": \\d+000, \"failover_ms\": 500}");
+        release.complete(null);
+        sendOneRow();
+        assertThat(requests).containsOnly("0");
+    }
+
+    @Test
+    void aBatchThatIsAheadIsNotGivenUpWhileARequestMayYetSaveIt() throws Exception {
+        String script = """
+                import probe, sys
+                refusals, doubts = [], []
+                def request(node, method, path, body, *rest):
+                    if body != b"ahead" or len(refusals) > 6:
+                        return 200, {"open_from": 0, "headers": {}}
+                    if node.url.netloc == "c":
+                        doubts.append(node)
+                    if node.url.netloc == "c" or not doubts:
+                        node.not_before = probe.time.monotonic() + 0.05
+                        return 0, {"headers": {}, "unsent": node.url.netloc != "c" or sys.argv[1] == "down"}
+                    refusals.append(node)
+                    node.not_before = probe.time.monotonic() + 0.05
+                    return 422, {"error": "the batch ends over 10 s ahead of the site's clock", "headers": {}}
+                probe.Node.request, probe.BATCH_MS = request, 10**12
+                sender = probe.Probe("p", "s", ["http://a", "http://b", "http://c"], "t")
+                print(sender.deliver_patiently(b"ahead")[0])""";
+        for (String third : List.of("silent", "down")) {
+            probe = new ProcessBuilder("python3", "-B", "-c", script, third)
+                    .directory(Installation.ROOT.resolve("examples").toFile())
+                    .start();
+            assertThat(probe.inputReader().readLine()).isEqualTo(third.equals("down") ? "422" : "200");
+        }
+    }
+
+    @Test
     void earlyHedgesHaveABudget() throws Exception {
         String script = """
                 import probe, time
@@ -223,7 +269,7 @@ class PythonProbeTest {
                 sender = probe.Probe("p", "s", ["http://a", "http://b"], "t")
                 for _ in range(20):
                     sender.receipt_seconds = 0
-                    sender.deliver(b"slow", 3)
+                    sender.deliver(b"slow", 3, set())
                 print(asked.count(b"slow"))""";
         probe = new ProcessBuilder("python3", "-B", "-c", script)
                 .directory(Installation.ROOT.resolve("examples").toFile())
@@ -249,6 +295,11 @@ class PythonProbeTest {
 
     private String node(HttpHandler handler) throws IOException {
         var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", handler);
+        server.createContext("/v1/streams/s/pending", exchange -> {
+            headsUps.add(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+            exchange.sendResponseHeaders(204, -1);
+            exchange.close();
+        });
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.start();
         servers.add(server);

@@ -38,8 +38,8 @@ public final class BatchSender {
     }
 
     /**
-     * @param failoverMillis within this time a second node gets any batch that has no receipt. Raise it if receipts
-     *     usually take longer, or every batch goes twice.
+     * @param failoverMillis what a heads-up asks for. Within this time a second node gets any batch that has no
+     *     receipt.
      */
     public BatchSender(Nodes nodes, @Nullable String site, String stream, Schema schema, int failoverMillis) {
         if (failoverMillis < 1 || failoverMillis > SendSchedule.MOST_FAILOVER_MILLIS)
@@ -48,7 +48,9 @@ public final class BatchSender {
         for (Backlog.Lane lane : Backlog.Lane.values())
             endpoints.put(lane, new IngestEndpoint(nodes, siteName, stream, schema, failoverMillis, false));
         relayed = new SourceQueue(
-                new IngestEndpoint(nodes, siteName, stream, schema, failoverMillis, true), MOST_RELAYED_IN_FLIGHT);
+                new IngestEndpoint(nodes, siteName, stream, schema, failoverMillis, true),
+                MOST_RELAYED_IN_FLIGHT,
+                false);
     }
 
     /**
@@ -103,7 +105,10 @@ public final class BatchSender {
     private synchronized SourceQueue queueOf(String source, Backlog.Lane lane) {
         SourceQueue queue = bySource.computeIfAbsent(
                 new QueueKey(source, lane),
-                _ -> new SourceQueue(Objects.requireNonNull(endpoints.get(lane)), SendSchedule.MOST_IN_FLIGHT));
+                _ -> new SourceQueue(
+                        Objects.requireNonNull(endpoints.get(lane)),
+                        SendSchedule.MOST_IN_FLIGHT,
+                        lane == Backlog.Lane.LIVE));
         if (bySource.size() > MOST_REMEMBERED_SOURCES)
             bySource.remove(bySource.keySet().iterator().next());
         return queue;

@@ -30,6 +30,9 @@ final class IngestEndpoint {
 
         record Failed(IOException cause, boolean overloaded, long retryAfterMillis) implements Outcome {}
 
+        /** No connection was made, so no node has the request. */
+        record Unreached(IOException cause) implements Outcome {}
+
         /** The trio has refused the batch, and every member would say so. */
         record Condemned(RefusedException refusal) implements Outcome {}
 
@@ -51,6 +54,7 @@ final class IngestEndpoint {
     private final Schema schema;
     private final SiteName site;
     final String path;
+    private final String headsUpPath;
     private final String columns;
     private final SharedConnections shared = new SharedConnections(this::openWebSocket);
 
@@ -60,7 +64,9 @@ final class IngestEndpoint {
         this.schema = schema;
         this.oneOffs = oneOffs;
         this.failoverMillis = failoverMillis;
-        path = "/v1/streams/" + URLEncoder.encode(stream, StandardCharsets.UTF_8) + "/batches";
+        String streamPath = "/v1/streams/" + URLEncoder.encode(stream, StandardCharsets.UTF_8);
+        path = streamPath + "/batches";
+        headsUpPath = streamPath + "/pending";
         columns = schema.describe();
     }
 
@@ -80,6 +86,50 @@ final class IngestEndpoint {
         Outcome outcome = request(offer, body, others, mayLeave);
         if (mayShare && outcome instanceof Outcome.Saved) shared.savedApart(offer.node());
         return outcome;
+    }
+
+    /**
+     * Call it on a virtual thread. A node that fails is no news, since the others get the same heads-up.
+     *
+     * @throws RefusedException if the node, or a proxy before it, takes none
+     */
+    void tell(URI node, String source, SendSchedule.HeadsUp<URI> headsUp) throws RefusedException {
+        String body = Replies.JSON
+                .createObjectNode()
+                .put("source", source)
+                .put("until", headsUp.until())
+                .put("failover_ms", headsUp.failoverMillis())
+                .toString();
+        try {
+            if (shared.to(node) instanceof SharedConnection connection) tell(connection, body);
+            else tell(site.open(node, headsUpPath), body);
+        } catch (RefusedException refusal) {
+            throw refusal;
+        } catch (IOException | IllegalArgumentException | ExecutionException | InterruptedException _) {
+            // The batches' own requests report a bad node or address.
+        }
+    }
+
+    private static void tell(SharedConnection connection, String body)
+            throws RefusedException, ExecutionException, InterruptedException {
+        try {
+            JsonNode reply = connection
+                    .send(("pending " + body).getBytes(StandardCharsets.UTF_8), false, 0)
+                    .get(Nodes.TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+            int status = reply.path("status").asInt();
+            if (Replies.isFinal(status))
+                throw new RefusedException(status, reply.path("error").asText(), 0);
+        } catch (TimeoutException _) {
+            connection.close(new SocketTimeoutException("a heads-up got no answer in time"));
+        }
+    }
+
+    private static void tell(HttpURLConnection connection, String body) throws IOException {
+        connection.setRequestProperty("Content-Type", "application/json");
+        connection.setDoOutput(true);
+        connection.getOutputStream().write(body.getBytes(StandardCharsets.UTF_8));
+        if (connection.getResponseCode() != HttpURLConnection.HTTP_NO_CONTENT)
+            Replies.bodyOf(connection).close();
     }
 
     /** Null after a final refusal, which a request then gets again with the headers that say more. */
@@ -134,10 +184,10 @@ final class IngestEndpoint {
                 return exchange(connection, deadline);
             }
         } catch (IOException failure) {
-            return new Outcome.Failed(failure, false, 0);
+            return new Outcome.Unreached(failure);
         } catch (RuntimeException failure) {
             // As for a port out of range. The batch would otherwise wait for this request for ever.
-            return new Outcome.Failed(new IOException(offer.node() + ": " + failure, failure), false, 0);
+            return new Outcome.Unreached(new IOException(offer.node() + ": " + failure, failure));
         }
     }
 

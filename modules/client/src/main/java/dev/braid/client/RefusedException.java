@@ -41,6 +41,11 @@ public final class RefusedException extends IOException {
         return status == 422 && reason.contains("older than");
     }
 
+    /** It holds only for its own request. Another, which arrives when the batch no longer is ahead, saves it. */
+    boolean saysAhead() {
+        return status == 422 && reason.contains("ahead of");
+    }
+
     /** A node that lacks only the sender's last columns may yet hear of them, as it may of a new stream. */
     RefusedException givenColumns(String declared) {
         String known = knownColumns().replace(" NOT NULL", "");

@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * Decides when each batch of one source goes to which node. It does no I/O and reads no clock, so that {@link
  * BatchSender} and the lab's probes share it. Times are milliseconds on a monotonic clock. One thread at a time.
  *
- * <p>The oldest batch goes first. A batch whose receipt is slower than recent ones is hedged, which means offered to a
- * second node too. Early hedges have a budget, and the one that keeps the declared {@link FailoverTime} needs none.
+ * <p>The oldest batch goes first. While an ended window needs it, {@link HeadsUps} ask the site for a {@link FailoverTime}.
+ * A batch whose receipt is slower than recent ones is hedged, which means offered to a second node too. Early hedges have a
+ * budget, and the one that keeps the failover time needs none.
  * While the whole site is slow, a source spreads its batches over the nodes, so that each takes what it can. After a
  * timeout, the {@link Uplink} limits the bytes in flight, hedges included. A single address gets the hedge too, once a later batch has
  * passed, since it may be a proxy that picks another node. That may be the silent one again, so the oldest batch gets further tries.
@@ -48,10 +49,14 @@ public final class SendSchedule<N, B> {
     /**
      * One request. Report its outcome once, to {@link #saved} or {@link #failed}.
      *
+     * @param failoverMillis what the request declares, which is 0 while heads-ups can get through
      * @param bytesInFlight those of all the source's requests, this one's included
      */
     public record Offer<N, B>(
             N node, B batch, long atMillis, int failoverMillis, int patienceMillis, long bytesInFlight) {}
+
+    /** Asks these nodes to hold the windows that end by {@code until}. No reply is awaited. */
+    public record HeadsUp<N>(List<N> nodes, long until, int failoverMillis) {}
 
     private final class Target {
         final N node;
@@ -66,7 +71,8 @@ public final class SendSchedule<N, B> {
 
     private final class Pending {
         final B batch;
-        final long order;
+        final long from;
+        final long until;
         final int bytes;
         final List<Offer<N, B>> open = new ArrayList<>(2);
         int offers;
@@ -75,10 +81,11 @@ public final class SendSchedule<N, B> {
         /** A batch of its size that left later has been saved, so the link is not what holds it up. */
         boolean overtaken;
 
-        Pending(B batch, long order, int bytes) {
+        Pending(B batch, long from, long until, int bytes) {
             this.bytes = bytes;
             this.batch = batch;
-            this.order = order;
+            this.from = from;
+            this.until = until;
         }
     }
 
@@ -87,6 +94,7 @@ public final class SendSchedule<N, B> {
     private final int mostInFlight;
     private final long leastHedgeMillis;
     private final FailoverTime failover;
+    private final HeadsUps headsUps = new HeadsUps();
     private final Uplink uplink = new Uplink();
     private List<Target> targets;
     private Target home;
@@ -122,14 +130,14 @@ public final class SendSchedule<N, B> {
         return targets.stream().map(target -> target.node).toList();
     }
 
-    /** Batches with a lower order go first. */
-    public void add(B batch, long order) {
-        add(batch, order, 0);
-    }
-
-    void add(B batch, long order, int bytes) {
-        pending.add(new Pending(batch, order, bytes));
-        pending.sort(Comparator.comparingLong(each -> each.order));
+    /**
+     * @param from and {@code until} are the batch's span, on the wall clock
+     * @param bytes 0 if the size is not known
+     */
+    public void add(B batch, long from, long until, int bytes) {
+        pending.add(new Pending(batch, from, until, bytes));
+        pending.sort(Comparator.comparingLong(each -> each.from));
+        headsUps.batchMade(until);
     }
 
     /** Forgets a batch that is saved or can never be. */
@@ -179,15 +187,35 @@ public final class SendSchedule<N, B> {
                     asked.node,
                     batch.batch,
                     nowMillis,
-                    // With no room for a hedge, another node gets it only after its timeout.
-                    uplink.hasRoomFor(bytesInFlight + 2L * batch.bytes)
-                            ? failover.declare(batch.order)
-                            : MOST_FAILOVER_MILLIS,
+                    // On a full link a heads-up may queue, and another node gets the batch only after its timeout.
+                    uplink.hasRoomFor(bytesInFlight + 2L * batch.bytes) ? 0 : MOST_FAILOVER_MILLIS,
                     uplink.patienceMillis(batch.bytes),
                     bytesInFlight + batch.bytes));
             return batch.open.getLast();
         }
         return null;
+    }
+
+    /**
+     * The heads-up to send now, if any. Ask each time that {@link #next} has given null, before reading {@link #wakeMillis()}.
+     * It goes to every node but the one that has had the oldest batch for longest.
+     */
+    public @Nullable HeadsUp<N> headsUp(long nowMillis, long wallMillis) {
+        if (pending.isEmpty()) return null;
+        Pending oldest = pending.getFirst();
+        // The batch may have been offered before the link was known to be full.
+        int failoverMillis = uplink.isLimited() ? MOST_FAILOVER_MILLIS : failover.millis();
+        long until = headsUps.take(oldest.from, oldest.until, failoverMillis, wallMillis);
+        wakeMillis = Math.min(wakeMillis, nowMillis + headsUps.wakeMillis(oldest.until, wallMillis) - wallMillis);
+        if (until == HeadsUps.NONE) return null;
+        var others = new ArrayList<>(nodes());
+        if (!oldest.open.isEmpty()) others.remove(oldest.open.getFirst().node());
+        return new HeadsUp<>(others, until, failoverMillis);
+    }
+
+    /** Whether a request for this batch still has no outcome. */
+    boolean isOpen(B batch) {
+        return pending.stream().anyMatch(each -> each.batch.equals(batch) && !each.open.isEmpty());
     }
 
     public long wakeMillis() {
@@ -212,7 +240,7 @@ public final class SendSchedule<N, B> {
                     && other.open.getLast().atMillis() < offer.atMillis()
                     && isLike(other, batch.bytes)) other.overtaken = true;
         uplink.saved(batch.bytes, offer.bytesInFlight(), tookMillis, !pending.isEmpty());
-        failover.saved(batch.order, offer.failoverMillis(), tookMillis);
+        failover.saved(tookMillis);
         // A busy site needs all its nodes, also those that were the last to start.
         if (failover.isSiteBusy()) for (Target target : targets) target.failures /= 2;
         inFlightLimit = Math.min(mostInFlight, inFlightLimit + 1);

@@ -1,6 +1,7 @@
 package dev.braid.client;
 
 import dev.braid.client.IngestEndpoint.Outcome;
+import dev.braid.client.SendSchedule.HeadsUp;
 import dev.braid.client.SendSchedule.Offer;
 import dev.braid.frame.Batch;
 import java.io.IOException;
@@ -35,6 +36,10 @@ final class SourceQueue {
         final Map<URI, RefusedException> refusals = new HashMap<>();
         final Set<URI> tried = new HashSet<>();
         final Set<URI> failing = new HashSet<>();
+
+        /** These may still hold a request, since the last that they got ended with no final reply. */
+        final Set<URI> inDoubt = new HashSet<>();
+
         final Queue<IOException> troubles = new ArrayDeque<>();
 
         boolean withheld;
@@ -54,6 +59,7 @@ final class SourceQueue {
     }
 
     private final IngestEndpoint endpoint;
+    private final boolean sendsHeadsUps;
     private final ReentrantLock lock = new ReentrantLock();
     private final SendSchedule<URI, Delivery> schedule;
 
@@ -63,8 +69,12 @@ final class SourceQueue {
     private long nextTrioCheckMillis = Long.MIN_VALUE;
     private long refusalsInARow;
 
-    SourceQueue(IngestEndpoint endpoint, int mostInFlight) {
+    /** @param awaited whether windows may be waiting for these batches */
+    SourceQueue(IngestEndpoint endpoint, int mostInFlight, boolean awaited) {
         this.endpoint = endpoint;
+        // One address may be a proxy's, which can take a heads-up to the silent node too. Such a sender declares
+        // nothing.
+        sendsHeadsUps = awaited && endpoint.nodes.count() > 1;
         schedule = new SendSchedule<>(
                 endpoint.nodes.addresses(),
                 mostInFlight,
@@ -90,7 +100,8 @@ final class SourceQueue {
         lock.lock();
         try {
             waiting.add(delivery);
-            schedule.add(delivery, delivery.batch.from(), delivery.batch.bytes().length);
+            Batch batch = delivery.batch;
+            schedule.add(delivery, batch.from(), batch.until(), batch.bytes().length);
             startWhatIsDue();
             while (true) {
                 if (delivery.troubles.poll() instanceof IOException cause) tellUnlocked(trouble, cause);
@@ -129,7 +140,24 @@ final class SourceQueue {
                     .toList();
             Thread.startVirtualThread(() -> attempt(offer, others));
         }
-        if (waiting.peek() instanceof Delivery timekeeper) timekeeper.changed.signal();
+        if (!(waiting.peek() instanceof Delivery timekeeper)) return;
+        if (sendsHeadsUps
+                && !timekeeper.onlyAsks
+                && schedule.headsUp(nowMillis(), System.currentTimeMillis()) instanceof HeadsUp<URI> headsUp)
+            for (URI node : headsUp.nodes()) Thread.startVirtualThread(() -> tell(node, headsUp, timekeeper));
+        timekeeper.changed.signal();
+    }
+
+    private void tell(URI node, HeadsUp<URI> headsUp, Delivery waiter) {
+        try {
+            endpoint.tell(node, waiter.batch.source(), headsUp);
+        } catch (RefusedException refusal) {
+            var cause = new IOException("a heads-up to " + node.getAuthority() + " was " + refusal.getMessage());
+            locked(() -> {
+                waiter.troubles.add(cause);
+                waiter.changed.signal();
+            });
+        }
     }
 
     private void attempt(Offer<URI, Delivery> offer, List<URI> others) {
@@ -146,14 +174,15 @@ final class SourceQueue {
                         Thread.startVirtualThread(() -> moveTo(trio));
                     }
                 }
-                case Outcome.Failed failed -> failed(offer, failed);
+                case Outcome.Failed failed -> reachedAndFailed(offer, failed);
+                case Outcome.Unreached(IOException cause) -> failed(offer, new Outcome.Failed(cause, false, 0));
                 case Outcome.Condemned(RefusedException refusal) -> {
                     delivery.condemned = true;
-                    failed(offer, new Outcome.Failed(refusal, false, 0));
+                    reachedAndFailed(offer, new Outcome.Failed(refusal, false, 0));
                 }
                 case Outcome.TimedOut(IOException cause) -> {
                     schedule.tookTooLong(offer);
-                    failed(offer, new Outcome.Failed(cause, false, 0));
+                    reachedAndFailed(offer, new Outcome.Failed(cause, false, 0));
                 }
                 case Outcome.Withheld _ -> {
                     schedule.withdraw(offer);
@@ -162,6 +191,14 @@ final class SourceQueue {
             }
             delivery.changed.signal();
         });
+    }
+
+    private void reachedAndFailed(Offer<URI, Delivery> offer, Outcome.Failed failed) {
+        Set<URI> inDoubt = offer.batch().inDoubt;
+        if (!(failed.cause() instanceof RefusedException)) inDoubt.add(offer.node());
+        // Behind a single address, the reply may be another node's.
+        else if (endpoint.nodes.count() > 1) inDoubt.remove(offer.node());
+        failed(offer, failed);
     }
 
     private void failed(Offer<URI, Delivery> offer, Outcome.Failed failed) {
@@ -179,8 +216,8 @@ final class SourceQueue {
             return;
         }
         // The next node will soon agree, or save it.
-        if (!(failed.cause() instanceof RefusedException refusal && refusal.blamesContent()))
-            delivery.troubles.add(failed.cause());
+        if (!(failed.cause() instanceof RefusedException refusal && refusal.blamesContent())
+                || (refusal.saysAhead() && !delivery.inDoubt.isEmpty())) delivery.troubles.add(failed.cause());
         // A trio that a receipt named may have been replaced since, which the given nodes would know.
         if (failed.retryAfterMillis() == 0) delivery.failing.add(offer.node());
         if (delivery.failing.containsAll(schedule.nodes())) schedule.use(given);
@@ -188,13 +225,16 @@ final class SourceQueue {
 
     /**
      * One node may have an old catalog or a wrong clock, so it takes most of them to condemn a batch, and all to refuse
-     * anything else. A trio's own verdict needs only that the others were tried. Null until then.
+     * anything else. A trio's own verdict needs only that the others were tried. A batch that is ahead of the clock
+     * must also have no request left that could save it later. Null until then.
      */
     private @Nullable RefusedException verdict(Delivery delivery, List<URI> given) {
         Map<URI, RefusedException> refusals = delivery.refusals;
         List<RefusedException> blaming = refusals.values().stream()
                 .filter(RefusedException::blamesContent)
                 .toList();
+        if (blaming.stream().anyMatch(RefusedException::saysAhead)
+                && (schedule.isOpen(delivery) || !delivery.inDoubt.isEmpty())) return null;
         // A node that takes none of the site's batches has no say.
         long outsiders =
                 refusals.values().stream().filter(each -> each.status() == 421).count();

@@ -20,6 +20,10 @@ final class Uplink {
     private long windowBytes = Long.MAX_VALUE;
     private double millisPerByte;
 
+    boolean isLimited() {
+        return windowBytes != Long.MAX_VALUE;
+    }
+
     boolean hasRoomFor(long bytesInFlight) {
         return bytesInFlight <= windowBytes;
     }
@@ -40,7 +44,7 @@ final class Uplink {
             windowBytes = Long.MAX_VALUE;
             millisPerByte = 0;
         }
-        if (windowBytes == Long.MAX_VALUE) return;
+        if (!isLimited()) return;
         millisPerByte = Math.min(millisPerByte, (double) tookMillis / Math.max(1, bytes));
         long carried = bytesInFlight * WINDOW_MILLIS / Math.max(1, tookMillis);
         windowBytes = Math.max(carried, tookMillis < WINDOW_MILLIS ? windowBytes : LEAST_WINDOW_BYTES);

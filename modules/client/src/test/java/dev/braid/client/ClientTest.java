@@ -3,6 +3,7 @@ package dev.braid.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -24,15 +25,20 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -51,6 +57,8 @@ class ClientTest {
     private final SortedMap<Long, Batch> saved = new ConcurrentSkipListMap<>();
 
     private final List<Batch> arrivals = new CopyOnWriteArrayList<>();
+    private final BlockingQueue<JsonNode> headsUps = new LinkedBlockingQueue<>();
+    private volatile int headsUpStatus = 204;
     private final AtomicLong clockOffsetMillis = new AtomicLong();
 
     @TempDir
@@ -63,6 +71,11 @@ class ClientTest {
 
     private String node(HttpHandler handler) throws IOException {
         var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", handler);
+        server.createContext("/v1/streams/m/pending", exchange -> {
+            headsUps.add(Replies.JSON.readTree(exchange.getRequestBody()));
+            exchange.sendResponseHeaders(headsUpStatus, -1);
+            exchange.close();
+        });
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.start();
         servers.add(server);
@@ -347,7 +360,67 @@ class ClientTest {
         };
         var sender = new BatchSender(Nodes.of("t", node(forwarder), node(forwarder)), null, "m", SCHEMA);
         for (int from = 0; saved.isEmpty(); from++) sender.send(empty(from), _ -> {});
-        assertThat(declared).containsOnly("500");
+        assertThat(declared).containsOnly("0");
+    }
+
+    private static Future<Receipt> sendAside(Nodes nodes, Batch batch, Consumer<IOException> trouble) {
+        var sending = new FutureTask<>(() -> new BatchSender(nodes, "ams", "m", SCHEMA).send(batch, trouble));
+        Thread.startVirtualThread(sending);
+        return sending;
+    }
+
+    @Test
+    void aBatchWithNoReceiptGetsAHeadsUpAndItsRefusalIsReported() throws Exception {
+        var release = new CompletableFuture<Void>();
+        HttpHandler slow = exchange -> {
+            release.join();
+            save(exchange);
+        };
+        var troubles = new LinkedBlockingQueue<IOException>();
+        long from = System.currentTimeMillis();
+        var sending = sendAside(Nodes.of("t", node(slow), node(slow), node(slow)), empty(from), troubles::add);
+        JsonNode first = headsUps.take();
+        assertThat(first.path("source").asText()).isEqualTo("probe");
+        assertThat(first.path("until").asLong())
+                .isBetween(from + 1, System.currentTimeMillis())
+                .matches(until -> until % 1000 == 0);
+        assertThat(first.path("failover_ms").asInt()).isBetween(500, 5000);
+        headsUpStatus = 404;
+        while (!troubles.take().getMessage().matches("a heads-up to .* was refused with 404.*")) {}
+        release.complete(null);
+        assertThat(sending.get().saved()).isZero();
+    }
+
+    /** The third node holds its request, or drops the connection, and has the batch saved when it is no longer ahead. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBatchThatIsAheadIsNotReportedAsRefusedWhileARequestMayYetSaveIt(boolean drops) throws Exception {
+        var asked = new CountDownLatch(1);
+        var refusedAgain = new CountDownLatch(6);
+        HttpHandler refusing = exchange -> {
+            boolean counts = asked.getCount() == 0;
+            reply(exchange, counts ? 422 : 503, "{\"error\": \"the batch ends over 10 s ahead of the site's clock\"}");
+            if (counts) refusedAgain.countDown();
+        };
+        HttpHandler third = exchange -> {
+            asked.countDown();
+            if (drops && refusedAgain.getCount() > 0) exchange.close();
+            else {
+                while (refusedAgain.getCount() > 0) LockSupport.parkNanos(1_000_000);
+                save(exchange);
+            }
+        };
+        var nodes = Nodes.of("t", node(refusing), node(refusing), node(third));
+        assertThat(sendAside(nodes, empty(0), _ -> {}).get().saved()).isZero();
+    }
+
+    @Test
+    void aNodeThatIsDownDoesNotHoldBackThatRefusal() throws Exception {
+        HttpHandler refusing =
+                exchange -> reply(exchange, 422, "{\"error\": \"the batch ends over 10 s ahead of the site's clock\"}");
+        var nodes = Nodes.of("t", node(refusing), node(refusing), node(refusing));
+        servers.getLast().stop(0);
+        assertThatThrownBy(sendAside(nodes, empty(0), _ -> {})::get).hasCauseInstanceOf(RefusedException.class);
     }
 
     @Test

@@ -37,6 +37,7 @@ final class MockSite implements AutoCloseable {
     MockSite() throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", this::serve);
+        server.createContext("/v1/streams/m/pending", exchange -> exchange.sendResponseHeaders(204, -1));
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.start();
     }

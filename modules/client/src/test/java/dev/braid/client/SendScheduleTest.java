@@ -27,7 +27,7 @@ class SendScheduleTest {
     }
 
     private List<Offer<String, Integer>> addBatch() {
-        schedule.add(made, made++);
+        schedule.add(made, made++, 0, 0);
         return due();
     }
 
@@ -56,11 +56,11 @@ class SendScheduleTest {
     void oneBadNodeBehindAProxyPausesNothingButAnOutageDoes() {
         var proxy = new SendSchedule<String, Integer>(List.of("proxy"), 4, 50, 500, new SplittableRandom(1));
         for (int batch = 0; batch < 10; batch++) {
-            proxy.add(batch, batch);
+            proxy.add(batch, batch, 0, 0);
             if (batch > 0) proxy.failed(proxy.next(0), 0, false, 1000);
             assertThat(proxy.next(0)).isNotNull().satisfies(offer -> proxy.saved(offer, 0));
         }
-        proxy.add(10, 10);
+        proxy.add(10, 10, 0, 0);
         int tries = 0;
         for (; tries < 100 && proxy.next(0) instanceof Offer<String, Integer> offer; tries++)
             proxy.failed(offer, 0, false, 1000);
@@ -71,15 +71,15 @@ class SendScheduleTest {
     @Test
     void aSingleAddressGetsAHedgeOnlyOnceALikeBatchHasOvertaken() {
         var proxy = new SendSchedule<String, Integer>(List.of("proxy"), 4, 50, 500, new SplittableRandom(1));
-        proxy.add(0, 0, 3000);
+        proxy.add(0, 0, 0, 3000);
         proxy.next(0);
         assertThat(proxy.next(500)).as("the link may be narrow").isNull();
-        proxy.add(1, 1, 100);
+        proxy.add(1, 1, 0, 100);
         proxy.saved(proxy.next(500), 510);
         assertThat(proxy.next(750))
                 .as("a small batch passes on a narrow link too")
                 .isNull();
-        proxy.add(2, 2, 2500);
+        proxy.add(2, 2, 0, 2500);
         proxy.saved(proxy.next(750), 760);
         assertThat(proxy.next(760)).isNotNull().returns(0, Offer::batch);
     }
@@ -90,7 +90,7 @@ class SendScheduleTest {
         var picks = new SplittableRandom(2);
         var unsaved = new TreeSet<Long>();
         for (; now < 300_000; now += 10) {
-            if (now % 250 == 0 && unsaved.add(now)) proxy.add(now, now, 300);
+            if (now % 250 == 0 && unsaved.add(now)) proxy.add(now, now, 0, 300);
             while (proxy.next(now) instanceof Offer<String, Long> offer)
                 if (now < 1000 || picks.nextInt(3) > 0) {
                     proxy.saved(offer, now);
@@ -111,7 +111,7 @@ class SendScheduleTest {
         var unsaved = new TreeSet<Long>();
         var answered = new ArrayDeque<Offer<String, Long>>();
         for (; now < 300_000; now += 10) {
-            if (now % 250 == 0 && unsaved.add(now)) proxy.add(now, now, 300);
+            if (now % 250 == 0 && unsaved.add(now)) proxy.add(now, now, 0, 300);
             while (!answered.isEmpty() && now - answered.peek().atMillis() >= 150) {
                 unsaved.remove(answered.peek().batch());
                 proxy.saved(answered.remove(), now);
@@ -125,11 +125,11 @@ class SendScheduleTest {
     @Test
     void aSilentProxyGetsFewCopies() {
         var proxy = new SendSchedule<String, Long>(List.of("proxy"), 4, 50, 500, new SplittableRandom(1));
-        proxy.add(-1L, -1, 300);
+        proxy.add(-1L, -1, 0, 300);
         proxy.saved(proxy.next(0), 0);
         int requests = 0;
         for (; now < 3000; now += 10) {
-            if (now % 250 == 0) proxy.add(now, now, 300);
+            if (now % 250 == 0) proxy.add(now, now, 0, 300);
             while (proxy.next(now) != null) requests++;
         }
         assertThat(requests).as("a sound one gets 12").isLessThanOrEqualTo(13);
@@ -138,7 +138,7 @@ class SendScheduleTest {
     @Test
     void slowReceiptsPutNoMoreLargeBatchesOnALinkThatMayBeNarrow() {
         receiptsTake(900, 40);
-        for (int batch = 0; batch < 20; batch++) schedule.add(made, made++, 3000);
+        for (int batch = 0; batch < 20; batch++) schedule.add(made, made++, 0, 3000);
         assertThat(due()).hasSize(4);
     }
 
@@ -147,7 +147,7 @@ class SendScheduleTest {
         var open = new ArrayDeque<Offer<String, Integer>>();
         int newestSaved = 0;
         for (; now < 120_000; now += 50) {
-            if (now % 250 == 0) schedule.add(made++, now, 200);
+            if (now % 250 == 0) schedule.add(made++, now, 0, 200);
             open.addAll(due());
             while (!open.isEmpty() && now - open.peek().atMillis() >= 2000) {
                 newestSaved = Math.max(newestSaved, open.peek().batch());
@@ -164,37 +164,16 @@ class SendScheduleTest {
         receiptsTake(200, 40);
         assertThat(hedgeDelay()).isBetween(200L, 250L);
         receiptsTake(3000, 1);
-        assertThat(hedgeDelay()).isEqualTo(400);
-    }
-
-    @Test
-    void aBusySiteIsToldALongerTimeWhichBindsOnlyOnceItHasAReceipt() {
-        receiptsTake(3000, 1);
-        Offer<String, Integer> unheard = addBatch().getFirst();
-        assertThat(unheard.failoverMillis()).isEqualTo(2500);
-        assertThat(schedule.wakeMillis()).isEqualTo(now + 400);
-        schedule.saved(unheard, now += 3000);
-        assertThat(hedgeDelay()).isEqualTo(2000);
-
+        assertThat(hedgeDelay()).as("a busy site's heads-ups ask for 2,500").isEqualTo(2000);
         receiptsTake(5, 16);
-        assertThat(addBatch().getFirst().failoverMillis()).isEqualTo(500);
-        assertThat(schedule.wakeMillis()).isLessThanOrEqualTo(now + 400);
-    }
-
-    @Test
-    void aReceiptForABatchThatAlsoDeclaredTheUsualTimeProvesNothing() {
-        Offer<String, Integer> first = addBatch().getFirst();
-        addBatch();
-        schedule.saved(first, now += 3000);
-        schedule.saved(due().getFirst(), now += 3000);
-        assertThat(hedgeDelay()).isEqualTo(400);
+        assertThat(hedgeDelay()).isLessThanOrEqualTo(400);
     }
 
     @Test
     void aBacklogAfterAnOutageGoesToEveryNodeAndOnlyOnce() {
         for (var offers = addBatch(); !offers.isEmpty(); offers = due())
             schedule.failed(offers.getFirst(), now, false, 0);
-        for (; made < 100; made++) schedule.add(made, made);
+        for (; made < 100; made++) schedule.add(made, made, 0, 0);
         now += 1000;
         var open = new ArrayList<Offer<String, Integer>>();
         var asked = new ArrayList<String>();
@@ -221,7 +200,7 @@ class SendScheduleTest {
 
     @Test
     void afterRefusalsItWaitsAsToldAndSendsTheOldestBatchAlone() {
-        for (int i = 0; i < 3; i++) schedule.add(2 - i, 2 - i);
+        for (int i = 0; i < 3; i++) schedule.add(2 - i, 2 - i, 0, 0);
         int requests = 0;
         for (var offers = due(); !offers.isEmpty(); offers = due())
             for (var offer : offers) {
@@ -272,7 +251,7 @@ class SendScheduleTest {
         var uploads = new ArrayList<Upload>();
         var saved = new HashSet<Integer>();
         for (; saved.size() < batches && now < 1_000_000; now += 10) {
-            for (; made < Math.min(batches, saved.size() + 4); made++) schedule.add(made, made, bytes);
+            for (; made < Math.min(batches, saved.size() + 4); made++) schedule.add(made, made, 0, bytes);
             for (var offer : due()) uploads.add(new Upload(offer));
             var sending = uploads.stream().filter(upload -> upload.left > 0).toList();
             for (Upload upload : sending) {
@@ -310,7 +289,7 @@ class SendScheduleTest {
 
     @Test
     void aWideLinkWithALongRoundTripIsFilledAgainAfterATimeout() {
-        schedule.add(-1, -1, 100_000);
+        schedule.add(-1, -1, 0, 100_000);
         timeOut(due().getFirst());
         schedule.remove(-1);
         assertThat(catchUp(100, 100_000, 10_000, 600)).isLessThan(100 * 250);
@@ -318,10 +297,10 @@ class SendScheduleTest {
 
     @Test
     void aBatchWithNoRoomForAHedgeDeclaresAFailoverTimeBeyondItsTimeout() {
-        schedule.add(0, 0, 10_000);
+        schedule.add(0, 0, 0, 10_000);
         timeOut(due().getFirst());
         schedule.saved(due().getFirst(), now += 1400);
-        schedule.add(1, 1, 10_000);
+        schedule.add(1, 1, 0, 10_000);
         Offer<String, Integer> alone = due().getFirst();
         now += alone.patienceMillis() - 1;
         assertThat(due()).isEmpty();
@@ -330,11 +309,11 @@ class SendScheduleTest {
 
     @Test
     void nothingPassesALargeBatchThatTimedOutAndACaughtUpSourceHedgesAgain() {
-        schedule.add(0, 0, 6_000_000);
+        schedule.add(0, 0, 0, 6_000_000);
         Offer<String, Integer> stuck = due().getFirst();
         now += stuck.patienceMillis();
         timeOut(stuck);
-        schedule.add(1, 1, 100);
+        schedule.add(1, 1, 0, 100);
         Offer<String, Integer> again = due().getFirst();
         now += 2500;
         assertThat(again.batch()).isZero();
@@ -342,7 +321,7 @@ class SendScheduleTest {
         schedule.saved(again, now);
         schedule.saved(due().getFirst(), now += 5);
 
-        schedule.add(2, 2, 6_000_000);
+        schedule.add(2, 2, 0, 6_000_000);
         assertThat(due()).singleElement().matches(offer -> offer.patienceMillis() == stuck.patienceMillis());
         now += 2000;
         assertThat(due()).hasSize(1);

@@ -164,18 +164,15 @@ class SavingTest {
                 .isEmpty();
     }
 
+    /** The other node can't tell it from a source that waited. So senders give such a batch up only with no request open. */
     @Test
-    @ExpectedToFail(
-            because =
-                    "The other node sees just what it would if the source had waited and sent it again, which must be saved",
-            with = "Expecting empty")
-    void norIsItSavedByAHedgeThatTheNetworkHeldUp() {
+    void butARequestThatArrivesWhenItIsNoLongerAheadSavesIt() {
         long until = site.run(3000).world.millis() + 11_500;
         Batch batch = TestSite.batch("fast", until - 100, until, true, 1);
         site.world.after(Duration.ofSeconds(3), () -> site.send(1, TestSite.STREAM, batch, _ -> {}));
         assertThat(site.save(0, batch)).isInstanceOf(SaveOutcome.OutOfTime.class);
         assertThat(site.run(15_000).export(0, TestSite.FIRST_WINDOW, site.window()))
-                .isEmpty();
+                .hasSize(1);
     }
 
     @Test

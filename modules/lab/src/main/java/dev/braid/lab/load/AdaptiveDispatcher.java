@@ -11,11 +11,13 @@ import org.jspecify.annotations.Nullable;
 /** Sends as the Java client does, by the same {@link SendSchedule}. */
 final class AdaptiveDispatcher implements BatchDispatcher {
     private final LoadLane lane;
+    private final PlannedSource source;
     private final SendSchedule<NodeClient, Flight> schedule;
     private @Nullable Future<?> timer;
 
     AdaptiveDispatcher(LoadLane lane, PlannedSource source, List<NodeClient> nodes) {
         this.lane = lane;
+        this.source = source;
         schedule = new SendSchedule<>(
                 nodes,
                 SendSchedule.MOST_IN_FLIGHT,
@@ -26,7 +28,8 @@ final class AdaptiveDispatcher implements BatchDispatcher {
 
     @Override
     public void send(Flight flight) {
-        schedule.add(flight, flight.batch());
+        long start = lane.clock.startMillis();
+        schedule.add(flight, start + source.from(flight.batch()), start + source.until(flight.batch()), 0);
         sendWhatIsDue();
     }
 
@@ -43,10 +46,19 @@ final class AdaptiveDispatcher implements BatchDispatcher {
                             offer.node(),
                             offer.failoverMillis(),
                             (status, body, retryAfter) -> answered(offer, status, body, retryAfter));
+        if (schedule.headsUp(now, System.currentTimeMillis()) instanceof SendSchedule.HeadsUp<NodeClient> headsUp)
+            tell(headsUp);
         if (timer != null) timer.cancel(false);
         timer = schedule.wakeMillis() == SendSchedule.NEVER
                 ? null
                 : lane.loop.schedule(this::sendWhatIsDue, schedule.wakeMillis() - now, TimeUnit.MILLISECONDS);
+    }
+
+    private void tell(SendSchedule.HeadsUp<NodeClient> headsUp) {
+        String body = "{\"source\":\"" + source.name() + "\",\"until\":" + headsUp.until() + ",\"failover_ms\":"
+                + headsUp.failoverMillis() + "}";
+        NodeClient.Head head = lane.headsUpHead(source);
+        for (NodeClient node : headsUp.nodes()) node.tell(head, body);
     }
 
     private void answered(SendSchedule.Offer<NodeClient, Flight> offer, int status, byte[] body, long retryAfter) {

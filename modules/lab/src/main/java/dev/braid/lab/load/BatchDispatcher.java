@@ -8,7 +8,7 @@ interface BatchDispatcher {
     interface Flight {
         int batch();
 
-        /** @param failoverMillis what the request declares, or 0 */
+        /** @param failoverMillis what the request declares, or {@link NodeClient#UNDECLARED} */
         void post(NodeClient node, int failoverMillis, NodeClient.Reply reply);
 
         /** Takes any reply. A receipt or a final refusal settles the batch. */

@@ -48,7 +48,7 @@ final class BlindDispatcher implements BatchDispatcher {
             int node = nextNode;
             askedNodes |= 1 << node;
             nextNode = (node + 1) % nodes.size();
-            flight.post(nodes.get(node), 0, (status, body, _) -> answered(node, status, body));
+            flight.post(nodes.get(node), NodeClient.UNDECLARED, (status, body, _) -> answered(node, status, body));
             if (hedges) offerAfter(lane.settings.hedgeMs());
         }
 

@@ -81,9 +81,16 @@ final class LoadLane {
     }
 
     NodeClient.Head requestHead(PlannedSource source, int failoverMillis) {
-        String failover = failoverMillis > 0 ? "\r\nBraid-Failover-Ms: " + failoverMillis : "";
-        String type = encoder.contentType(source);
-        byte[] bytes = ("POST /v1/streams/" + source.stream() + "/batches HTTP/1.1\r\nHost: "
+        return head(source, "batches", encoder.contentType(source), failoverMillis);
+    }
+
+    NodeClient.Head headsUpHead(PlannedSource source) {
+        return head(source, "pending", "application/json", 0);
+    }
+
+    private NodeClient.Head head(PlannedSource source, String call, String type, int failoverMillis) {
+        String failover = failoverMillis == NodeClient.UNDECLARED ? "" : "\r\nBraid-Failover-Ms: " + failoverMillis;
+        byte[] bytes = ("POST /v1/streams/" + source.stream() + "/" + call + " HTTP/1.1\r\nHost: "
                         + source.site().name() + "\r\nAuthorization: Bearer " + token + failover + "\r\nContent-Type: "
                         + type + "\r\nContent-Length: ")
                 .getBytes(StandardCharsets.US_ASCII);

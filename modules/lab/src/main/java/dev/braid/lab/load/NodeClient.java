@@ -8,6 +8,8 @@ interface NodeClient {
     /** After a connection was refused. */
     long REST_MILLIS = 200;
 
+    int UNDECLARED = -1;
+
     /** @param bytes the head of a POST, which lacks only the length's value */
     record Head(String stream, boolean binary, int failoverMillis, byte[] bytes) {}
 
@@ -20,4 +22,7 @@ interface NodeClient {
 
     /** The reply comes once, and never during this call. */
     void post(Head head, byte[] body, Reply reply);
+
+    /** Sends a heads-up, whose reply nobody waits for. */
+    void tell(Head head, String body);
 }

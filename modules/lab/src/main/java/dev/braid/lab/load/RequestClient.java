@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpUtil;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -37,17 +38,20 @@ final class RequestClient implements NodeClient {
     private record Request(byte[] head, byte[] body, Reply reply, long madeMillis) {}
 
     private final EventLoop loop;
+    private final URI node;
     private final Semaphore descriptors;
     private final InetSocketAddress address;
     private final Set<Connection> all = new HashSet<>();
     private final ArrayDeque<Connection> idle = new ArrayDeque<>();
     private final ArrayDeque<Request> waiting = new ArrayDeque<>();
+    private @Nullable RequestClient forHeadsUps;
     private long refusedMillis;
 
     /** Each connection but the first takes one of the descriptors, which all clients share. */
     RequestClient(EventLoop loop, URI node, Semaphore descriptors) {
         this.descriptors = descriptors;
         this.loop = loop;
+        this.node = node;
         address = new InetSocketAddress(node.getHost(), node.getPort());
         loop.scheduleWithFixedDelay(this::giveUpOnSlow, 250, 250, TimeUnit.MILLISECONDS);
     }
@@ -61,6 +65,13 @@ final class RequestClient implements NodeClient {
         else if (all.isEmpty() || (all.size() < MOST_CONNECTIONS && descriptors.tryAcquire()))
             new Connection().open(request);
         else waiting.add(request);
+    }
+
+    /** On connections of their own, since it is the batches' that are all busy when a heads-up is due. */
+    @Override
+    public void tell(Head head, String body) {
+        if (forHeadsUps == null) forHeadsUps = new RequestClient(loop, node, descriptors);
+        forHeadsUps.post(head, body.getBytes(StandardCharsets.UTF_8), (_, _, _) -> {});
     }
 
     private void fail(Request request) {

@@ -34,7 +34,7 @@ final class Sender {
     private final Map<Long, String> lateAttempts = new TreeMap<>();
     private byte @Nullable [] nextBody;
     private NodeClient.Head head;
-    private int declaredMillis;
+    private int declaredMillis = NodeClient.UNDECLARED;
     private int made;
     private int sent;
     private boolean ended;
@@ -43,7 +43,7 @@ final class Sender {
     Sender(LoadLane lane, PlannedSource source) {
         this.lane = lane;
         this.source = source;
-        head = lane.requestHead(source, 0);
+        head = lane.requestHead(source, declaredMillis);
         nodes = source.ingestNodes().stream()
                 .map(Plan.Node::url)
                 .map(lane::clientOf)

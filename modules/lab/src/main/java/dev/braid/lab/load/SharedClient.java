@@ -28,16 +28,19 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 
-/** Sends batches as messages, on one WebSocket for each stream. */
+/** Sends batches as messages, on one WebSocket for each {@link Way}. */
 final class SharedClient implements NodeClient {
     private static final int MOST_REPLY_BYTES = 1 << 20, MESSAGES_PER_FLUSH = 256, RETRY_AFTER_MILLIS = 1000;
 
     private record Message(Head head, byte[] body, Reply reply, long madeMillis) {}
 
+    /** A connection can't take a declaration back, so sources that make none have their own. */
+    private record Way(String stream, boolean declares) {}
+
     private final EventLoop loop;
     private final URI node;
     private final String token;
-    private final Map<String, Connection> byStream = new HashMap<>();
+    private final Map<Way, Connection> byWay = new HashMap<>();
     private long endedMillis;
 
     SharedClient(EventLoop loop, URI node, String token) {
@@ -50,8 +53,14 @@ final class SharedClient implements NodeClient {
     @Override
     public void post(Head head, byte[] body, Reply reply) {
         var message = new Message(head, body, reply, System.currentTimeMillis());
-        if (!byStream.containsKey(head.stream()) && message.madeMillis - endedMillis < REST_MILLIS) fail(message);
-        else byStream.computeIfAbsent(head.stream(), Connection::new).add(message);
+        var way = new Way(head.stream(), head.failoverMillis() != UNDECLARED);
+        if (!byWay.containsKey(way) && message.madeMillis - endedMillis < REST_MILLIS) fail(message);
+        else byWay.computeIfAbsent(way, Connection::new).add(message);
+    }
+
+    @Override
+    public void tell(Head head, String body) {
+        post(head, ("pending " + body).getBytes(StandardCharsets.UTF_8), (_, _, _) -> {});
     }
 
     private void fail(Message message) {
@@ -60,23 +69,23 @@ final class SharedClient implements NodeClient {
 
     private void giveUpOnSlow() {
         long oldest = System.currentTimeMillis() - PATIENCE_MILLIS;
-        for (Connection connection : List.copyOf(byStream.values()))
+        for (Connection connection : List.copyOf(byWay.values()))
             if (!connection.unanswered.isEmpty()
                     && connection.unanswered.firstEntry().getValue().madeMillis < oldest) connection.end();
     }
 
     private final class Connection extends SimpleChannelInboundHandler<TextWebSocketFrame> {
-        private final String stream;
+        private final Way way;
         private final Channel channel;
         private final SequencedMap<Long, Message> unanswered = new LinkedHashMap<>();
         private long nextNumber;
-        private int declaredMillis;
+        private int declaredMillis = UNDECLARED;
         private boolean open;
 
-        Connection(String stream) {
-            this.stream = stream;
+        Connection(Way way) {
+            this.way = way;
             var handshake = WebSocketClientProtocolConfig.newBuilder()
-                    .webSocketUri("ws://" + node.getAuthority() + "/v1/streams/" + stream + "/batches")
+                    .webSocketUri("ws://" + node.getAuthority() + "/v1/streams/" + way.stream + "/batches")
                     .customHeaders(new DefaultHttpHeaders().set("Authorization", "Bearer " + token))
                     .generateOriginHeader(false)
                     .sendCloseFrame(null)
@@ -120,6 +129,7 @@ final class SharedClient implements NodeClient {
             String text = frame.text();
             int afterNumber = text.indexOf(',');
             int afterStatus = text.indexOf(',', afterNumber + 1);
+            if (afterStatus < 0) afterStatus = text.length() - 1; // a heads-up's reply has no more
             long number = Long.parseLong(text, "{\"batch\":".length(), afterNumber, 10);
             int status = Integer.parseInt(text, afterNumber + ",\"status\":".length(), afterStatus, 10);
             byte[] body = ("{" + text.substring(afterStatus + 1)).getBytes(StandardCharsets.UTF_8);
@@ -144,7 +154,7 @@ final class SharedClient implements NodeClient {
         }
 
         private void end() {
-            if (!byStream.remove(stream, this)) return;
+            if (!byWay.remove(way, this)) return;
             endedMillis = System.currentTimeMillis();
             unanswered.values().forEach(SharedClient.this::fail);
             unanswered.clear();
