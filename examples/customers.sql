@@ -66,7 +66,7 @@ WITH readings AS (
 SELECT customer, name, region AS place, CAST(CEIL(seen) AS BIGINT) AS seen FROM measured WHERE seen > threshold;
 
 -- It knows the routes that have changed since the query was first created.
--- Routes are looked up by their /16 or /32, so a rule on a shorter prefix sees only that prefix's own.
+-- Routes are looked up by their block, a /16 or /32. A wider rule first looks up the blocks of its /8 or /19, and can't be wider than that.
 -- Each route is fetched once, and a rule meets only its prefix's origins, so rules and routes don't multiply.
 -- A peer counts once, however many wrong routes it has. A route with enough peers for every rule needs no list of them.
 -- A path that ends in an AS set is from nobody's origin, as in RFC 6811, and is shown as AS 0.
@@ -82,17 +82,26 @@ WITH changes AS (
   FROM LATEST(TABLE changes, DESCRIPTOR(ts), DESCRIPTOR(prefix, peer))
   GROUP BY 1, 2, 3, 4
 ), watched AS (
-  SELECT PREFIX(prefix, 16, 32) AS block, prefix, MIN(origin_as) AS least_as, MAX(origin_as) AS greatest_as, MAX(places) AS places
+  SELECT PREFIX(prefix, 16, 32) AS block,
+         CASE WHEN PREFIX_LENGTH(prefix) < CASE FAMILY(prefix) WHEN 4 THEN 16 ELSE 32 END THEN PREFIX(prefix, 8, 19) END AS span,
+         prefix, MIN(origin_as) AS least_as, MAX(origin_as) AS greatest_as, MAX(places) AS places
   FROM rules r
   WHERE kind IN ('withdrawn', 'origin')
     AND EXISTS (SELECT * FROM holdings h WHERE h.customer = r.customer AND h.prefix CONTAINS r.prefix)
   GROUP BY prefix
+), blocks AS (
+  SELECT PREFIX(prefix, 8, 19) AS span, PREFIX(prefix, 16, 32) AS block, COUNT(*) AS routes
+  FROM LATEST(TABLE changes, DESCRIPTOR(ts), DESCRIPTOR(prefix, peer))
+  GROUP BY 1, 2
+), watched_blocks AS (
+  SELECT DISTINCT COALESCE(b.block, w.block) AS block
+  FROM watched w LEFT JOIN blocks b ON b.span = w.span AND w.prefix CONTAINS b.block
 ), near AS (
   SELECT b.block, COALESCE(t.prefix, b.block) AS prefix, t.kind, t.origin_as, t.peers
-  FROM (SELECT DISTINCT block FROM watched) b LEFT JOIN routes t ON t.block = b.block
+  FROM watched_blocks b LEFT JOIN routes t ON t.block = b.block
 ), suspects AS (
   SELECT w.prefix, t.kind, t.origin_as, t.peers, CASE WHEN t.peers < w.places THEN t.prefix END AS listed
-  FROM near t JOIN watched w ON w.block = t.block AND w.prefix CONTAINS t.prefix
+  FROM near t JOIN watched w ON w.prefix CONTAINS t.prefix
   WHERE CASE t.kind WHEN 'withdraw' THEN t.prefix = w.prefix ELSE t.origin_as <> w.least_as OR t.origin_as <> w.greatest_as END
 ), witnesses AS (
   SELECT s.prefix, s.kind, MIN(s.origin_as) AS least_as, MAX(s.origin_as) AS greatest_as,

@@ -15,6 +15,7 @@ import { claimAddress, loginMark } from './data/viewer.js';
 const TICK_MS = 500;
 const GATHER_MS = 30;
 const NOTICE_MS = 8000;
+const SLOW_MS = 1000;
 
 /**
  * What the views draw from. A view asks for the feeds and pages that it needs each time it is drawn, and those that
@@ -101,10 +102,16 @@ export class App {
 
   /** Does what the user asked for, and tells how it went. @param {() => Promise<string>} action */
   async attempt(action) {
+    this.notice = undefined;
+    const slow = setTimeout(() => {
+      this.notice = { text: 'waiting for the cluster…', failed: false, until: Infinity };
+      this.refresh();
+    }, SLOW_MS);
     const outcome = await action().then(
       (text) => ({ text, failed: false }),
       (error) => ({ text: messageOf(error), failed: true }),
     );
+    clearTimeout(slow);
     this.notice = { ...outcome, until: performance.now() + NOTICE_MS };
     this.refresh();
   }
@@ -139,11 +146,12 @@ export class App {
     clearTimeout(this.#pending);
     this.#pending = undefined;
     if (this.#closed) return;
+    if (loginMark() !== this.cluster.viewer) return this.cluster.onOtherViewer();
     claimAddress(this.cluster.viewer);
     this.place = readPlace();
     if (document.hidden) return this.suspend();
     this.#asked.clear();
-    this.poll(`session ${loginMark()}`, this.cluster.clock.hasStepped ? 1 : 30, () => this.cluster.checkSession());
+    this.poll('session', this.cluster.clock.hasStepped ? 1 : 30, () => this.cluster.checkSession());
     this.#draw(this);
     for (const [key, source] of this.#sources) {
       if (this.#asked.has(key)) continue;

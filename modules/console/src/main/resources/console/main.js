@@ -1,8 +1,8 @@
 import { App } from './app.js';
 import { takeSecrets } from './data/address.js';
-import { Cluster, messageOf, onSignOutElsewhere, Refusal } from './data/cluster.js';
+import { Cluster, messageOf, Refusal } from './data/cluster.js';
 import { rememberLab } from './data/lab.js';
-import { claimStorage, forgetViewer } from './data/viewer.js';
+import { claimStorage, forgetViewer, loginMark } from './data/viewer.js';
 import { nothing, render } from './libraries.js';
 import { forgetVerdict } from './views/editor.js';
 import { shell } from './views/shell.js';
@@ -26,12 +26,14 @@ async function enter({ token, lab, labToken }) {
     app = opened;
     cluster.onOtherViewer = () => {
       if (app !== opened) return;
-      close();
-      enter({});
+      forgetViewer();
+      leave('');
+      if (loginMark()) enter({});
     };
   } catch (error) {
     const neverSignedIn = !token && error instanceof Refusal && error.status === 401;
-    leave(neverSignedIn ? '' : messageOf(error));
+    const reason = neverSignedIn ? '' : messageOf(error);
+    leave(reason, token ? await Cluster.open().catch(() => undefined) : undefined);
   }
 }
 
@@ -43,11 +45,20 @@ function close() {
   render(nothing, document.body);
 }
 
-/** @param {string} reason */
-function leave(reason) {
+/** @param {string} reason @param {Cluster} [kept] a login that the browser still has */
+function leave(reason, kept) {
   if (app) close();
+  const login = kept && {
+    name: kept.userName,
+    resume: () => enter({}),
+    end: () => {
+      forgetViewer();
+      kept.signOut();
+      leave('');
+    },
+  };
   render(
-    signIn(reason, (token) => enter({ token })),
+    signIn(reason, (token) => enter({ token }), login),
     document.body,
   );
 }
@@ -62,8 +73,4 @@ addEventListener('hashchange', () => {
 });
 document.addEventListener('visibilitychange', () => app?.refresh());
 addEventListener('pagehide', () => app?.suspend());
-onSignOutElsewhere(() => {
-  leave('');
-  forgetViewer();
-});
 enter(takeSecrets());

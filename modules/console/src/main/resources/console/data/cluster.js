@@ -1,6 +1,6 @@
 import { Clock } from './clock.js';
 import { RETRY_MS, sleep } from './events.js';
-import { markLogin, viewerOf } from './viewer.js';
+import { loginMark, markLogin, SIGNING_OUT, viewerOf } from './viewer.js';
 
 /** @import { Session } from './replies.js' */
 
@@ -9,16 +9,9 @@ const CHANGE_TIMEOUT_MS = 45_000;
 /** Counted no further, so that a gateway that was down for long gets its turn again. */
 const MOST_FAILURES = 3;
 const OPERATORS_ADVICE = /[.;,] see `braid status`(, and try again)?/i;
-/** Set while the browser holds the cookie of a login that its user has ended. */
-const SIGNED_OUT = `braid.signed-out.${new URL('.', location.href).pathname}`;
 
 /** A request to remove the cookie must not overtake the next login. @type {Promise<unknown>} */
 let signingOut = Promise.resolve();
-
-/** @param {() => void} listener called when another tab of this browser signs out */
-export function onSignOutElsewhere(listener) {
-  addEventListener('storage', ({ key, newValue }) => key === SIGNED_OUT && newValue && listener());
-}
 
 /** A node's answer that says no. */
 export class Refusal extends Error {
@@ -76,7 +69,7 @@ export class Gateway {
 export class Cluster {
   /** @type {(reason: string) => void} */
   onSignedOut = () => {};
-  /** The browser's login is now another user's. This object never takes that on. */
+  /** The browser's login is now another user's, or nobody's. This object never takes that on. */
   onOtherViewer = () => {};
   viewer = '';
   #own = new Gateway(new URL('.', location.href));
@@ -86,30 +79,37 @@ export class Cluster {
   /** @type {Session} */
   session = { name: '', role: '', tenant: null, read_token: '', node: '', other_gateways: [], server_time: 0 };
 
-  /** @param {string} [token] */
+  /** A wrong token leaves the browser's login as it was. @param {string} [token] */
   static async open(token) {
     const cluster = new Cluster();
-    if (!token && localStorage.getItem(SIGNED_OUT)) {
-      cluster.signOut();
-      throw new Refusal(401, {});
-    }
-    await (token ? cluster.#signIn(token) : cluster.#askForSession({}));
+    await (token ? cluster.#signIn(token) : cluster.#resume());
+    markLogin(cluster.viewer);
     return cluster;
   }
 
   /** @param {string} token */
   async #signIn(token) {
     await signingOut;
-    try {
-      if (!/^[!-~]+$/.test(token)) throw new Refusal(401, { error: 'that is not a token' });
-      await this.#askForSession({ method: 'POST', headers: { Authorization: `Bearer ${token}` } });
-    } catch (error) {
-      // The page will say that nobody is signed in.
-      if (error instanceof Refusal && error.isFinal) this.signOut();
-      throw error;
+    if (!/^[!-~]+$/.test(token)) throw new Refusal(401, { error: 'that is not a token' });
+    await this.#askForSession({ method: 'POST', headers: { Authorization: `Bearer ${token}` } });
+  }
+
+  async #resume() {
+    // Another tab may change the login while the answer is on its way.
+    for (let mark; mark !== loginMark(); ) {
+      mark = loginMark();
+      if (mark === SIGNING_OUT) {
+        this.signOut();
+        throw new Refusal(401, {});
+      }
+      this.viewer = '';
+      await this.#askForSession({});
     }
-    localStorage.removeItem(SIGNED_OUT);
-    markLogin(true);
+  }
+
+  /** What the page calls its user. */
+  get userName() {
+    return this.session.tenant ?? this.session.name;
   }
 
   get isTenant() {
@@ -135,12 +135,11 @@ export class Cluster {
 
   /** Only the page's own gateway can remove the cookie. Until it does, no page of this browser uses it. */
   async signOut() {
-    localStorage.setItem(SIGNED_OUT, 'yes');
-    while (localStorage.getItem(SIGNED_OUT)) {
+    markLogin(SIGNING_OUT);
+    while (loginMark() === SIGNING_OUT) {
       signingOut = this.#send('DELETE', 'session').then(
         () => {
-          localStorage.removeItem(SIGNED_OUT);
-          markLogin(false);
+          if (loginMark() === SIGNING_OUT) markLogin('');
           return true;
         },
         () => false,
@@ -150,7 +149,6 @@ export class Cluster {
   }
 
   async checkSession() {
-    if (localStorage.getItem(SIGNED_OUT)) return this.onSignedOut('');
     try {
       await this.#minding(this.#askForSession({}));
     } catch (error) {
@@ -186,7 +184,11 @@ export class Cluster {
   /** Only the page's own gateway gets the cookie, which holds the user's role. Another tab may have replaced it.
    * @param {string} method @param {string} path @param {string} [body] */
   async change(method, path, body) {
-    await this.#minding(this.#askForSession({}, CHANGE_TIMEOUT_MS));
+    await this.#minding(this.#askForSession({}, CHANGE_TIMEOUT_MS)).catch((error) => {
+      const other = this.gateways.find((gateway) => gateway !== this.#own);
+      if (error instanceof Refusal || !other) throw error;
+      throw new Error(`this page's node did not answer, so nothing was changed. Try the page at ${other.base}`);
+    });
     return this.#send(method, path, body);
   }
 

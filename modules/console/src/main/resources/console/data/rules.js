@@ -79,7 +79,15 @@ export function flawOf(rule, holdings, regions = Infinity) {
     return `${rule.prefix} is not within your prefixes`;
   if (kind.place === 'region' && isTooLong(rule.prefix))
     return 'measurements are counted by /24 and /48, so name no longer prefix';
+  if (rule.kind === 'origin' && isTooShort(rule.prefix))
+    return 'routes are looked up by /8 and /19, so name no shorter prefix';
   return undefined;
+}
+
+/** @param {string} text */
+function isTooShort(text) {
+  const prefix = parsePrefix(text);
+  return !!prefix && prefix.length < (prefix.width === 32 ? 8 : 19);
 }
 
 /** @param {string} outer @param {string} inner */

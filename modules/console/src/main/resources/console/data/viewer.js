@@ -3,8 +3,12 @@
 /** @import { Session } from './replies.js' */
 
 const OWNER = 'braid.viewer';
-const LOGIN_MARK = 'braid_login_mark';
-const LOGIN_SECONDS = 7 * 86_400;
+const LOGIN_MARK = 'braid_login_mark=';
+/** It outlasts the login, so that an expiry doesn't look like a change of user. */
+const MARK_SECONDS = 30 * 86_400;
+
+/** The mark while the browser still holds the cookie of a login that its user has ended. */
+export const SIGNING_OUT = 'signing-out';
 
 /** @param {Session} session */
 export function viewerOf({ tenant, name, role }) {
@@ -28,13 +32,17 @@ export function forgetViewer() {
   history.replaceState(null, '', '#');
 }
 
-/** Tells the other tabs that the login has changed. Only a cookie reaches all that share it, whatever their port.
- * @param {boolean} isSignedIn */
-export function markLogin(isSignedIn) {
+/**
+ * Says whose this browser's login is. A tab shows a user's data only while this names that user, so signing out needs no
+ * node's answer. Only a cookie reaches all the tabs that share the login, whatever their port.
+ * @param {string} mark a viewer, SIGNING_OUT, or nothing
+ */
+export function markLogin(mark) {
   // biome-ignore lint/suspicious/noDocumentCookie: pages without TLS have no Cookie Store
-  document.cookie = `${LOGIN_MARK}=${Math.random()}; Max-Age=${isSignedIn ? LOGIN_SECONDS : 0}; SameSite=Strict`;
+  document.cookie = `${LOGIN_MARK}${encodeURIComponent(mark)}; Max-Age=${mark ? MARK_SECONDS : 0}; SameSite=Strict`;
 }
 
 export function loginMark() {
-  return document.cookie.split('; ').find((cookie) => cookie.startsWith(LOGIN_MARK));
+  const cookie = document.cookie.split('; ').find((each) => each.startsWith(LOGIN_MARK));
+  return decodeURIComponent(cookie?.slice(LOGIN_MARK.length) ?? '');
 }

@@ -30,8 +30,8 @@ function viewsOf(app) {
 export function shell(app) {
   const views = viewsOf(app);
   const shown = views.find((view) => view.name === app.place.view) ?? views[0];
-  const { role, tenant } = app.cluster.session;
-  const name = tenant ?? app.cluster.session.name;
+  const { role } = app.cluster.session;
+  const name = app.cluster.userName;
   document.title = `${shown?.title} · Braid`;
   return html`
     <header class="top">

@@ -15,11 +15,13 @@ import dev.braid.platform.Metrics;
 import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,8 @@ final class EventStreams {
 
     /** About what it takes to read history from the disk and check it. A tenant's replay reads everyone's rows. */
     private static final long REPLAY_NANOS_PER_BYTE = 4;
+
+    private static final long LOCATING_POLL_NANOS = 100_000_000;
 
     private final Backend backend;
     private final Quotas quotas;
@@ -67,16 +71,20 @@ final class EventStreams {
     void serveSeveral(Exchange exchange, Doorkeeper.Pass pass) {
         var starts = new ArrayList<Start>();
         var refused = new LinkedHashMap<String, HttpError>();
+        var unlocated = new ArrayList<String>();
         askedQueries(exchange.request()).forEach((query, from) -> {
             try {
                 starts.add(start(pass, query, from));
             } catch (HttpError refusal) {
-                if (refusal.status() != 404 && refusal.status() != 410) throw refusal;
-                refused.put(query, refusal);
+                if (refusal.status() == 404 || refusal.status() == 410) refused.put(query, refusal);
+                else if (refusal.status() == 503 && backend.isReady()) unlocated.add(query);
+                else throw refusal;
             }
         });
+        if (starts.isEmpty() && !unlocated.isEmpty()) throw backend.notReady();
         var stream = new EventStream(exchange, pass, false, false);
         starts.forEach(stream::subscribe);
+        unlocated.forEach(stream::subscribeOnceLocated);
         if (!refused.isEmpty()) stream.tellEnds(refused);
     }
 
@@ -139,6 +147,7 @@ final class EventStreams {
         private final boolean withColumns;
         private final ReplyStream reply;
         private final SequencedMap<String, Subscription> open = new LinkedHashMap<>();
+        private final Set<String> unlocated = new HashSet<>();
 
         EventStream(Exchange exchange, Doorkeeper.Pass pass, boolean single, boolean withColumns) {
             this.pass = pass;
@@ -157,6 +166,20 @@ final class EventStreams {
             open.put(start.query(), subscriptions.subscribe(start.feed(), start.window(), subscriber));
         }
 
+        /** The node takes a moment to learn a new query's newest window. The stream's other queries don't wait for that. */
+        void subscribeOnceLocated(String query) {
+            unlocated.add(query);
+            backend.loop().schedule(LOCATING_POLL_NANOS, () -> {
+                if (!unlocated.remove(query)) return;
+                try {
+                    subscribe(start(pass, query, OptionalLong.empty()));
+                } catch (HttpError refusal) {
+                    if (refusal.status() == 503) subscribeOnceLocated(query);
+                    else tellEnds(Map.of(query, refusal));
+                }
+            });
+        }
+
         /** They take turns at being first, so that one query's replay can't starve the others. */
         @Override
         public void drained() {
@@ -168,6 +191,7 @@ final class EventStreams {
         @Override
         public void closed() {
             open.values().forEach(Subscription::cancel);
+            unlocated.clear();
             largeWindows.closed(this);
         }
 
@@ -188,7 +212,7 @@ final class EventStreams {
 
         void tellEnds(Map<String, HttpError> causes) {
             causes.forEach((query, cause) -> EventEncoder.end(query, cause, reply));
-            if (open.isEmpty()) reply.end();
+            if (open.isEmpty() && unlocated.isEmpty()) reply.end();
             else reply.flush();
         }
 

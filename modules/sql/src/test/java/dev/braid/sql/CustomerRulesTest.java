@@ -110,6 +110,30 @@ class CustomerRulesTest {
     }
 
     @Test
+    void anOriginRuleOnAWidePrefixSeesTheRoutesWithinIt() throws IOException {
+        String rules = """
+                ('c3', 'part', 'origin', '10.5.0.0/16', NULL, 64500, 1, 1), ('c3', 'whole', 'origin', '10.4.0.0/15', NULL, 64500, 1, 1),
+                ('c3', 'itself', 'origin', '10.8.0.0/14', NULL, 64500, 1, 1), ('c3', 'quiet', 'origin', '10.6.0.0/15', NULL, 64500, 1, 1),
+                ('c3', 'six', 'origin', '2001:db8::/29', NULL, 64500, 2, 1), ('c3', 'gone', 'withdrawn', '10.6.0.0/15', NULL, NULL, 1, 1);
+                INSERT INTO holdings VALUES ('c3', '10.0.0.0/8'), ('c3', '2001:db8::/29')""";
+        assertThat(changes(rules, second -> {
+                    if (second == 0) route("a", "10.7.1.0/24", "announce", 64500);
+                    if (second == 5) route("a", "10.5.0.0/16", "announce", 666);
+                    if (second == 10) route("a", "10.8.0.0/14", "announce", 667);
+                    if (second == 15) route("a", "2001:dbf:1::/48", "announce", 668);
+                    if (second == 17) route("a", "2001:db9::/32", "announce", 668);
+                    if (second == 20) route("b", "2001:db9::/32", "announce", 668);
+                    if (second == 25) route("a", "10.6.0.0/15", "withdraw", 64500);
+                }))
+                .containsExactly(
+                        "6 part opened 666",
+                        "6 whole opened 666",
+                        "11 itself opened 667",
+                        "21 six opened 668",
+                        "26 gone opened null");
+    }
+
+    @Test
     void anOriginRuleCountsEachPeerWithAWrongRouteOnce() throws IOException {
         var random = new Random(1);
         var rules = new StringJoiner(",");

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The console in a real browser, against real nodes. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
@@ -115,8 +117,13 @@ class ConsoleTest {
         ConsolePage shared = open(site.url(1), tab.page.url().split("#")[1]);
         shared.await(".prefix:has-text('" + prefix + "')");
         assertThat(shared.shownWindow()).isEqualTo(window);
+        var refusedStreams = new ArrayList<String>();
+        shared.page.onResponse(response -> {
+            if (response.url().contains("/v1/windows") && !response.ok()) refusedStreams.add(response.url());
+        });
         shared.press("Record every second");
         shared.awaitText("Recorded by the query");
+        assertThat(refusedStreams).isEmpty();
         shared.press("Go live");
         String change = """
                 {"ts": %d, "prefix": "198.18.0.0/15", "kind": "announce", "origin_as": 4200000000}
@@ -307,6 +314,20 @@ class ConsoleTest {
         ConsolePage next = open(site.url(0), "");
         next.await("#token");
         next.page.waitForCondition(() -> context.cookies().isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSignOutReachesTheTabsOfOtherNodesWhileOneIsDown(boolean atTheDeadNode) throws Exception {
+        ConsolePage atDead = openAsAnalyst();
+        ConsolePage atLiving = open(site.url(1), "");
+        atLiving.await(".top");
+        site.kill(0);
+        (atTheDeadNode ? atDead : atLiving).press("Sign out");
+        atDead.await("#token");
+        atLiving.await("#token");
+        atLiving.page.reload();
+        atLiving.await("#token");
     }
 
     @Test

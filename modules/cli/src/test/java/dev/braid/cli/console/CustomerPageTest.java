@@ -45,10 +45,15 @@ class CustomerPageTest extends ScriptedSite {
     }
 
     @Test
-    void aWrongTokenEndsTheLoginBeforeIt() {
-        open("token=aurora", AURORA);
-        run("location.hash = 'token=wrong'");
-        tab.awaitText("Wrong token");
+    void aWrongTokenCostsNoOtherTabItsWorkAndNamesTheLoginThatRemains() {
+        typeEverywhere();
+        var other = new ConsolePage(tab.page.context(), "http://first.test/index.html", "token=wrong");
+        other.awaitText("Wrong token");
+        other.awaitText("still signed in as aurora");
+        tab.page.reload();
+        assertThat(tab.field("SQL").inputValue()).isEqualTo("SELECT 'secret'");
+        other.press("Sign out");
+        tab.await(".sign-in");
         tab.page.reload();
         tab.await(".sign-in, .top");
         assertThat(tab.page.locator(".top").count()).isZero();
