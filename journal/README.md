@@ -59,6 +59,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [stage-cost](stage-cost.md) | What the stages cost in a cluster, and their roofline |
 | [rank-first](rank-first.md) | Three plans for a global ranking |
 | [latest-tables](latest-tables.md) | Tables that outlive their queries |
+| [lost-shares](lost-shares.md) | A site that loses its share of a table, and no other site's |
 | [long-windows](long-windows.md) | Panes as tables; replays from raw history; shares in bounded parts |
 | [one-table](one-table.md) | One table for one definition; baselines in place of succession and custody; why no query writes to a log |
 | [order-of-changes](order-of-changes.md) | Dating a table's changes through pauses and cuts; deletions; dropped tables |

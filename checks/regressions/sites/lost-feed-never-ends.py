@@ -19,12 +19,9 @@ c.command("site", "suspend", "lon")
 if not CONTROL:
     need(eventually(lambda: c.command("nodes", "accept-loss", "lon-1", "--force").returncode == 0, 20), "the loss was not accepted")
 c.command("site", "resume", "lon")
-if not CONTROL:
-    need(eventually(lambda: "tab was stopped" in str(c.problems("ams-1")), 40), "the query did not stop")
-    time.sleep(10)
-    need(c.command("query", "replace", "-", text="CREATE OR REPLACE " + QUERY).returncode == 0, "not mended")
+time.sleep(20)
 mended = now() // 1000
-need(Console(c, "ams-1", "tab").flows(), "no windows after the mend")
+need(Console(c, "ams-1", "tab").flows(), "no windows after the resume")
 expired = eventually(lambda: c.call("ams-1", f"/v1/streams/m/batches?from={mended}&to={mended}")[0] == 410 or time.sleep(2), 130)
 status = c.command("status")
 if not expired:

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -218,7 +219,9 @@ public record Query(
 
     /** The first window whose whole look-back this version has. Earlier ones are partial. It may decode the plan. */
     public long wholeFromWindow() {
-        return hasStandInTable() || !sitesLackingInTables().isEmpty()
+        return hasStandInTable()
+                        || !sitesLackingInTables().isEmpty()
+                        || !triosLackingAt(firstWindow).isEmpty()
                 ? OPEN
                 : inputFromWindow
                         + LookBack.of(
@@ -269,6 +272,26 @@ public record Query(
                 .filter(site -> !leftOutSites.contains(site))
                 .distinct()
                 .sorted()
+                .toList();
+    }
+
+    /** The same with those that have lost their shares. */
+    public List<String> sitesLackingInTables(Topology topology) {
+        return Stream.concat(
+                        sitesLackingInTables().stream(),
+                        triosLackingAt(firstWindow).stream()
+                                .map(trio -> topology.trio(trio).site()))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** The trios that it counts, though they have lost rows that its tables would have in a window. */
+    public List<String> triosLackingAt(long window) {
+        return tables.stream()
+                .flatMap(use -> use.triosLacking(plan, window))
+                .filter(trios::contains)
+                .distinct()
                 .toList();
     }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StopReasons {
     private static final String STATE_LOST = "state-lost: ";
+    private static final String SHARE_LOST = "share-lost: ";
     private static final String CRASHES = "a node's JVM kept dying inside the Java function ";
     private static final Pattern DISPUTE =
             Pattern.compile("\\S+ and \\S+ gave different frames for window ([0-9]{1,15}) of ");
@@ -36,6 +37,16 @@ public final class StopReasons {
 
     public static String stateLost(String what) {
         return STATE_LOST + what + ". Replace the query to start its tables afresh, then send their rows again.";
+    }
+
+    public static String shareLost(String site) {
+        return SHARE_LOST + site
+                + " has lost its rows of a table, and their input. Replace the query to go on with the other sites' rows, then send "
+                + site + "'s again.";
+    }
+
+    public static boolean isShareLost(@Nullable String reason) {
+        return reason != null && reason.startsWith(SHARE_LOST);
     }
 
     public static boolean isStateLost(@Nullable String reason) {

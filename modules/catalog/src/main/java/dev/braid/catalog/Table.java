@@ -49,6 +49,11 @@ public record Table(
         return shareName != null;
     }
 
+    /** Tells its shares from those of any other table. */
+    public String shareKey() {
+        return shareName + "-" + firstWindow;
+    }
+
     public boolean isOfPanes() {
         return StageTable.namesPanes(isStandIn() ? id.substring(STAND_IN.length()) : id);
     }

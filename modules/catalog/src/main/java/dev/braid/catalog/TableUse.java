@@ -8,8 +8,11 @@ import dev.braid.operators.plan.Rollup;
 import dev.braid.operators.plan.StageTable;
 import dev.braid.operators.plan.TableBranch;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param proposed a later one, which takes its place once two nodes keep it
  * @param reserve the baseline from before some sites were left out, from which they can be counted again
  * @param slices how many its stage had when the version stopped, or 0
+ * @param lostShares by trio, the window at which a share began again. It is fixed for a version, so all its replicas read the same rows.
  */
 public record TableUse(
         int stage,
@@ -28,11 +32,17 @@ public record TableUse(
         @Nullable Baseline baseline,
         @Nullable Baseline proposed,
         @Nullable Baseline reserve,
-        int slices) {
+        int slices,
+        SortedMap<String, Long> lostShares) {
+    public TableUse {
+        lostShares = Objects.requireNonNullElse(lostShares, Collections.emptySortedMap());
+    }
+
     /** From the table's beginning. */
     public static TableUse of(StageTable latest, Table table) {
         Baseline baseline = table.hasShares() ? null : Baseline.beginning(table, latest.regional());
-        return new TableUse(latest.stage(), latest.operator(), table, baseline, null, null, 0);
+        return new TableUse(
+                latest.stage(), latest.operator(), table, baseline, null, null, 0, Collections.emptySortedMap());
     }
 
     public boolean isAt(int otherStage, int otherOperator) {
@@ -40,11 +50,32 @@ public record TableUse(
     }
 
     public TableUse with(@Nullable Baseline current, @Nullable Baseline next, @Nullable Baseline earlier) {
-        return new TableUse(stage, operator, table, current, next, earlier, slices);
+        return new TableUse(stage, operator, table, current, next, earlier, slices, lostShares);
     }
 
     public TableUse inSlices(int count) {
-        return new TableUse(stage, operator, table, baseline, proposed, reserve, count);
+        return new TableUse(stage, operator, table, baseline, proposed, reserve, count, lostShares);
+    }
+
+    /** For a version that is made now: with the shares as these trios keep them. */
+    public TableUse withSharesOf(List<TrioInput> inputs) {
+        var lost = new TreeMap<String, Long>();
+        for (TrioInput input : inputs)
+            if (input.sharesLostBefore().get(table.shareKey()) instanceof Long window) lost.put(input.trio(), window);
+        return new TableUse(stage, operator, table, baseline, proposed, reserve, slices, lost);
+    }
+
+    /** The first window whose changes a trio's share holds. */
+    public long firstWindowAt(String trio) {
+        return lostShares.getOrDefault(trio, table.firstWindow());
+    }
+
+    /** The trios whose lost rows would count in a window. Panes outlive a loss, unless they fill a LATEST. */
+    public Stream<String> triosLacking(QueryPlan plan, long window) {
+        return lostShares.keySet().stream()
+                .filter(trio -> !table.isOfPanes()
+                        || !in(plan).fills().isEmpty()
+                        || rollup(plan).keptFrom(window) < firstWindowAt(trio));
     }
 
     public List<Baseline.Checkpoint> checkpoints() {

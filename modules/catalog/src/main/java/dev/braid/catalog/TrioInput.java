@@ -19,6 +19,7 @@ import java.util.TreeMap;
  * @param founders the lives of the members' processes that ran when the trio opened. No earlier life of theirs can have had a part in it.
  * @param removed an operator has given up its site's rows, so questions do without them
  * @param lastWords what its members had last reported when it last stopped, or was cut off from the placer
+ * @param sharesLostBefore by {@link Table#shareKey}, for each table whose share no member had any more: the window at which it began again, empty
  */
 public record TrioInput(
         String trio,
@@ -29,13 +30,15 @@ public record TrioInput(
         SortedMap<String, Long> gainedAt,
         List<Long> founders,
         boolean removed,
-        List<LastWord> lastWords) {
+        List<LastWord> lastWords,
+        SortedMap<String, Long> sharesLostBefore) {
     /** How far a member had sealed in one of its lives. A later life that starts behind that has lost windows, whenever it hears of it. */
     public record LastWord(NodeId member, long life, long sealedBefore) {}
 
     public TrioInput {
         lastWords = Objects.requireNonNullElse(lastWords, List.of());
         founders = Objects.requireNonNullElse(founders, List.of());
+        sharesLostBefore = Objects.requireNonNullElse(sharesLostBefore, Collections.emptySortedMap());
     }
 
     public TrioInput(String trio, long firstWindow, long endWindow, long sealedBefore) {
@@ -48,7 +51,8 @@ public record TrioInput(
                 Collections.emptySortedMap(),
                 List.of(),
                 false,
-                List.of());
+                List.of(),
+                Collections.emptySortedMap());
     }
 
     public TrioInput(String trio, long firstWindow, long endWindow) {
@@ -57,33 +61,102 @@ public record TrioInput(
 
     public TrioInput withSealedBefore(long window) {
         return new TrioInput(
-                trio, firstWindow, endWindow, window, heldFromWindow, gainedAt, founders, removed, lastWords);
+                trio,
+                firstWindow,
+                endWindow,
+                window,
+                heldFromWindow,
+                gainedAt,
+                founders,
+                removed,
+                lastWords,
+                sharesLostBefore);
     }
 
     public TrioInput stoppedAt(long window, List<LastWord> words) {
-        return new TrioInput(trio, firstWindow, endWindow, window, heldFromWindow, gainedAt, founders, removed, words);
+        return new TrioInput(
+                trio,
+                firstWindow,
+                endWindow,
+                window,
+                heldFromWindow,
+                gainedAt,
+                founders,
+                removed,
+                words,
+                sharesLostBefore);
     }
 
     public TrioInput heldFrom(long window) {
         return new TrioInput(
-                trio, firstWindow, endWindow, sealedBefore, window, gainedAt, founders, removed, lastWords);
+                trio,
+                firstWindow,
+                endWindow,
+                sealedBefore,
+                window,
+                gainedAt,
+                founders,
+                removed,
+                lastWords,
+                sharesLostBefore);
     }
 
     public TrioInput gaining(String stream, long window) {
         var gained = new TreeMap<>(gainedAt);
         gained.put(stream, window);
         return new TrioInput(
-                trio, firstWindow, endWindow, sealedBefore, heldFromWindow, gained, founders, removed, lastWords);
+                trio,
+                firstWindow,
+                endWindow,
+                sealedBefore,
+                heldFromWindow,
+                gained,
+                founders,
+                removed,
+                lastWords,
+                sharesLostBefore);
     }
 
     public TrioInput foundedBy(List<Long> lives) {
         return new TrioInput(
-                trio, firstWindow, endWindow, sealedBefore, heldFromWindow, gainedAt, lives, removed, lastWords);
+                trio,
+                firstWindow,
+                endWindow,
+                sealedBefore,
+                heldFromWindow,
+                gainedAt,
+                lives,
+                removed,
+                lastWords,
+                sharesLostBefore);
     }
 
     public TrioInput withRemoved(boolean now) {
         return new TrioInput(
-                trio, firstWindow, endWindow, sealedBefore, heldFromWindow, gainedAt, founders, now, lastWords);
+                trio,
+                firstWindow,
+                endWindow,
+                sealedBefore,
+                heldFromWindow,
+                gainedAt,
+                founders,
+                now,
+                lastWords,
+                sharesLostBefore);
+    }
+
+    public TrioInput withSharesLostBefore(SortedMap<String, Long> lost) {
+        return new TrioInput(
+                trio,
+                firstWindow,
+                endWindow,
+                sealedBefore,
+                heldFromWindow,
+                gainedAt,
+                founders,
+                removed,
+                lastWords,
+                lost);
     }
 
     /** The first window that can have rows of a stream. */

@@ -237,6 +237,11 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
+    public List<MissingShare> missingShares() {
+        return tables.missingShares();
+    }
+
+    @Override
     public List<Kept> keptCheckpoints() {
         return keptCheckpoints.onDisk();
     }

@@ -95,6 +95,19 @@ public interface Replicas {
         return false;
     }
 
+    /**
+     * A share of a table that this member can't give from its log and checkpoints.
+     *
+     * @param key see {@link Table#shareKey}
+     * @param firstWindow the share's
+     * @param lostBefore if no member has it, the window from which this one could build another. It is 0 while the search goes on.
+     */
+    record MissingShare(String trio, String key, long firstWindow, long lostBefore) {}
+
+    default List<MissingShare> missingShares() {
+        return List.of();
+    }
+
     List<Warning> warnings();
 
     /** The query that has most likely filled the heap, if one may have. Any thread may ask. */

@@ -53,7 +53,7 @@ final class ResultStore {
         store = new WindowStore(platform, directory(query));
         leftOutSites = query.leftOutSites();
         keptInTables = query.sitesKeptInTables(topology);
-        tablesLackSites = query.sitesLackingInTables();
+        tablesLackSites = query.sitesLackingInTables(topology);
         latenessWindows = query.plan().latenessWindows();
         columns = query.plan().output();
         wholeFrom = query.wholeFromWindow();

@@ -414,11 +414,9 @@ public class MendTest extends TableScenario {
         Requests.ok(cluster, ASKED, "POST nodes/" + lost.getFirst().name() + "/accept-loss?force=true", "");
         run(15);
         Requests.ok(cluster, ASKED, "POST queries", text);
-        await(() -> newest().stoppedBecause() != null, 60);
-        run(10);
-        Requests.ok(cluster, ASKED, "POST queries", text);
         run(40);
         assertThat(newest().stoppedBecause()).isNull();
+        assertThat(newest().sitesLackingInTables(cluster.topology)).containsExactly("s2");
         follow();
         keysAfter(5);
     }

@@ -71,7 +71,7 @@ class SiteRepairTest extends TableScenario {
     }
 
     @Test
-    void aFeedThatLostItsTableEndsAndHoldsNoInput() {
+    void aFeedThatLostItsTableBeginsAgainAndHoldsNoInput() {
         String text = query("n", TABLE).replace(" q AS", " q WITH (regional_feeds = 'always') AS");
         Topology topology = DrawnGeography.draw(2, world.forkRandom());
         startScript(text, PLANNER, topology.with(withoutConsoles(topology.site("s1"))));
@@ -80,9 +80,14 @@ class SiteRepairTest extends TableScenario {
         request("PUT retention", "{\"retention_s\": 60}");
         sources.forEach(source -> source.die());
         loseAndReopen("s1");
-        await(() -> newest().stoppedBecause() != null, 40);
-        run(10);
-        request("POST queries", text);
+        String feed = newest().feedName(site("s1").region());
+        for (String name : List.of("q", feed))
+            await(
+                    () -> newest(name).isOpen()
+                            && newest(name)
+                                    .sitesLackingInTables(cluster.topology)
+                                    .contains("s1"),
+                    40);
         long mended = Windows.of(world.millis());
         await(() -> oldestKept() > mended, 150);
     }

@@ -259,7 +259,7 @@ class TableTest extends TableScenario {
         long lost = Windows.of(world.millis());
         assertThat(world.runUntil(() -> console.endedBecause() != null, Duration.ofSeconds(50)))
                 .isTrue();
-        assertThat(console.endedBecause()).startsWith("state-lost");
+        assertThat(console.endedBecause()).startsWith(table.equals(TABLE) ? "share-lost" : "state-lost");
         assertThat(world.runUntil(() -> oldestKept() > lost + 20, Duration.ofSeconds(150)))
                 .isTrue();
         assertThat(send("POST queries", query("n", table))).isEqualTo(200);

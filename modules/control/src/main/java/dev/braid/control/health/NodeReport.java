@@ -67,7 +67,8 @@ public record NodeReport(
         Hardware hardware,
         Ingest.LogSpace logSpace,
         SortedMap<NodeId, Long> peersAwayMillis,
-        Seating seating) {
+        Seating seating,
+        List<Replicas.MissingShare> missingShares) {
 
     /** No version has this id. Its standing is for all that have no replicas, and is there only if the node lacks some of their windows. */
     public static final long ENDED_VERSIONS = 0;

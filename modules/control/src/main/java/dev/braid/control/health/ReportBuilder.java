@@ -208,7 +208,8 @@ public final class ReportBuilder {
                 platform.host().hardware(),
                 ingest.logSpace(),
                 ingest.peersAwayMillis(),
-                reportedSeating);
+                reportedSeating,
+                replicas.missingShares());
     }
 
     /** A member's loads are of the batches that it takes itself, and its peers probably take as many. */

@@ -75,6 +75,12 @@ final class ReportCodec {
             out.varint(peer.getValue());
         });
         writeSeating(out, report.seating());
+        out.list(
+                report.missingShares(),
+                (_, share) -> out.text(share.trio())
+                        .text(share.key())
+                        .varint(share.firstWindow())
+                        .varint(share.lostBefore()));
         return out.toBytes();
     }
 
@@ -139,7 +145,8 @@ final class ReportCodec {
                 new Hardware(in.i64(), Fields.readInt(in), Fields.readInt(in)),
                 new Ingest.LogSpace(in.varint(), in.varint()),
                 readMap(in, Fields::readNode, WireReader::varint),
-                readSeating(in));
+                readSeating(in),
+                in.list(_ -> new Replicas.MissingShare(in.text(), in.text(), in.varint(), in.varint())));
     }
 
     private static void writeSeating(WireWriter out, Seating seating) {

@@ -80,6 +80,8 @@ public final class QuerySites {
         boolean outdated = !wanted.equals(query.trios())
                 || missesAStream(state, query, wanted)
                 || omitsASuspendedSite(state, query)
+                || !query.triosLackingAt(Math.max(ready, query.firstWindow()))
+                        .equals(query.triosLackingAt(query.firstWindow()))
                 || query.hasThirdSite() != draft.hasThirdSiteFor(query)
                 || moved != null;
         long replay = moved == null || !wanted.equals(query.trios())
@@ -185,6 +187,7 @@ public final class QuerySites {
             Trio trio = state.topology().trio(feed.trio());
             if (version.leftOutSites().contains(trio.site())
                     && (!Lag.sealsWithinGrace(view, state.catalog(), trio)
+                            || LostShares.areSought(view, trio, newest)
                             || !holders.awaitedFor(newest, trio.site()).isEmpty()
                             || Lag.keptFrom(view, trio)
                                     > Math.max(neededFrom, feed.firstWindowOf(state.topology(), version.plan()))))

@@ -1,6 +1,7 @@
 package dev.braid.control.lifecycle;
 
 import dev.braid.catalog.Query;
+import dev.braid.catalog.StopReasons;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
@@ -118,12 +119,14 @@ public final class RegionalFeeds {
         return behind > state.catalog().keepWindows() / 2;
     }
 
-    /** Only a region that is whole gets a feed. One that was stopped would only stop again, unless its plan has changed. */
+    /** Only a region that is whole gets a feed. One that was stopped would only stop again, unless its plan has changed or a share has begun again. */
     private boolean mayStart(Draft draft, @Nullable Query ended, QueryPlan plan) {
         long now = view.present(plan);
         if (ended != null
                 && ((ended.firstWindow() <= now && ended.reach() >= now)
-                        || (ended.stoppedBecause() != null && PlanIdentity.isSame(ended.plan(), plan)))) return false;
+                        || (ended.stoppedBecause() != null
+                                && !StopReasons.isShareLost(ended.stoppedBecause())
+                                && PlanIdentity.isSame(ended.plan(), plan)))) return false;
         List<String> trios = draft.triosFor(plan);
         return !trios.isEmpty() && trios.stream().allMatch(trio -> Lag.sealsOnTime(view, draft.topology.trio(trio)));
     }

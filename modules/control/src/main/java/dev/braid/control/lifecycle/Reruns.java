@@ -76,7 +76,8 @@ public final class Reruns {
 
     /** Whether its tables, sites and input are all still there. */
     private boolean canRunOn(Query stopped) {
-        if (StopReasons.isStateLost(stopped.stoppedBecause())) return false;
+        if (StopReasons.isStateLost(stopped.stoppedBecause()) || StopReasons.isShareLost(stopped.stoppedBecause()))
+            return false;
         if (!stopped.trios().stream().allMatch(this::canBeRead)) return false;
         for (TableUse use : stopped.tables())
             if (use.baseline() instanceof Baseline baseline

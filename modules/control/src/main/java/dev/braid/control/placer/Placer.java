@@ -9,6 +9,7 @@ import dev.braid.control.consensus.PlacerElection;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Incidents;
 import dev.braid.control.lifecycle.Handovers;
+import dev.braid.control.lifecycle.LostShares;
 import dev.braid.control.lifecycle.Pauses;
 import dev.braid.control.lifecycle.PendingScripts;
 import dev.braid.control.lifecycle.QuerySites;
@@ -83,6 +84,7 @@ public final class Placer {
                 new Pass("moving baselines", (state, draft) -> new Baselines(view, state).advance(draft)),
                 new Pass("releasing old input", new Maintenance(view, retirement)::advanceSafeWindow),
                 new Pass("noting seals", new SealMarks(view)::advance),
+                new Pass("noting lost shares", new LostShares(view)::advance),
                 new Pass("noting silent sites", (state, draft) -> SiteSilences.advance(state, draft, view)));
 
         boolean owesReview;

@@ -51,7 +51,8 @@ public final class TableChoice {
             implements Outcome {
         /** Adds a version that has this plan and input. */
         public void add(Draft draft, Query version) {
-            Query added = version.withTables(tables);
+            Query added = version.withTables(
+                    tables.stream().map(use -> use.withSharesOf(draft.inputs)).toList());
             draft.queries.add(added);
             draft.keepInput(plan, replayFromWindow);
             for (Rewinds.Need need : Rewinds.underWay(added, draft.topology, draft.inputs))

@@ -4,6 +4,7 @@ import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.catalog.TableUse;
 import dev.braid.catalog.TrioInput;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Node;
@@ -14,6 +15,7 @@ import dev.braid.cluster.Trio;
 import dev.braid.operators.plan.KeyRange;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
+import dev.braid.operators.plan.TableBranch;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -120,6 +122,11 @@ public final class Dataflow {
     /** The first window for which a zone has frames. Earlier ones count as empty, and no late row can reach them. */
     public long firstFrame(Query query, int stage, String zone) {
         long first = query.inputFromWindow();
+        // A replica that starts later gets no older rows from a share that has begun again.
+        for (TableUse use : query.tables())
+            if (use.lostShares().get(zone) instanceof Long window
+                    && TableBranch.at(query.plan(), use.stage(), use.operator()).stream()
+                            .anyMatch(branch -> branch.siteStage() == stage)) first = Math.max(first, window);
         return query.plan().stages().get(stage).stream() instanceof String stream
                 ? Math.max(first, firstRows(zone, stream) - query.plan().latenessWindows(stage))
                 : first;

@@ -100,7 +100,11 @@ public final class QueryCode {
     }
 
     public Table tableOf(TableBranch latest) {
-        return query.tableAt(latest.stage(), latest.operator()).table();
+        return useOf(latest).table();
+    }
+
+    public TableUse useOf(TableBranch latest) {
+        return query.tableAt(latest.stage(), latest.operator());
     }
 
     public synchronized CompiledQuery get() {

@@ -37,7 +37,7 @@ final class TableSeeds {
         QueryPlan plan = assignment.query().plan();
         for (TableBranch table : assignment.tables)
             for (String trio : assignment.zonesFeeding(table.edgeFromSites(plan))) {
-                var name = TableName.of(assignment.code.tableOf(table), table.branch(), trio);
+                var name = TableName.of(assignment.code.useOf(table), table.branch(), trio);
                 String stream = Objects.requireNonNull(plan.stages().get(table.siteStage()).stream());
                 // Even at its first window, a table has the older rows that its reader has waited for.
                 var asOf = new AsOf(

@@ -6,6 +6,7 @@ import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
 import dev.braid.catalog.Table;
+import dev.braid.catalog.TableUse;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
@@ -21,6 +22,7 @@ import dev.braid.overlay.StreamKey;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas.Custody;
+import dev.braid.replica.Replicas.MissingShare;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.resources.MemoryBudget;
@@ -52,6 +54,9 @@ public final class TableHost {
     private final Runnable lost;
     private final Map<TableName, TrioTable> tables = new LinkedHashMap<>();
     private final Map<String, SealedLog> logs = new HashMap<>();
+    /** Of the shares that can begin again, which a table with a primary key can't. */
+    private final Map<TableName, String> shareKeys = new LinkedHashMap<>();
+
     private final Set<Long> misled = new HashSet<>();
     private List<KeyedTable> keyedTables = List.of();
     private boolean swept;
@@ -78,6 +83,7 @@ public final class TableHost {
         Catalog catalog = flow.catalog();
         keyedTables = catalog.keyedTables();
         var wanted = new HashMap<TableName, List<Reader>>();
+        shareKeys.clear();
         for (Trio trio : catalog.topology().trios()) {
             SealedLog log = trio.members().contains(self) ? logOfTrio.apply(trio.name()) : null;
             if (log == null) continue;
@@ -98,8 +104,10 @@ public final class TableHost {
                     if (!stage.reach().includes(site.region(), site.name())) continue;
                     // A table with a primary key stays after its drop for the last windows of a version that has ended.
                     if (trio.keepsTables() != (stage.keyedTable() != null)) continue;
-                    Table read = code.apply(query).tableOf(table);
-                    var name = TableName.of(read, table.branch(), trio.name());
+                    TableUse use = code.apply(query).useOf(table).withSharesOf(catalog.inputs());
+                    Table read = use.table();
+                    var name = TableName.of(use, table.branch(), trio.name());
+                    if (!read.isKeyed()) shareKeys.put(name, read.shareKey());
                     long lateness = table.latenessOfShares(query.plan());
                     long first = Math.max(name.firstWindow(), flow.firstSeal(trio.name()) - lateness);
                     var source = new TableSource(table, whole, query.logStreamOf(table.siteStage()), site, first);
@@ -164,9 +172,19 @@ public final class TableHost {
                     "an earlier release stored its table and another under one name, so their rows may be mixed");
         for (TableBranch table : code.sharedTables())
             for (String trio : code.tableOf(table).isKeyed() ? List.of(Topology.TABLES) : query.trios())
-                if (tables.get(TableName.of(code.tableOf(table), table.branch(), trio)) instanceof TrioTable kept
+                if (tables.get(TableName.of(code.useOf(table), table.branch(), trio)) instanceof TrioTable kept
                         && kept.failure() != null) return kept.failure();
         return null;
+    }
+
+    public List<MissingShare> missingShares() {
+        var missing = new ArrayList<MissingShare>();
+        shareKeys.forEach((name, key) -> {
+            TrioTable kept = Objects.requireNonNull(tables.get(name));
+            if (kept.isMissing())
+                missing.add(new MissingShare(name.trio(), key, name.firstWindow(), kept.lostBefore()));
+        });
+        return missing;
     }
 
     public Custody custodyOf(Table table) {

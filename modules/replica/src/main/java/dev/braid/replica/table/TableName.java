@@ -1,6 +1,7 @@
 package dev.braid.replica.table;
 
 import dev.braid.catalog.Table;
+import dev.braid.catalog.TableUse;
 import dev.braid.overlay.StreamKey;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,11 @@ public record TableName(String id, long firstWindow, String trio) {
                 Objects.requireNonNull(table.shareName()) + (branch == 0 ? "" : "." + branch),
                 table.firstWindow(),
                 trio);
+    }
+
+    /** A share that has begun again after a loss is another share. */
+    public static TableName of(TableUse use, int branch, String trio) {
+        return new TableName(of(use.table(), branch, trio).id(), use.firstWindowAt(trio), trio);
     }
 
     public static boolean isTable(StreamKey key) {

@@ -25,7 +25,7 @@ record TableSource(TableBranch table, QueryCode code, String stream, Site site, 
         return hasPrimaryKey() ? batches.stream().map(List::of).toList() : List.of(batches);
     }
 
-    private boolean hasPrimaryKey() {
+    boolean hasPrimaryKey() {
         return site.name().equals(Topology.TABLES);
     }
 

@@ -76,6 +76,8 @@ final class TrioTable {
     private boolean copiesNewest;
     private @Nullable String failure;
     private long failedAtMillis;
+    /** If no member has the share, the window from which this one could build another, and otherwise 0. */
+    private long lostBefore;
 
     TrioTable(
             Platform platform,
@@ -130,9 +132,18 @@ final class TrioTable {
         return failure == null && baseFor(Long.MAX_VALUE) == NONE;
     }
 
+    /** Whether it lacks a checkpoint that the log leads on from. Raw history or a mate may yet give it one. */
+    boolean isMissing() {
+        return failure == null ? baseFor(Long.MAX_VALUE) < log.oldestKept() : lostBefore > 0;
+    }
+
+    long lostBefore() {
+        return lostBefore;
+    }
+
     /** The window from which the log must be kept, so that the table can be given as of {@code wish} and later. */
     long logNeededFrom(long wish) {
-        if (failure != null) return wish;
+        if (failure != null) return lostBefore > 0 ? Math.min(lostBefore, wish) : wish;
         long base = baseFor(wish);
         return Math.min(base < log.oldestKept() ? wish : base, copy == null ? wish : copy.window);
     }
@@ -169,6 +180,8 @@ final class TrioTable {
             return;
         }
         long due = sealedBefore / interval() * interval();
+        // Only an attempt shows whether raw history has what the log lacks.
+        due = Math.max(due, Math.min(log.oldestKept(), sealedBefore));
         // A checkpoint takes the changes in steps that fit, where a reader needs room for them all.
         for (Reader reader : readers)
             if (reader.wait != null) due = Math.max(due, Math.min(reader.window, sealedBefore));
@@ -302,8 +315,12 @@ final class TrioTable {
     }
 
     private void fail(String what) {
+        stop(StopReasons.stateLost(what));
+    }
+
+    private void stop(String reason) {
         if (failure != null) return;
-        failure = StopReasons.stateLost(what);
+        failure = reason;
         failedAtMillis = loop.wallMillis();
         endWriting();
         lost.accept(failure);
@@ -334,8 +351,14 @@ final class TrioTable {
 
         @Override
         public void gone(long goneWindow) {
-            if (copiesNewest) fail("no member of " + name.trio() + " has its table, and the input has expired");
-            else copyAnother();
+            if (!copiesNewest) copyAnother();
+            else if (source.hasPrimaryKey())
+                fail("no member of " + name.trio() + " has its table, and the input has expired");
+            else {
+                LOG.warn("No member has the table {}, so it is to begin again", name);
+                lostBefore = log.oldestKept();
+                stop(StopReasons.shareLost(source.site().name()));
+            }
         }
 
         @Override

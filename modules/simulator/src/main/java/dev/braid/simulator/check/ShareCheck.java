@@ -2,7 +2,7 @@ package dev.braid.simulator.check;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
-import dev.braid.catalog.Table;
+import dev.braid.catalog.TableUse;
 import dev.braid.catalog.TrioInput;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
@@ -67,11 +67,11 @@ public final class ShareCheck {
         for (Query version : catalog.queries()) {
             if (!version.isOpen() || version.tables().isEmpty()) continue;
             for (TableBranch branch : TableBranch.of(version.plan())) {
-                Table table = version.tableAt(branch.stage(), branch.operator()).table();
+                TableUse use = version.tableAt(branch.stage(), branch.operator());
                 Stage source = version.plan().stages().get(branch.siteStage());
                 for (Trio trio : catalog.topology().trios())
-                    if (table.hasShares() && keeps(trio, source, version))
-                        shares.add(TableName.of(table, branch.branch(), trio.name()));
+                    if (use.table().hasShares() && keeps(trio, source, version))
+                        shares.add(TableName.of(use, branch.branch(), trio.name()));
             }
         }
         return shares;

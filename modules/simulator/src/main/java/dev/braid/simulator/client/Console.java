@@ -63,6 +63,11 @@ public final class Console {
         return endedBecause;
     }
 
+    public void close() {
+        endedBecause = "it was closed";
+        connection = null;
+    }
+
     /** Whether it still waits for a window that is past its deadline. */
     public boolean isLagging() {
         return !superseded && cluster.world.millis() > deadlineMillis(cluster.catalog()) && next < endWindow();
