@@ -17,8 +17,17 @@ def functions(name, source):
     """Compiles a class of Java functions, for the nodes that start from now on."""
     open(name + ".java", "w").write("import dev.braid.operators.plan.UserFunction;\n" + source)
     subprocess.run([java_home() + "/bin/javac", "-cp", HOME + "/modules/operators/target/classes", name + ".java"], check=True)
-    subprocess.run([java_home() + "/bin/jar", "cf", "functions.jar", name + ".class"], check=True)
+    subprocess.run([java_home() + "/bin/jar", "cf", "functions.jar", *glob.glob(name + ".class") + glob.glob(name + "$*.class")], check=True)
     os.environ["BRAID_CLASSPATH"] = os.path.abspath("functions.jar")
+
+
+def children(process):
+    """The ids of the processes that a node has started for Java functions."""
+    found = []
+    for path in glob.glob(f"/proc/{process.pid}/task/*/children"):
+        with contextlib.suppress(OSError):
+            found += map(int, text_of(path).split())
+    return found
 
 
 class Postgres:

@@ -45,17 +45,6 @@
   <build>
     <plugins>
       <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <configuration>
-          <archive>
-            <manifestEntries>
-              <Premain-Class>dev.braid.node.shell.ExitGuard</Premain-Class>
-              <Can-Retransform-Classes>true</Can-Retransform-Classes>
-            </manifestEntries>
-          </archive>
-        </configuration>
-      </plugin>
-      <plugin>
         <!-- bin/braid puts only these libraries on a node's class path. -->
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>

@@ -27,7 +27,6 @@ while time.time() - last_death < 25 and time.time() - began < 150:
             del due[node]
             c.start(node)
     time.sleep(0.2)
-need(deaths, "no node died")
-calm = time.time() - last_death >= 25
-say("notes:", {n: text_of(n + "/data/crash-note") for n in c.nodes if os.path.exists(n + "/data/crash-note")})
-verdict(0 if calm else 1, f"callers: {callers}; {deaths} deaths, the last after {last_death - began:.0f} s; calm at the end: {calm}")
+states = {query["name"]: query["state"] for query in c.must("queries")["queries"]}
+wanted = {"plain": "running", **{f"q{k}": "stopped" for k in range(callers)}}
+conclude((deaths or states != wanted) and f"callers: {callers}; {deaths} deaths; {states}")

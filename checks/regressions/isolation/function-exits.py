@@ -15,7 +15,7 @@ for name, value in ("at_site", "SUM(risky(x))"), ("later", "risky(MIN(x))"), ("a
     need(console.flows(), "no windows flow")
     c.send(c.nodes, {"source": "hand", "rows": [{"k": 1, "x": 1 if CONTROL else -1}]}, stream="measurements")
     eventually(lambda: CONTROL or c.exited() or console.end)
-    if c.exited() or not (CONTROL or "tried to end" in str(console.end)):
+    if c.exited() or not (CONTROL or "ended its process" in str(console.end)):
         bug(f"ended: {c.exited()}; the query: {console.end}")
     c.must("queries", f"CREATE OR REPLACE QUERY {name} AS SELECT SUM(x) AS v FROM measurements;")
     first, last = console.windows[0]["window"], this_window() + 3

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """One node is killed three times while a sound query calls a Java function. See kills-stop-a-sound-query.md.
 --control stops the node with SIGTERM."""
+import glob
 from rig import *
 
 functions("F", """public class F { @UserFunction public static long score(long x) {
@@ -13,9 +14,14 @@ in_background(lambda: any(c.call(n, "/v1/streams/s/batches", {"source": "p", "ro
 
 def calling(node):
     """Only to choose the moment, which chance would otherwise do."""
-    path = node + "/data/function-calls"
-    with contextlib.suppress(OSError):
-        return os.path.getmtime(path) > killed and text_of(path).split("\n")[0]
+    return any(thread_state == "R" for child in children(c.processes[node]) for thread_state in states_of(child, "function"))
+
+
+def states_of(pid, thread):
+    for path in glob.glob(f"/proc/{pid}/task/*/stat"):
+        with contextlib.suppress(OSError):
+            if f"({thread})" in (stat := text_of(path)):
+                yield stat.rsplit(") ", 1)[1][0]
 
 
 def await_call(nodes):
@@ -28,13 +34,11 @@ def await_call(nodes):
 
 
 time.sleep(5)
-killed = 0
 victim = need(await_call(c.nodes[::-1]), "no node calls the function")
 for _ in range(3):
     need(await_call([victim]), "the query has left the node")
     kill(c.processes[victim], signal.SIGTERM if CONTROL else signal.SIGKILL)
-    say("ended", victim, calling(victim))
-    killed = time.time()
+    say("ended", victim)
     c.start(victim)
 need(c.ready(victim), "the node did not start")
 time.sleep(12)

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 public final class StopReasons {
     private static final String STATE_LOST = "state-lost: ";
     private static final String SHARE_LOST = "share-lost: ";
-    private static final String CRASHES = "a node's JVM kept dying inside the Java function ";
     private static final Pattern DISPUTE =
             Pattern.compile("\\S+ and \\S+ gave different frames for window ([0-9]{1,15}) of ");
 
@@ -25,14 +24,6 @@ public final class StopReasons {
     public static long disputedWindow(@Nullable String reason) {
         Matcher matcher = DISPUTE.matcher(reason == null ? "" : reason);
         return matcher.lookingAt() ? Long.parseLong(matcher.group(1)) : Query.OPEN;
-    }
-
-    public static String crashesIn(String function) {
-        return CRASHES + function;
-    }
-
-    public static boolean isCrashingFunction(@Nullable String reason) {
-        return reason != null && reason.startsWith(CRASHES);
     }
 
     public static String stateLost(String what) {

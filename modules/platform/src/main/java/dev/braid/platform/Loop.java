@@ -37,11 +37,6 @@ public interface Loop {
         return nanos();
     }
 
-    /** Tells the calling thread from others that work at the same time. */
-    default long threadId() {
-        return Thread.currentThread().threadId();
-    }
-
     /** This node's idea of the time since the epoch. It may be wrong, drift and step. */
     long wallMillis();
 

@@ -1,7 +1,6 @@
 package dev.braid.replica;
 
 import dev.braid.catalog.Query;
-import dev.braid.catalog.StopReasons;
 
 /**
  * Why a node doesn't run some work that it should.
@@ -18,7 +17,7 @@ public record Failure(Kind kind, String reason, long causeWindow) {
         OVER_LIMIT,
         /** It is paused until there is room, which a split may make. */
         SHORT_OF_MEMORY,
-        /** It is paused while more important work needs the processors, or as a {@linkplain #isSuspicion suspect}. */
+        /** It is paused while more important work needs the processors. */
         SHORT_OF_CPU
     }
 
@@ -28,15 +27,6 @@ public record Failure(Kind kind, String reason, long causeWindow) {
 
     public static Failure broken(String reason) {
         return new Failure(Kind.BROKEN, reason);
-    }
-
-    static Failure suspicion(String function) {
-        return new Failure(Kind.SHORT_OF_CPU, StopReasons.crashesIn(function));
-    }
-
-    /** Whether a function that it calls may crash the JVM. One node can't tell, since kills leave the same trace. */
-    public boolean isSuspicion() {
-        return kind == Kind.SHORT_OF_CPU && StopReasons.isCrashingFunction(reason);
     }
 
     public boolean isPause() {

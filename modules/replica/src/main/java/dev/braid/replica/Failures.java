@@ -33,9 +33,6 @@ final class Failures {
     /** What it needs may have shrunk, so after this many backoffs it is tried without room. */
     private static final int BACKOFFS_WITHOUT_ROOM = 12;
 
-    /** Time for another node to meet the same crash. */
-    private static final long SUSPICION_NANOS = 300_000_000_000L;
-
     private static final int MOST_NAMED = 5;
 
     private record Entry(Query query, Partition partition, Failure failure, long heldBytes, long sinceMillis) {}
@@ -46,10 +43,8 @@ final class Failures {
     private final NodeId self;
     private final Map<Long, Entry> stopped = new TreeMap<>();
     private final Map<Long, Entry> shed = new TreeMap<>();
-    private final Map<Long, Entry> suspected = new TreeMap<>();
     private final Map<Partition, Entry> evicted = new LinkedHashMap<>();
     private final Map<Partition, Backoff> backoffs = new LinkedHashMap<>();
-    private long suspectedNanos;
 
     Failures(Loop loop, NodeId self) {
         this.loop = loop;
@@ -62,12 +57,6 @@ final class Failures {
         if (failure.kind() == Failure.Kind.OVER_LIMIT && !stage.canBeResliced())
             failure = new Failure(Failure.Kind.BROKEN, failure.reason(), failure.causeWindow());
         var entry = new Entry(query, partition, failure, heldBytes, loop.wallMillis());
-        if (failure.isSuspicion()) {
-            LOG.warn("The query {} pauses: {}", query.name(), failure.reason());
-            suspected.put(query.id(), entry);
-            suspectedNanos = loop.nanos();
-            return;
-        }
         if (!failure.isOfSize()) {
             LOG.error("The query {} stops: {}", query.name(), failure.reason());
             stopped.put(query.id(), entry);
@@ -97,8 +86,7 @@ final class Failures {
     /** Lifts the pause of partitions whose time has come. A protected one needs no room, since others give way to it. */
     boolean retry(long roomBytes) {
         long room = roomBytes;
-        boolean any = !suspected.isEmpty() && loop.nanos() - suspectedNanos >= SUSPICION_NANOS;
-        if (any) suspected.clear();
+        boolean any = false;
         for (Map.Entry<Partition, Backoff> backoff : List.copyOf(backoffs.entrySet())) {
             long waited = loop.nanos() - backoff.getValue().sinceNanos();
             Entry entry = evicted.get(backoff.getKey());
@@ -117,18 +105,13 @@ final class Failures {
     @Nullable
     Failure of(Partition partition) {
         Entry entry =
-                stopped.getOrDefault(partition.query(), evicted.getOrDefault(partition, pauseOf(partition.query())));
+                stopped.getOrDefault(partition.query(), evicted.getOrDefault(partition, shed.get(partition.query())));
         return entry == null ? null : entry.failure();
-    }
-
-    private @Nullable Entry pauseOf(long query) {
-        return suspected.getOrDefault(query, shed.get(query));
     }
 
     /** A slice that has taken over gets another try at once, since the replicas that it had to fit beside are gone. */
     void follow(Dataflow before, Dataflow now) {
         stopped.keySet().removeIf(query -> !now.isPlaced(query));
-        suspected.keySet().removeIf(query -> !now.isPlaced(query));
         evicted.values().removeIf(entry -> {
             Partition partition = entry.partition();
             Query query = now.query(partition.query());
@@ -155,7 +138,7 @@ final class Failures {
                 next,
                 0,
                 checkpoints.apply(partition),
-                pauseOf(partition.query()) instanceof Entry pause ? pause.failure() : null)));
+                shed.get(partition.query()) instanceof Entry pause ? pause.failure() : null)));
     }
 
     int pausedQueries() {
@@ -172,8 +155,6 @@ final class Failures {
                     "that query gives no more windows",
                     "remove the cause, then replace the query"));
         addPauses(evicted.values(), "look less far back, use fewer keys, or give the nodes a larger heap", warnings);
-        addPauses(
-                suspected.values(), "find out whether the function crashed the node or something killed it", warnings);
         addPauses(shed.values(), "drop queries, lower the priority of others, or add nodes", warnings);
     }
 
@@ -203,7 +184,6 @@ final class Failures {
     private List<Entry> all() {
         var all = new ArrayList<>(stopped.values());
         all.addAll(evicted.values());
-        all.addAll(suspected.values());
         all.addAll(shed.values());
         return all;
     }

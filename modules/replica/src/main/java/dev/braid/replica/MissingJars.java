@@ -3,6 +3,7 @@ package dev.braid.replica;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.NodeId;
+import dev.braid.operators.function.FunctionClasses;
 import dev.braid.operators.plan.Program;
 import dev.braid.platform.Warning;
 import dev.braid.wire.Windows;
@@ -18,12 +19,9 @@ public final class MissingJars {
     }
 
     public static boolean isMissingHere(String function) {
-        try {
-            Class.forName(function.substring(0, function.lastIndexOf('.')), false, Program.class.getClassLoader());
-            return false;
-        } catch (ClassNotFoundException | LinkageError _) {
-            return true;
-        }
+        int dot = function.lastIndexOf('.');
+        return FunctionClasses.signatures(function.substring(0, dot), function.substring(dot + 1))
+                .isEmpty();
     }
 
     public static Warning warning(NodeId node, Query stopped, String function) {

@@ -100,9 +100,8 @@ public final class ReplicaHost implements Replicas {
     private ExpiredWindows history = ExpiredWindows.NONE;
     private final ExpiredWindows expired = (read, reply, lacking) -> history.read(read, reply, lacking);
     private @Nullable Dataflow dataflow;
-    private List<CrashNote> crashNotes;
-    private List<SuspectFunction> suspects;
-    private volatile List<QueryCode> runningCode = List.of();
+    private final Map<Long, String> doomed = new HashMap<>();
+    private List<QueryCode> runningCode = List.of();
     private boolean beating;
 
     public ReplicaHost(
@@ -124,8 +123,6 @@ public final class ReplicaHost implements Replicas {
                 (partition, bytes, reason) ->
                         giveUp(partition, new Failure(Failure.Kind.SHORT_OF_MEMORY, reason), bytes));
         shedder = new LoadShedder(platform.loop());
-        crashNotes = CrashNote.read(platform.disk());
-        suspects = SuspectFunction.read(platform.disk());
         context = new StageContext(
                 platform,
                 self,
@@ -181,8 +178,7 @@ public final class ReplicaHost implements Replicas {
                 .toList();
         shedder.forgetAllBut(runningCode);
         followShedder();
-        heedCrashNotes();
-        heedSuspects();
+        failDoomed();
         tables.follow(flow, this::codeOf, compiler);
         shared.follow(flow);
         follow(flow);
@@ -270,51 +266,18 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
-    public @Nullable CrashNote blameForFullHeap() {
-        return CrashNote.ofFullHeap(
-                platform.loop().heap(),
-                context.meter().underWay(),
-                context.memory().largestUnprotected(),
-                runningCode);
+    public void fail(long query, String reason) {
+        doomed.put(query, reason);
+        failDoomed();
+        if (dataflow != null) follow(dataflow);
     }
 
-    @Override
-    public void tellOfCalls(Consumer<List<String>> functions) {
-        context.meter().functions.tell(functions);
-    }
-
-    /** The work that failed may be of a run or a replica that has gone since, and another try would cost another thread. */
-    private void stop(QueryCode culprit, String reason) {
-        Query query = culprit.query();
-        if (!running(query.id())) return;
-        failures.add(query, query.finalPartition(), Failure.broken(reason), 0);
-        follow(Objects.requireNonNull(dataflow));
-    }
-
-    /** The notes stay for as long as any of their versions runs, so that no later start runs that either. */
-    private void heedCrashNotes() {
-        if (crashNotes.isEmpty()) return;
-        boolean needed = false;
-        for (CrashNote note : crashNotes)
-            for (QueryCode suspect : runningCode) {
-                Query query = suspect.query();
-                if (!Dataflow.fileName(query).equals(note.version())) continue;
-                needed = true;
-                if (failures.of(query.finalPartition()) == null)
-                    failures.add(query, query.finalPartition(), note.failureAt(self), 0);
-            }
-        if (needed) return;
-        platform.disk().delete(CrashNote.FILE);
-        crashNotes = List.of();
-    }
-
-    /** Only the versions that ran when the node died are meant. A later one may call a mended function. */
-    private void heedSuspects() {
-        for (SuspectFunction suspect : suspects)
-            for (QueryCode caller : runningCode)
-                if (caller.calls(suspect.name()))
-                    failures.add(caller.query(), caller.query().finalPartition(), suspect.failure(), 0);
-        suspects = List.of();
+    private void failDoomed() {
+        for (QueryCode running : runningCode) {
+            Query query = running.query();
+            if (doomed.get(query.id()) instanceof String reason && failures.of(query.finalPartition()) == null)
+                failures.add(query, query.finalPartition(), Failure.broken(reason), 0);
+        }
     }
 
     private void followShedder() {
@@ -375,7 +338,6 @@ public final class ReplicaHost implements Replicas {
     /** One wake-up a second serves all the replicas that are on time. */
     private void beat() {
         context.shelf().tidy();
-        context.meter().functions.review(this::stop);
         boolean changed = failures.retry(context.memory().freeBytes());
         if (shedder.review(context.meter().takeSample(), ingest.readLagNanos(), runningCode)) {
             followShedder();

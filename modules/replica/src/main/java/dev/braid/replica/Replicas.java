@@ -110,13 +110,8 @@ public interface Replicas {
 
     List<Warning> warnings();
 
-    /** The query that has most likely filled the heap, if one may have. Any thread may ask. */
-    default @Nullable CrashNote blameForFullHeap() {
-        return null;
-    }
-
-    /** Has workers say which Java functions they are inside, each as {@code class.method}, whenever that changes. */
-    default void tellOfCalls(Consumer<List<String>> functions) {}
+    /** Gives a version up on this node, now or when it comes, as if its work had failed here. For tests of what follows a failure. */
+    default void fail(long query, String reason) {}
 
     /** About how many more site stages, each with the later stages of its query, this node has the time for. */
     default int roomForSiteStages() {

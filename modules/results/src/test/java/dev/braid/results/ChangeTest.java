@@ -6,10 +6,6 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
 import dev.braid.platform.Warning;
-import dev.braid.replica.CrashNote;
-import dev.braid.replica.Failure;
-import dev.braid.replica.Replicas;
-import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
@@ -18,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -271,23 +266,6 @@ class ChangeTest {
         rig.run(20);
         rig.assertCurrent();
         assertThat(rig.on("a1-1").replicas().warnings()).isEmpty();
-    }
-
-    @Test
-    void aQueryThatEndedANodesProcessIsNotRunThereAgain() {
-        Query fatal = rig.create("fatal", ToyQuery.plan(HISTORY, 1), Rig.FIRST + 3);
-        rig.run(10);
-        Machine machine = rig.world.machine("a1-1");
-        machine.kill();
-        Map<String, byte[]> files = machine.disk().copy();
-        files.put(CrashNote.FILE, new CrashNote(Dataflow.fileName(fatal), "it ran a node out of memory").encode());
-        machine.disk().restore(files);
-        machine.start();
-        rig.run(5);
-        assertThat(rig.on("a1-1").replicas().reports())
-                .filteredOn(report -> report.partition().query() == fatal.id())
-                .extracting(Replicas.Report::failure)
-                .containsExactly(Failure.broken("it ran a node out of memory: a1-1"));
     }
 
     @Test

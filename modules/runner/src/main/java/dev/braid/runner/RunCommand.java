@@ -4,6 +4,7 @@ import dev.braid.agent.formats.TextValues;
 import dev.braid.frame.JsonRows;
 import dev.braid.operators.QueryLimitException;
 import dev.braid.operators.Result;
+import dev.braid.operators.function.FunctionCaller;
 import dev.braid.operators.plan.PlanText;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.platform.Progress;
@@ -83,6 +84,8 @@ public final class RunCommand implements Tool {
     @Option(names = "--zone", defaultValue = "UTC", description = "The zone of times that name none. Default: UTC.")
     ZoneId zone;
 
+    private final FunctionCaller functions = new FunctionCaller();
+
     @Override
     public Integer call() throws IOException {
         Scripts scripts = Scripts.plan(scriptFiles);
@@ -151,7 +154,9 @@ public final class RunCommand implements Tool {
                 all.stream().filter(input -> !without.contains(input.site())).toList();
         long window = run.window();
         try {
-            Result result = clusterLimits ? run.nextDelivered(inputs) : new Result(JsonRows.array(run.next(inputs)), 0);
+            Result result = functions.run(
+                    () -> false,
+                    () -> clusterLimits ? run.nextDelivered(inputs) : new Result(JsonRows.array(run.next(inputs)), 0));
             String rows = new String(result.rowsJson(), StandardCharsets.UTF_8);
             if (!without.equals(leftOut.of(name, window)) || (skipEmpty && rows.equals("[]"))) return;
             out.print("{\"query\":\"" + name + "\",\"window\":" + window + ",\"late\":false,\"missing_sources\":0"

@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +24,13 @@ class DatagramCutTest extends TableScenario {
     private NodeId asked;
     private NodeId member;
     private List<Runnable> repairs;
+    private FrailFunction frail;
+    private boolean exits;
+
+    @BeforeEach
+    void nameTheFunction(TestInfo test) {
+        frail = new FrailFunction((test.getTestMethod() + test.getDisplayName()).hashCode());
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {6, 90})
@@ -37,6 +46,14 @@ class DatagramCutTest extends TableScenario {
     @CsvSource({"0, false", "0, true", "6, false", "6, true", "90, false", "90, true"})
     void aMendKeepsWhatAMemberGaveAfterAnotherHadFailed(int seconds, boolean returnsFirst) {
         cutOffFor(seconds);
+        mendAfterAFailureElsewhere(returnsFirst);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soItDoesAfterAnExitAtOneNode(boolean returnsFirst) {
+        exits = true;
+        cutOffFor(6);
         mendAfterAFailureElsewhere(returnsFirst);
     }
 
@@ -92,7 +109,6 @@ class DatagramCutTest extends TableScenario {
     void follow() {}
 
     private void cutOffFor(int seconds) {
-        FrailFunction.reset();
         startScript(FrailFunction.DECLARATION + text("n"), PLANNER, DrawnGeography.ofSize(3, world.forkRandom()));
         feed("s0");
         readers = new NodeReaders(cluster, "q", newest().firstWindow(), deliveries);
@@ -114,7 +130,8 @@ class DatagramCutTest extends TableScenario {
 
     private void failElsewhere() {
         world.runFor(Duration.ofMillis(Windows.endMillis(Windows.of(world.millis())) - world.millis()));
-        FrailFunction.overflowAtCall(1);
+        if (exits) frail.exitAtNextCall();
+        else frail.overflowAtCall(1);
     }
 
     private void replace() {
@@ -126,8 +143,8 @@ class DatagramCutTest extends TableScenario {
         run(10);
     }
 
-    private static String text(String column) {
-        return "CREATE OR REPLACE QUERY q AS SELECT frail(COUNT(*)) AS " + column + " FROM measurements";
+    private String text(String column) {
+        return "CREATE OR REPLACE QUERY q AS SELECT " + frail.of("COUNT(*)") + " AS " + column + " FROM measurements";
     }
 
     private void run(int seconds) {

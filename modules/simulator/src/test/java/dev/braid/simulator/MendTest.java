@@ -9,9 +9,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.operators.plan.StageTable;
 import dev.braid.operators.plan.UserFunction;
-import dev.braid.replica.CrashNote;
 import dev.braid.replica.Replicas;
-import dev.braid.replica.flow.Dataflow;
 import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.client.Console;
@@ -22,7 +20,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -42,6 +39,12 @@ public class MendTest extends TableScenario {
     @UserFunction
     public static long failing(boolean fails) {
         return fails ? 1 + failing(fails) : 0;
+    }
+
+    @UserFunction
+    public static long exiting(boolean exits) {
+        if (exits) System.exit(3);
+        return 0;
     }
 
     @Test
@@ -196,22 +199,25 @@ public class MendTest extends TableScenario {
         keysAfter(10);
     }
 
-    @Test
-    @ExpectedToFail(
-            because = "Only the old text's rows are right, and it ends the nodes again",
-            with = "the first window that can be read")
-    void aMendSkipsNoWindowEvenThen() {
-        start("measurements");
-        feed("s0");
-        endEveryNode();
-        long stop = newest().endWindow();
-        failTheRerun();
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3, 9})
+    void aFunctionThatExitsAgainAtTheMendShowsThatNobodyHadItsWindow(int windowsBefore) {
+        long failed = Windows.of(world.millis()) + 30;
+        startFailingAt(failed, "exiting");
+        await(() -> console.nextWindow() >= failed - windowsBefore, 40);
+        world.machines().forEach(Machine::losePower);
+        run(10);
+        world.machines().forEach(Machine::start);
+        await(() -> newest().stoppedBecause() != null, 60);
+        assertThat(newest().reach()).as("the windows in doubt").isGreaterThan(failed);
 
-        ResultSeries feed =
-                cluster.running(new NodeId("s0-1")).member().results().feed("q");
-        assertThat(feed.oldestKeptFor(stop))
-                .as("the first window that can be read")
-                .isLessThanOrEqualTo(stop);
+        mend();
+        console = new Console(cluster, site("s0"), 0, "q", failed - 12, deliveries);
+        keysAfter(30);
+        assertThat(deliveries.of("q"))
+                .containsKeys(failed - 1, failed)
+                .allSatisfy((window, result) ->
+                        assertThat(result.rowsJson()).asString().contains(window < failed ? "\"n\"" : "\"m\""));
     }
 
     private void failTheRerun() {
@@ -233,14 +239,8 @@ public class MendTest extends TableScenario {
         await(() -> console.nextWindow() > shown, 3);
         world.machines().forEach(Machine::losePower);
         Machine ended = cluster.machine(new NodeId("s2-1"));
-        Map<String, byte[]> files = ended.disk().copy();
-        // As 0.5 wrote it, with a stage and a window.
-        files.put(
-                CrashNote.FILE,
-                new CrashNote(Dataflow.fileName(newest()) + "@0@" + shown, "its function exited").encode());
-        ended.disk().restore(files);
         // With all nodes back, the window might be computed again before the stop.
-        ended.start();
+        crashOutOfMemory(ended);
         cluster.catalog().members().forEach(member -> cluster.machine(member).start());
         await(() -> newest().stoppedBecause() != null, 60);
         world.machines().forEach(Machine::start);
@@ -485,12 +485,16 @@ public class MendTest extends TableScenario {
     }
 
     private void startFailingAt(long window) {
+        startFailingAt(window, "failing");
+    }
+
+    private void startFailingAt(long window, String method) {
         String time = Instant.ofEpochMilli(Windows.startMillis(window))
                 .toString()
                 .replace('T', ' ')
                 .replace("Z", "");
         startScript(
-                "CREATE FUNCTION failing AS '%s.failing';".formatted(MendTest.class.getName())
+                "CREATE FUNCTION failing AS '%s.%s';".formatted(MendTest.class.getName(), method)
                         + "CREATE QUERY q AS SELECT failing(COUNT(*) = 0 AND THIS_SECOND() >= TIMESTAMP '%s') AS n FROM measurements"
                                 .formatted(time),
                 PLANNER);

@@ -29,6 +29,7 @@ class RandomMendsTest extends TableScenario {
     private RandomGenerator random;
     private NodeReaders readers;
     private String count = "COUNT(*)";
+    private Runnable calm = () -> {};
     private String input;
     private long first;
     private int texts;
@@ -47,11 +48,13 @@ class RandomMendsTest extends TableScenario {
     @ParameterizedTest
     @MethodSource("seeds")
     void norWhenNodesLoseOnlyDatagramsOrFailAlone(int seed) {
-        count = "frail(COUNT(*))";
+        var frail = new FrailFunction(seed);
+        count = frail.of("COUNT(*)");
+        calm = frail::reset;
         play(seed, 1 + seed % 2, FrailFunction.DECLARATION, () -> {
             switch (random.nextInt(8)) {
                 case 0, 1 -> cutDatagrams(any(world.machines())::equals);
-                case 2 -> FrailFunction.overflowAtCall(1 + random.nextInt(3));
+                case 2 -> frail.overflowAtCall(1 + random.nextInt(3));
                 default -> act();
             }
         });
@@ -60,7 +63,6 @@ class RandomMendsTest extends TableScenario {
     private void play(int seed, int sites, String declarations, Runnable action) {
         random = new SplittableRandom(seed);
         input = any(INPUTS).replace("s1", sites == 1 ? "s0" : "s1");
-        FrailFunction.reset();
         startScript(
                 declarations + text("n"),
                 PLANNER,
@@ -72,7 +74,7 @@ class RandomMendsTest extends TableScenario {
             world.runFor(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 1000 : 10_000)));
             action.run();
         }
-        FrailFunction.reset();
+        calm.run();
         repair();
         for (int tries = 0; tries < 3; tries++) {
             world.runFor(Duration.ofSeconds(20));

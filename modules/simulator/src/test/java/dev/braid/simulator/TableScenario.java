@@ -11,8 +11,6 @@ import dev.braid.cluster.Topology;
 import dev.braid.control.Control;
 import dev.braid.ingest.ExpiredWindows;
 import dev.braid.operators.plan.Planner;
-import dev.braid.replica.CrashNote;
-import dev.braid.replica.flow.Dataflow;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.Deliveries;
@@ -110,7 +108,7 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
         sources.getLast().start();
     }
 
-    /** Has q stopped, as when it has run a node out of memory. */
+    /** Has q stopped, by a failure at a node that has just restarted. */
     void stopQuery() {
         Query running = newest();
         crashOutOfMemory(cluster.machine(new NodeId("s0-1")));
@@ -124,10 +122,8 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
 
     void crashOutOfMemory(Machine crashed, Query blamed) {
         crashed.losePower();
-        Map<String, byte[]> files = crashed.disk().copy();
-        files.put(CrashNote.FILE, new CrashNote(Dataflow.fileName(blamed), "it ran a node out of memory").encode());
-        crashed.disk().restore(files);
         crashed.start();
+        cluster.running(new NodeId(crashed.name())).member().replicas().fail(blamed.id(), "its work failed");
     }
 
     Query newest() {

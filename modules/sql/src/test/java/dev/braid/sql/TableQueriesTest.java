@@ -19,9 +19,11 @@ import dev.braid.operators.plan.StageTable;
 import dev.braid.operators.plan.TableBranch;
 import dev.braid.operators.plan.TableDefinition;
 import dev.braid.operators.plan.UserFunction;
+import java.io.File;
+import java.io.FileOutputStream;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,12 +48,25 @@ public class TableQueriesTest {
             "SELECT MIN(prefix) AS prefix, COUNT(*) % 5 AS n FROM T WHERE n = 3",
             "SELECT prefix, n FROM (SELECT prefix, n, RANK() OVER (PARTITION BY prefix ORDER BY n) AS place FROM T) WHERE place <= 2");
 
-    private static final AtomicInteger CALLS = new AtomicInteger();
-
+    /** It runs in another process, so it counts its calls as the bytes of a file. */
     @UserFunction
-    public static long counted(long n) {
-        CALLS.incrementAndGet();
+    public static long counted(long n) throws IOException {
+        try (var calls =
+                new FileOutputStream(callsOf(ProcessHandle.current().parent().orElseThrow()), true)) {
+            calls.write(0);
+        }
         return n;
+    }
+
+    private static File callsOf(ProcessHandle tests) {
+        return new File(System.getProperty("java.io.tmpdir"), "counted-" + tests.pid());
+    }
+
+    private static long takeCalls() {
+        File calls = callsOf(ProcessHandle.current());
+        long count = calls.length();
+        calls.delete();
+        return count;
     }
 
     @ParameterizedTest
@@ -97,13 +112,13 @@ public class TableQueriesTest {
     void onlyTheGroupsThatChangedAreComputedAgain() {
         var routes = new Routes("SUM(counted(n))");
         StageRunner runner = routes.runner();
-        CALLS.set(0);
+        takeCalls();
         routes.run(runner, routes.changes(runner.window(), 5000, 4));
-        assertThat(CALLS.getAndSet(0)).isEqualTo(20_000);
+        assertThat(takeCalls()).isEqualTo(20_000);
         routes.run(runner, routes.changes(runner.window(), 0, 0));
-        assertThat(CALLS.getAndSet(0)).isZero();
+        assertThat(takeCalls()).isZero();
         routes.run(runner, routes.changes(runner.window(), 10, 1));
-        assertThat(CALLS.getAndSet(0)).isEqualTo(40);
+        assertThat(takeCalls()).isEqualTo(40);
     }
 
     @ParameterizedTest

@@ -102,7 +102,8 @@ final class ChainCut {
         if (!laterMayHaveBegun && successors.areNone()) return;
         var reruns = new Reruns(view, doubted, draft);
         boolean wasRerun = Objects.requireNonNull(state.findQuery(failed.id())).isRerun();
-        boolean worthTrying = !wasRerun && !StopReasons.isCrashingFunction(reason);
+        // A rerun may fail at a later window before consoles have the earlier ones. Another then gives just those.
+        boolean worthTrying = !wasRerun || doubtedBefore < failed.endWindow();
         reruns.bridge(failed.endingAt(end, reason), Math.min(doubtedBefore, failed.endWindow()), worthTrying);
         // Readers take the order of ids for that of windows, so the later versions are issued again behind the rerun.
         if (laterMayHaveBegun)

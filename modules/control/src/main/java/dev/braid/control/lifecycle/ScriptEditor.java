@@ -1,7 +1,6 @@
 package dev.braid.control.lifecycle;
 
 import dev.braid.catalog.Query;
-import dev.braid.catalog.StopReasons;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
@@ -205,10 +204,7 @@ public final class ScriptEditor {
         // A mended query goes on where it stopped, and one that was dropped must not seem to.
         if (stopped != null && stopped.endWindow() >= oldest) {
             first = stopped.reach();
-            // Such a function would cost several more deaths, unless the same text shows that it has been repaired.
-            boolean worthTrying =
-                    !StopReasons.isCrashingFunction(stopped.stoppedBecause()) || isSame(stopped, declared);
-            new Reruns(view, state, draft).bridge(stopped, first, worthTrying);
+            new Reruns(view, state, draft).bridge(stopped, first, true);
         } else if (from.isEmpty()) first = clearOfEarlierVersions(name, plan, first);
         var tables = new TableChoice(view, state, draft, stopped);
         long wish = first;

@@ -15,7 +15,6 @@ import dev.braid.replica.Failure;
 import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.results.Results;
-import java.util.HashMap;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,19 +87,12 @@ public final class Stops {
     }
 
     private void noteReported(ClusterState state, Draft draft) {
-        var firstToSuspect = new HashMap<Long, Node>();
         for (Node node : state.topology().nodes()) {
             NodeReport report = view.report(node.id());
             if (report == null) continue;
-            for (Replicas.Report replica : report.replicas()) {
-                if (!(replica.failure() instanceof Failure failure)) continue;
-                long id = replica.partition().query();
-                boolean confirmed = failure.isSuspicion()
-                        && (!firstToSuspect.computeIfAbsent(id, _ -> node).equals(node)
-                                || state.topology().nodes().size() == 1);
-                if (confirmed || failure.kind() == Failure.Kind.BROKEN)
+            for (Replicas.Report replica : report.replicas())
+                if (replica.failure() instanceof Failure failure && failure.kind() == Failure.Kind.BROKEN)
                     noteBroken(state, draft, replica.partition(), failure);
-            }
             for (Results.Standing standing : report.standings())
                 if (standing.failure() != null) note(state, draft, standing.query(), standing.failure());
         }

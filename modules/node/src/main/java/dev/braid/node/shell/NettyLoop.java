@@ -130,7 +130,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     @Override
     public long threadCpuNanos() {
-        return threads.getCurrentThreadCpuTime();
+        return scheduler.threadCpuNanos();
     }
 
     @Override

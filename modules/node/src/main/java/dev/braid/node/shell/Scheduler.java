@@ -1,5 +1,6 @@
 package dev.braid.node.shell;
 
+import dev.braid.operators.function.FunctionCalls;
 import dev.braid.platform.Loop.Priority;
 import dev.braid.platform.RunQueue;
 import dev.braid.platform.RunQueue.Running;
@@ -123,10 +124,15 @@ final class Scheduler {
         }
     }
 
+    /** With what other processes have spent on the calling thread's Java functions. */
+    long threadCpuNanos() {
+        return threads.getCurrentThreadCpuTime() + FunctionCalls.threadCpuNanos();
+    }
+
     private void workNiced(Running<Runnable> turn) {
-        long before = threads.getCurrentThreadCpuTime();
+        long before = threadCpuNanos();
         run(turn);
-        long cpuNanos = threads.getCurrentThreadCpuTime() - before;
+        long cpuNanos = threadCpuNanos() - before;
         dispatcher.execute(() -> {
             if (finish(turn, cpuNanos) instanceof Running<Runnable> next) startUnlessClosed(next);
         });

@@ -59,7 +59,7 @@ public final class Evaluator {
             Vector out = slots[steps[s].target()];
             TextBytes bytes = out.isText() ? byVector.computeIfAbsent(out, _ -> new TextBytes(scope)) : null;
             texts[s] = bytes;
-            if (!(steps[s].kernel() instanceof RowKernel kernel)) continue;
+            if (!(steps[s].kernel() instanceof ReportingKernel kernel)) continue;
             kernel.progress = scope::progress;
             if (bytes != null) kernel.made = bytes::add;
         }

@@ -101,7 +101,7 @@ final class ExprCompiler {
             case Expr.Literal literal -> add(Vector.constant(literal.type(), ExprAnalysis.valueOf(literal)));
             case Expr.Call call -> cast(call(call.op(), args, call.type()), call.type());
             case Expr.UserCall call -> {
-                var method = UserMethod.find(call);
+                var method = new UserMethod(call);
                 for (int i = 0; i < args.length; i++) args[i] = cast(args[i], method.parameterType(i));
                 yield step(method, call.type(), args);
             }
@@ -206,7 +206,8 @@ final class ExprCompiler {
 
     private int step(Kernel kernel, Type type, int... sources) {
         var args = new Vector[sources.length];
-        boolean constant = sources.length > 0;
+        // Compiling must not wait for a user's function.
+        boolean constant = sources.length > 0 && !(kernel instanceof UserMethod);
         for (int i = 0; i < args.length; i++) {
             args[i] = slots.get(sources[i]);
             constant &= args[i].isConstant();

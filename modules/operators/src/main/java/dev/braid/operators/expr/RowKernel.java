@@ -3,19 +3,12 @@ package dev.braid.operators.expr;
 import dev.braid.frame.Type;
 import dev.braid.operators.vector.Boxes;
 import dev.braid.operators.vector.Vector;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A function that is simpler written for one row of {@link Boxes boxed} values, none null. */
-abstract class RowKernel implements Kernel {
+abstract class RowKernel extends ReportingKernel {
     /** In characters. About a millisecond's work. */
     static final int WORK_BETWEEN_REPORTS = 1 << 20;
-
-    /** Hears of the characters of each text that it makes. */
-    IntConsumer made = _ -> {};
-
-    /** See {@link RunContext#progress}. */
-    Runnable progress = () -> {};
 
     /** Any value that {@link Casts} can bring to the result's type, or null. */
     abstract @Nullable Object compute(Object[] args, Type result);

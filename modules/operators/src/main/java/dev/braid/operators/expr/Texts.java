@@ -1,6 +1,7 @@
 package dev.braid.operators.expr;
 
 import dev.braid.frame.Type;
+import dev.braid.operators.function.FunctionCalls;
 import dev.braid.operators.plan.Op;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Functions on text. Positions count code points. */
 final class Texts extends RowKernel {
     /** A longer result is null, so that nested calls can't exhaust memory. */
-    static final int MOST_CHARS = 1 << 16;
+    static final int MOST_CHARS = FunctionCalls.MOST_CHARS;
 
     private final Op op;
 

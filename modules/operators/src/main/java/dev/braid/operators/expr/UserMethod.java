@@ -2,145 +2,82 @@ package dev.braid.operators.expr;
 
 import dev.braid.frame.Net;
 import dev.braid.frame.Type;
-import dev.braid.operators.CallWatcher;
-import dev.braid.operators.EndlessRecursionException;
 import dev.braid.operators.QueryLimitException;
+import dev.braid.operators.function.FunctionCalls;
+import dev.braid.operators.function.FunctionClasses;
+import dev.braid.operators.function.Signature;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.UserFunction;
+import dev.braid.operators.vector.Boxes;
 import dev.braid.operators.vector.Vector;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
-import java.lang.reflect.Modifier;
-import java.util.ArrayList;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Calls a {@link UserFunction}. */
-final class UserMethod extends RowKernel {
-    /** A chain of causes can be a loop. */
-    private static final int MOST_CAUSES = 16;
+/** Calls a {@link UserFunction}, in another process. */
+final class UserMethod extends ReportingKernel {
+    private final Signature signature;
+    private final MethodTypeDesc types;
 
-    /** The JVM cuts a trace off at 1,024. */
-    private static final int DEEP_FRAMES = 1000;
+    /** The result for arguments that are all constant, once that is known. */
+    private @Nullable List<@Nullable Object> constant;
 
-    private static final long LARGE_STACK_BYTES = 64L << 20;
-
-    private final Method method;
-    private final Expr.UserCall call;
-
-    private UserMethod(Method method, Expr.UserCall call) {
-        this.call = call;
-        this.method = method;
-    }
-
-    /** The class isn't initialised until it has shown the annotation, so a plan can't run just any code. */
-    static UserMethod find(Expr.UserCall call) {
-        String name = call.className() + "." + call.method();
-        try {
-            var found = new ArrayList<Method>();
-            for (Method method : Class.forName(call.className(), false, UserMethod.class.getClassLoader())
-                    .getMethods())
-                if (method.getName().equals(call.method())
-                        && method.isAnnotationPresent(UserFunction.class)
-                        && Modifier.isStatic(method.getModifiers())
-                        && method.getParameterCount() == call.args().size()) found.add(method);
-            if (found.size() == 1) return new UserMethod(found.getFirst(), call);
-        } catch (ClassNotFoundException | LinkageError e) {
-            throw new QueryLimitException(
-                    name + " can't be loaded on this node (" + e + "). Install its jar on all.", e);
-        }
-        throw new QueryLimitException(name + " must name exactly one public static method marked @UserFunction");
+    UserMethod(Expr.UserCall call) {
+        List<MethodTypeDesc> found = FunctionClasses.signatures(call.className(), call.method()).stream()
+                .filter(method -> method.parameterCount() == call.args().size())
+                .toList();
+        if (found.size() != 1)
+            throw new QueryLimitException(call.className() + "." + call.method()
+                    + " can't be loaded on this node, as exactly one public static method marked @UserFunction."
+                    + " Install its jar on all.");
+        types = found.getFirst();
+        signature = new Signature(call.className(), call.method(), types.descriptorString());
+        typeOf(types.returnType());
     }
 
     Type parameterType(int index) {
-        Class<?> type = method.getParameterTypes()[index];
-        if (type == boolean.class || type == Boolean.class) return Type.BOOLEAN;
-        if (type == long.class || type == Long.class) return Type.BIGINT;
-        if (type == double.class || type == Double.class) return Type.DOUBLE;
-        if (type == String.class) return Type.VARCHAR;
-        if (type == Net.class) return Type.CIDR;
-        throw new QueryLimitException(method.getName() + " takes a " + type.getName() + ", which no column holds");
+        return typeOf(types.parameterType(index));
+    }
+
+    private Type typeOf(ClassDesc java) {
+        if (Signature.typeOf(java) instanceof Type type) return type;
+        throw new QueryLimitException(signature.method() + " uses a " + java.displayName() + ", which no column holds");
     }
 
     @Override
     public void apply(Vector[] args, Vector out, int count) {
-        CallWatcher watcher = watcher();
-        watcher.enter(call, Thread.currentThread()::interrupt);
-        try {
-            super.apply(args, out, count);
-        } finally {
-            leave(watcher);
+        var rows = new int[count];
+        int wanted = 0;
+        for (int row = 0; row < count; row++) if (!out.isNull(row)) rows[wanted++] = row;
+        if (wanted > 0 && args.length > 0 && Stream.of(args).allMatch(Vector::isConstant)) {
+            if (constant == null) constant = call(args, rows, 0, 1);
+            for (int i = 0; i < wanted; i++) set(out, rows[i], constant.getFirst());
+            return;
+        }
+        for (int done = 0; done < wanted; ) {
+            if (done > 0) progress.run();
+            for (Object result : call(args, rows, done, wanted)) set(out, rows[done++], result);
         }
     }
 
-    private static void leave(CallWatcher watcher) {
-        try {
-            watcher.leave();
-        } finally {
-            // An interrupt would close the next file that this thread uses.
-            Thread.interrupted();
+    /** The results for the first few of these rows. */
+    private List<@Nullable Object> call(Vector[] args, int[] rows, int from, int to) {
+        var calls = new FunctionCalls(signature);
+        var values = new Object[args.length];
+        for (int next = from; next < to && (next == from || !calls.isFull()); next++) {
+            for (int i = 0; i < values.length; i++) values[i] = Boxes.getPresent(args[i], rows[next]);
+            calls.add(values);
         }
+        return calls.make();
     }
 
-    private static CallWatcher watcher() {
-        return CallWatcher.CURRENT.orElse(CallWatcher.NOBODY);
-    }
-
-    @Override
-    @Nullable
-    Object compute(Object[] args, Type result) {
-        try {
-            return switch (method.invoke(null, args)) {
-                case null -> null;
-                case String text -> Texts.bounded(Texts.wellFormed(text));
-                case Double number -> Double.isFinite(number) ? number : null;
-                case Net net -> net.truncate(net.isV6() ? 128 : 32).unmapped();
-                case Long number -> number;
-                case Boolean truth -> truth;
-                default -> throw new QueryLimitException(method.getName() + " returns a type that no column holds");
-            };
-        } catch (InvocationTargetException e) {
-            if (!(errorOfMachine(e) instanceof Error error)) return null;
-            String reason = method.getName() + " failed: " + error;
-            if (isFullStack(error) && overflowsALargeStack(args)) throw new EndlessRecursionException(reason);
-            throw new QueryLimitException(reason, error);
-        } catch (OutOfMemoryError | StackOverflowError e) {
-            throw e;
-        } catch (IllegalAccessException | Error e) {
-            // What a class's initialiser throws comes unwrapped, if it is an error.
-            throw new QueryLimitException(method.getName() + " can't be called: " + e, e);
-        } finally {
-            watcher().returned();
-        }
-    }
-
-    /** A want of memory, of stack or of a class depends on the machine, so it must not become part of a result. A library may have wrapped it. */
-    private static @Nullable Throwable errorOfMachine(Throwable thrown) {
-        Throwable cause = thrown.getCause();
-        for (int depth = 0; cause != null && depth < MOST_CAUSES; depth++) {
-            if (cause instanceof VirtualMachineError || cause instanceof LinkageError) return cause;
-            cause = cause.getCause();
-        }
-        return null;
-    }
-
-    private static boolean isFullStack(@Nullable Throwable error) {
-        return error instanceof StackOverflowError && error.getStackTrace().length >= DEEP_FRAMES;
-    }
-
-    /** A compiled method takes less stack, so a call that only just overflows here may succeed at another node. */
-    private boolean overflowsALargeStack(Object[] args) {
-        var again = new FutureTask<>(() -> method.invoke(null, args));
-        Thread.ofPlatform().daemon().stackSize(LARGE_STACK_BYTES).start(again);
-        try {
-            again.get();
-            return false;
-        } catch (ExecutionException e) {
-            return isFullStack(errorOfMachine(e));
-        } catch (InterruptedException _) {
-            again.cancel(true);
-            return false;
-        }
+    private void set(Vector out, int row, @Nullable Object result) {
+        if (result instanceof Double number && !Double.isFinite(number)) result = null;
+        if (result instanceof Net net)
+            result = net.truncate(net.isV6() ? 128 : 32).unmapped();
+        Boxes.set(out, row, result == null ? null : Casts.convert(result, out.type(), out.type()));
+        if (result instanceof String text) made.accept(text.length());
     }
 }

@@ -5,16 +5,15 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Table;
 import dev.braid.catalog.TableUse;
 import dev.braid.operators.CompiledQuery;
+import dev.braid.operators.function.FunctionCaller;
 import dev.braid.operators.plan.LatePaths;
 import dev.braid.operators.plan.PlaceFilters;
-import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.TableBranch;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +29,7 @@ public final class QueryCode {
             .thenComparingLong(code -> -code.query.id());
 
     private final Function<QueryPlan, CompiledQuery> compiler;
-    private final Set<String> functions;
+    private final FunctionCaller functions = new FunctionCaller();
     private final Map<TableBranch, QueryCode> wholeTables = new HashMap<>();
     private volatile Query query;
     private @Nullable CompiledQuery compiled;
@@ -40,7 +39,6 @@ public final class QueryCode {
     public QueryCode(Query query, Function<QueryPlan, CompiledQuery> compiler) {
         this.query = query;
         this.compiler = compiler;
-        functions = Program.functionsOf(query.plan());
     }
 
     /** As the newest catalog has it. Any thread may ask. */
@@ -61,13 +59,8 @@ public final class QueryCode {
         return query.priority() == Priority.PROTECTED;
     }
 
-    /** Whether it calls a user's function, whose memory no meter sees. */
-    public boolean callsJava() {
-        return !functions.isEmpty();
-    }
-
-    public boolean calls(String function) {
-        return functions.contains(function);
+    public FunctionCaller functions() {
+        return functions;
     }
 
     /** Call on the loop. */

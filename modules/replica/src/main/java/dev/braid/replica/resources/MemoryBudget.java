@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Shares a node's heap among the runners of all its queries, and pauses partitions, the least important first, when they
@@ -84,18 +83,6 @@ public final class MemoryBudget {
                 .filter(account -> account.partition.equals(partition))
                 .mapToLong(account -> account.bytes)
                 .sum();
-    }
-
-    /** The query that holds most among those that are not protected, if that is a good part of the room. */
-    public synchronized @Nullable QueryCode largestUnprotected() {
-        List<Account> unprotected =
-                accounts.stream().filter(account -> !account.code.isProtected()).toList();
-        Map<QueryCode, Long> held = byQuery(unprotected);
-        return unprotected.stream()
-                .map(account -> account.code)
-                .filter(code -> held.getOrDefault(code, 0L) > limitBytes() / 4)
-                .max(Comparator.comparingLong(code -> held.getOrDefault(code, 0L)))
-                .orElse(null);
     }
 
     /** Call on the loop after a runner's work, however that ended. It may have condemned partitions that are idle. */

@@ -1,13 +1,10 @@
 package dev.braid.replica.resources;
 
 import dev.braid.platform.Loop;
-import dev.braid.replica.flow.QueryCode;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 
-/** Notes what the queries' work on this node costs, and which is under way. */
+/** Notes what the queries' work on this node costs. */
 public final class WorkMeter {
     /**
      * The work that somebody waited for since the last sample.
@@ -16,12 +13,9 @@ public final class WorkMeter {
      */
     public record Sample(Map<Long, Long> nanosByQuery, long slowestNanos) {}
 
-    public final FunctionWatch functions = new FunctionWatch();
-
     final Loop loop;
     final Runnable afterWork;
 
-    private final Map<Long, QueryCode> underWay = new LinkedHashMap<>();
     private Map<Long, Long> nanosByQuery = new HashMap<>();
     private long slowestNanos;
 
@@ -31,24 +25,11 @@ public final class WorkMeter {
         this.loop = loop;
     }
 
-    /** The query of each task that is running, the oldest first. Any thread may ask. */
-    public synchronized List<QueryCode> underWay() {
-        return List.copyOf(underWay.values());
-    }
-
     public Sample takeSample() {
         var sample = new Sample(nanosByQuery, slowestNanos);
         nanosByQuery = new HashMap<>();
         slowestNanos = 0;
         return sample;
-    }
-
-    synchronized void began(QueryCode code) {
-        underWay.put(loop.threadId(), code);
-    }
-
-    synchronized void ended() {
-        underWay.remove(loop.threadId());
     }
 
     void noteAwaited(long query, long workNanos, long turnaroundNanos) {

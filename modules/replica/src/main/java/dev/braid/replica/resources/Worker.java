@@ -2,6 +2,7 @@ package dev.braid.replica.resources;
 
 import dev.braid.catalog.Query;
 import dev.braid.operators.EndlessRecursionException;
+import dev.braid.operators.FunctionExitException;
 import dev.braid.operators.QueryLimitException;
 import dev.braid.operators.TooBigException;
 import dev.braid.operators.vector.Limits;
@@ -128,24 +129,25 @@ public final class Worker {
     private <T> Outcome<T> attempt(Supplier<T> work) {
         if (stopped) return new Outcome<>(null, null, 0);
         long start = loop.threadCpuNanos();
-        meter.began(code);
         try {
-            Supplier<T> watched = code.callsJava() ? () -> meter.functions.watch(code, work) : work;
-            T value = code.isProtected() ? Limits.lifted(watched) : watched.get();
+            Supplier<T> calling = () -> code.functions().run(this::isStopped, work);
+            T value = code.isProtected() ? Limits.lifted(calling) : calling.get();
             return new Outcome<>(value, null, loop.threadCpuNanos() - start);
         } catch (RuntimeException | OutOfMemoryError | StackOverflowError error) {
             return new Outcome<>(null, error, loop.threadCpuNanos() - start);
-        } finally {
-            meter.ended();
         }
     }
 
     /** A failure names its window only if no node can get past it. */
-    private static Failure failureOf(Throwable error, long window) {
+    private Failure failureOf(Throwable error, long window) {
         String message = String.valueOf(error.getMessage());
         return switch (error) {
             case TooBigException _ -> new Failure(Failure.Kind.OVER_LIMIT, message, window);
             case EndlessRecursionException _ -> new Failure(Failure.Kind.BROKEN, message, window);
+            // A library may exit for want of a file on one machine, so this counts only once it has happened again at
+            // the mend.
+            case FunctionExitException _
+            when code.query().isRerun() -> new Failure(Failure.Kind.BROKEN, message, window);
             case QueryLimitException _ -> Failure.broken(message);
             case OutOfMemoryError _, MemoryBudget.NoRoom _ ->
                 new Failure(Failure.Kind.SHORT_OF_MEMORY, "its work did not fit in the node's heap");
