@@ -193,6 +193,17 @@ public final class ControlPlane implements Control {
                     0,
                     "It refuses tokens, since they may have been revoked",
                     "Start the other nodes of its site, or check its peer port"));
+        long ignoredMillis = loop.clock().ignoredMillis();
+        if (ignoredMillis != 0)
+            warnings.add(
+                    new Warning(
+                            "clock-not-followed",
+                            "The clock of " + self + "'s machine has leapt " + Math.abs(ignoredMillis / 1000) + " s "
+                                    + (ignoredMillis > 0 ? "ahead" : "back")
+                                    + ", and the node keeps the time that it had",
+                            0,
+                            "Nothing expires or is sealed early. Senders whose clocks have leapt too are refused or late",
+                            "Check its time service. If the new time is right, create the file clock-is-right in its data directory"));
         List<NodeId> awaited = catalogAcceptor.awaited();
         if (!awaited.isEmpty())
             warnings.add(new Warning(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.platform.Heap;
 import dev.braid.platform.Loop;
+import dev.braid.platform.NodeClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,8 +34,8 @@ class BatchQueueTest {
         }
 
         @Override
-        public long wallMillis() {
-            return 8000;
+        public NodeClock clock() {
+            return new NodeClock(() -> 8000, this::nanos);
         }
 
         @Override

@@ -26,6 +26,7 @@ import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Heap;
+import dev.braid.platform.NodeClock;
 import dev.braid.platform.Warning;
 import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
@@ -184,7 +185,7 @@ final class TestCluster implements AutoCloseable {
                 new Feed(),
                 () -> oldCatalogs.getOrDefault(name, catalog),
                 () -> true,
-                () -> (next + clockAhead + ownClocksAhead) * 1000);
+                new NodeClock(() -> (next + clockAhead + ownClocksAhead) * 1000, System::nanoTime));
         var history = new History(
                 directory.resolve(name),
                 live,
@@ -200,7 +201,7 @@ final class TestCluster implements AutoCloseable {
                         _ -> true,
                         _ -> name.equals(standingApart),
                         (_, _, reply) -> reply.accept(awaitsArrivals),
-                        live.wallMillis(),
+                        live.clock(),
                         () -> {}),
                 new LiveCluster(
                         loop,

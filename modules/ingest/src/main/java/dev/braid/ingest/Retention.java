@@ -6,6 +6,7 @@ import dev.braid.ingest.copy.Admission;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.serve.SealedWindows;
 import dev.braid.ingest.store.Store;
+import dev.braid.platform.NodeClock;
 import dev.braid.wire.Windows;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -26,6 +27,7 @@ final class Retention {
 
     private record Sample(long window, long writtenBytes) {}
 
+    private final NodeClock clock;
     private final Admission admission;
     private final Store store;
     private final Ledger ledger;
@@ -43,7 +45,9 @@ final class Retention {
     /** Whether windows that should have gone are kept for a query. */
     private boolean isHeldBack;
 
-    Retention(Admission admission, Store store, Ledger ledger, SealedWindows sealed, LogBudget budget) {
+    Retention(
+            NodeClock clock, Admission admission, Store store, Ledger ledger, SealedWindows sealed, LogBudget budget) {
+        this.clock = clock;
         this.budget = budget;
         limitBytes = budget.limitBytes;
         trio = Shard.trioOf(store.shard());
@@ -76,15 +80,16 @@ final class Retention {
     void apply(Catalog catalog, long siteMillis, long expiredAtAPeerBefore) {
         long present = Windows.of(siteMillis);
         keepWindows = catalog.keepWindows();
+        long unexpired = clock.keptFrom(present, keepWindows);
         long needed = Math.min(
                 catalog.safeBeforeWindow(List.of(trio)), ledger.progress().settledBefore() - 1);
         budget.note(store.shard(), new LogBudget.Use(store.freedBefore(), store.bytes(), ownBytesPerWindow()));
         fitsFromWindow = fitsFrom((long) (NOTICE_SHARE * limitBytes), present);
-        long wanted = Math.max(Math.min(present - keepWindows, expiredAtAPeerBefore), fitsFrom(limitBytes, present));
+        long wanted = Math.max(Math.min(unexpired, expiredAtAPeerBefore), fitsFrom(limitBytes, present));
         ledger.keepFrom(Math.min(firstShardKeepsFrom, sealed.neededFrom(Math.min(wanted, needed))));
         isHeldBack = wanted - Math.max(ledger.oldestKept(), ledger.firstWindow()) > LEAST_RATE_WINDOWS;
         store.note(ledger.progress());
-        ledger.trimMargin(present - keepWindows - Ledger.MARGIN_WINDOWS);
+        ledger.trimMargin(unexpired - Ledger.MARGIN_WINDOWS);
         store.dropBefore(ledger.storedFrom());
         boolean overdue = admission.isFull() && ledger.closedBefore() < wanted - Ledger.MARGIN_WINDOWS;
         stuckSeconds = overdue && stuckAtWindow == ledger.closedBefore() ? stuckSeconds + 1 : 0;

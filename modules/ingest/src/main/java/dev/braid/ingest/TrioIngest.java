@@ -540,7 +540,7 @@ public final class TrioIngest implements Ingest {
     private void expireFormerLogs() {
         loop.schedule(EXPIRY_NANOS, this::expireFormerLogs);
         if (catalog == null) return;
-        long window = Math.min(Windows.of(loop.wallMillis()) - catalog.keepWindows(), catalog.safeBeforeWindow());
+        long window = Math.min(loop.clock().keptFrom(catalog.keepWindows()), catalog.safeBeforeWindow());
         for (ShardLoop each : loops.all()) each.toShard(() -> each.formerLogs.dropBefore(window));
     }
 

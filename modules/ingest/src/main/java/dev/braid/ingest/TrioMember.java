@@ -246,7 +246,7 @@ final class TrioMember implements TrioPeer.Handler {
         exports = new Exports(
                 loop, pulse, peers, store, ledger, history, receipts, lateness, disputes, sealed, arrivals, announcer);
         pages = new PageServer(store);
-        retention = new Retention(admission, store, ledger, sealed, on.budget);
+        retention = new Retention(loop.clock(), admission, store, ledger, sealed, on.budget);
         scrubber = new Scrubber(loop, store);
         Metrics metrics = platform.metrics();
         sealDelay =
@@ -562,14 +562,15 @@ final class TrioMember implements TrioPeer.Handler {
 
     @Override
     public Status status() {
+        long siteMillis = peers.knowsSiteClock() ? peers.siteMillis() : 0;
         return new Status(
                 recovery.isReady(),
                 isStoring(),
                 ledger.syncedSealsBefore(),
                 ledger.settledBefore(),
                 ledger.oldestKept(),
-                catalog.keepWindows(),
-                peers.knowsSiteClock() ? peers.siteMillis() : 0,
+                Math.max(0, loop.clock().keptFrom(Windows.of(siteMillis), catalog.keepWindows())),
+                siteMillis,
                 moves.buckets().newestPlan(),
                 receiptTime.recentMillis(readThrough.nowAt()),
                 catalogFence.mark(),

@@ -10,6 +10,7 @@ import dev.braid.control.witness.GatedStreams;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.TrioIngest;
 import dev.braid.ingest.transport.SiteMessengers;
+import dev.braid.node.clock.Timekeeper;
 import dev.braid.operators.Engine;
 import dev.braid.operators.plan.Planner;
 import dev.braid.overlay.Identity;
@@ -48,6 +49,7 @@ public record NodeCore(
                             "use",
                             use.name().toLowerCase(Locale.ROOT));
         var overlay = new Overlay(platform, self, file.topology(), file.secrets(), file.relayBytesPerSecond());
+        var timekeeper = new Timekeeper(platform, self, overlay);
         var siteMessengers = new SiteMessengers(platform.loop(), self, file.topology(), file.secrets(), overlay);
         var ingest = new TrioIngest(platform, self, siteMessengers::forLoop, file.retentionBytes());
         var ceilings = new Ceilings(platform.loop(), self);
@@ -77,6 +79,7 @@ public record NodeCore(
         control.watch(catalog -> {
             overlay.topology(catalog.topology());
             overlay.catalog(control.clusterId(), catalog.version());
+            timekeeper.follow(catalog.topology());
             siteMessengers.topology(catalog.topology());
             ingest.belongTo(control.clusterId());
             ingest.catalog(catalog);

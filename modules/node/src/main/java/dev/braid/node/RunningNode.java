@@ -226,7 +226,7 @@ public final class RunningNode implements AutoCloseable {
     private History startHistory(NodeCore member) {
         Control control = member.control();
         var live = new LiveResults(
-                loop::execute, self, member.results(), control::catalog, control::isCurrent, loop::wallMillis);
+                loop::execute, self, member.results(), control::catalog, control::isCurrent, loop.clock());
         var tables = new Tables(name -> {
             var page = new CompletableFuture<byte[]>();
             var request = new Control.Request(
@@ -252,7 +252,7 @@ public final class RunningNode implements AutoCloseable {
                                 .anyMatch(state -> state.trio().equals(trio) && state.ready()),
                 member.ingest()::standsApart,
                 member.ingest()::mayAwaitArrivals,
-                loop::wallMillis,
+                loop.clock(),
                 Niceness::lowerThisThread);
         var started = new History(
                 data.resolve("history"),

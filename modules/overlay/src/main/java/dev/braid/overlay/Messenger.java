@@ -19,7 +19,8 @@ public interface Messenger {
         CONTROL,
         HISTORY,
         /** Ingest's further loops. */
-        SHARDS
+        SHARDS,
+        CLOCK
     }
 
     /** What a message yields to. */

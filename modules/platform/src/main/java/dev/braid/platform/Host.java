@@ -4,6 +4,8 @@ package dev.braid.platform;
 public interface Host {
     Hardware hardware();
 
+    Uptime uptime();
+
     /** Whether a loop with so much work should have others beside it. Each costs some CPU, so light work stays on one. */
     boolean isWorthMoreLoops(long microsPerSecond);
 

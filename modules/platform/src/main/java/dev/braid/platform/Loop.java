@@ -37,8 +37,13 @@ public interface Loop {
         return nanos();
     }
 
-    /** This node's idea of the time since the epoch. It may be wrong, drift and step. */
-    long wallMillis();
+    /** This node's time since the epoch. It doesn't leap with the system's clock, but may have been wrong from the start, and then step. */
+    default long wallMillis() {
+        return clock().millis();
+    }
+
+    /** The same for all of a node's loops. */
+    NodeClock clock();
 
     /** Runs a short task, during which both clocks may stand still. The steps of one batch would read them twenty times. */
     default void atOneMoment(Runnable task) {

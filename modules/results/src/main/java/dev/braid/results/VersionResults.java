@@ -133,7 +133,8 @@ final class VersionResults implements FrameReceiver.Listener {
 
     /** After a long stall, windows come in a rush. Consoles and other nodes get a minute to read them, whatever the retention. */
     private long pastRetentionBefore() {
-        long byNumber = next - context.dataflow().catalog().keepWindows();
+        long byNumber =
+                context.loop.clock().keptFrom(next, context.dataflow().catalog().keepWindows());
         if (byNumber < query.lineage().createdWindow()) return query.firstWindow();
         return recentNexts.isEmpty() ? byNumber : Math.min(byNumber, recentNexts.getFirst());
     }

@@ -199,6 +199,7 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
         var onCall = new OnCall(cluster, sources, texts);
         var churn = new Churn(cluster, sources, traffic);
         if (!cluster.isLarge()) new AftermathCheck(cluster, nemesis, sources).start();
+        if (prelude == Prelude.NONE && settings.storms() > 0 && !cluster.isLarge()) nemesis.maybeStepClocks();
         if (prelude == Prelude.ORDINARY_DAY) new WaitCheck(cluster, churn, nemesis).run();
         Runnable endPrelude = prelude.play(cluster, deliveries, texts);
         if (prelude == Prelude.EXPIRY) firstWindow = Windows.of(world.millis()) - Prelude.UNEXPIRED_WINDOWS;

@@ -3,6 +3,7 @@ package dev.braid.world;
 import dev.braid.platform.Hardware;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
+import dev.braid.platform.Uptime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,8 @@ public final class Machine {
     private final Consumer<Platform> boot;
     private final VirtualDisk disk;
     private @Nullable VirtualProcess process;
+    private long boots;
+    private long bootedNanos;
     private long clockOffsetNanos;
     private long driftSinceNanos;
     private double driftPartsPerMillion;
@@ -94,6 +97,8 @@ public final class Machine {
     public void losePower() {
         kill();
         disk.losePower();
+        bootedNanos = world.nanos();
+        boots++;
     }
 
     public void pause() {
@@ -143,6 +148,10 @@ public final class Machine {
     public void mendClock() {
         driftPartsPerMillion = 0;
         clockOffsetNanos = 0;
+    }
+
+    Uptime uptime() {
+        return new Uptime((boots << Integer.SIZE) + index, (world.nanos() - bootedNanos) / 1_000_000);
     }
 
     long wallMillis() {

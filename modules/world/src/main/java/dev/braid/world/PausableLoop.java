@@ -2,6 +2,7 @@ package dev.braid.world;
 
 import dev.braid.platform.Heap;
 import dev.braid.platform.Loop;
+import dev.braid.platform.NodeClock;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -57,8 +58,8 @@ public final class PausableLoop implements Loop {
     }
 
     @Override
-    public long wallMillis() {
-        return process.wallMillis();
+    public NodeClock clock() {
+        return process.clock();
     }
 
     @Override

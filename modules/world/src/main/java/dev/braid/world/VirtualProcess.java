@@ -4,6 +4,7 @@ import dev.braid.platform.Connections;
 import dev.braid.platform.Heap;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Network;
+import dev.braid.platform.NodeClock;
 import dev.braid.platform.RunQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ final class VirtualProcess implements Loop, Network {
     private final World world;
     private final Machine machine;
     private final Heap heap;
+    private final NodeClock clock;
     private final SplittableRandom random;
     private final SplittableRandom programRandom;
     private final long nanosOrigin;
@@ -68,6 +70,7 @@ final class VirtualProcess implements Loop, Network {
         this.random = random;
         host = new VirtualHost(machine, this);
         heap = new Heap(machine.heapBytes.getAsLong());
+        clock = new NodeClock(machine::wallMillis, world::nanos);
         programRandom = random.split();
         nanosOrigin = random.nextLong(1L << 40, 1L << 50);
         runQueue = new RunQueue<>(1, world.nanos());
@@ -107,8 +110,8 @@ final class VirtualProcess implements Loop, Network {
     }
 
     @Override
-    public long wallMillis() {
-        return machine.wallMillis();
+    public NodeClock clock() {
+        return clock;
     }
 
     @Override

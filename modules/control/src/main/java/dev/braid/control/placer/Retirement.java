@@ -49,7 +49,7 @@ final class Retirement {
         for (Query query : state.catalog().queries()) {
             if (query.isOpen() || state.findHandover(query.name()) != null) continue;
             if (!running.contains(query)) {
-                if (agesFrom(query) < view.present(query.plan()) - draft.keepWindows
+                if (agesFrom(query) < loop.clock().keptFrom(view.present(query.plan()), draft.keepWindows)
                         && !awaitsMend(state, query)
                         && !awaitsHistory(state, query)
                         && !new HandoverJudge(view).mayRunOnUntold(state, query)

@@ -6,6 +6,7 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.history.link.OnLoop;
+import dev.braid.platform.NodeClock;
 import dev.braid.results.ResultSeries;
 import dev.braid.results.ResultWindow;
 import dev.braid.results.Results;
@@ -16,7 +17,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ public record LiveResults(
         Results results,
         Supplier<@Nullable Catalog> catalog,
         BooleanSupplier current,
-        LongSupplier wallMillis) {
+        NodeClock clock) {
 
     /**
      * The node at a moment.
@@ -52,7 +52,7 @@ public record LiveResults(
 
     /** @param wanted picks, by their newest versions, the queries whose pasts it gives */
     public View view(Predicate<Query> wanted) throws IOException, InterruptedException {
-        return view(wanted, wallMillis.getAsLong());
+        return view(wanted, clock.millis());
     }
 
     /** The same, by another clock than this node's. */
@@ -83,7 +83,7 @@ public record LiveResults(
         var pasts = new TreeMap<String, Past>();
         named.forEach((name, versions) -> {
             if (wanted.test(versions.getLast()) && results.feed(name) instanceof ResultSeries feed)
-                pasts.put(name, Past.of(versions, feed, now, nowMillis));
+                pasts.put(name, Past.of(versions, feed, now, clock, nowMillis));
         });
         Site here = now.topology().siteOf(self);
         var sites = new ArrayList<>(List.of(here));

@@ -10,6 +10,7 @@ import dev.braid.history.job.Job;
 import dev.braid.history.store.Piece;
 import dev.braid.history.store.Shelf;
 import dev.braid.history.store.Span;
+import dev.braid.platform.NodeClock;
 import dev.braid.results.ResultSeries;
 import java.util.List;
 import java.util.Objects;
@@ -31,7 +32,7 @@ public record Past(List<Query> versions, long firstVersion, Span kept, long read
     private static final long EXPIRING_WINDOWS = 2;
 
     /** @param named every version with the name, oldest first */
-    public static Past of(List<Query> named, ResultSeries feed, Catalog catalog, long nowMillis) {
+    public static Past of(List<Query> named, ResultSeries feed, Catalog catalog, NodeClock clock, long nowMillis) {
         Query newest = named.getLast();
         long next = feed.nextWindow();
         long readableFrom = feed.oldestKeptFor(next - 1);
@@ -47,7 +48,7 @@ public record Past(List<Query> versions, long firstVersion, Span kept, long read
                 ? Math.max(
                         owedFrom(catalog, readableFrom, next),
                         versions.getFirst().firstWindow())
-                : Math.max(newest.lineage().fromWindow(), present - retention);
+                : Math.max(newest.lineage().fromWindow(), clock.keptFrom(present, retention));
         var awaited = new Span(Math.max(from, next), byClock);
         return new Past(versions, first, new Span(from, next), readableFrom, awaited, ended);
     }

@@ -10,6 +10,7 @@ import dev.braid.history.link.OnLoop;
 import dev.braid.history.store.Shelf;
 import dev.braid.history.store.Span;
 import dev.braid.ingest.SealedLog;
+import dev.braid.platform.NodeClock;
 import dev.braid.wire.Windows;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -43,7 +44,7 @@ public record LiveLogs(
         Predicate<String> isReady,
         Predicate<String> standsApart,
         ArrivalCheck arrivals,
-        LongSupplier wallMillis,
+        NodeClock clock,
         Runnable yieldToLiveWork) {
     private static final int MOST_WINDOWS_IN_A_READ = 64;
     private static final long MOST_BYTES_IN_A_READ = 2 << 20;
@@ -76,7 +77,7 @@ public record LiveLogs(
         return OnLoop.<Boolean>await(
                 loop,
                 reply -> reply.complete(log.apply(past.trio().name()) instanceof SealedLog sealed
-                        && sealed.sealedBefore() < Windows.of(wallMillis.getAsLong())));
+                        && sealed.sealedBefore() < Windows.of(clock.millis())));
     }
 
     /** Whether this node is a member that is not ready yet. */
@@ -139,8 +140,7 @@ public record LiveLogs(
             for (String name : now.topology().site(trio.site()).streams())
                 if (now.findStream(name) instanceof StreamDefinition stream)
                     pasts.put(
-                            new Shelf(name, trio.name()),
-                            RowPast.of(now, stream, trio, isKeeper(trio), sealed, wallMillis.getAsLong()));
+                            new Shelf(name, trio.name()), RowPast.of(now, stream, trio, isKeeper(trio), sealed, clock));
         }
         return pasts;
     }

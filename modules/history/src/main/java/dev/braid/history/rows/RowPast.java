@@ -11,6 +11,7 @@ import dev.braid.history.store.Piece;
 import dev.braid.history.store.Shelf;
 import dev.braid.history.store.Span;
 import dev.braid.ingest.SealedLog;
+import dev.braid.platform.NodeClock;
 import dev.braid.wire.Windows;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,16 +36,16 @@ public record RowPast(
     private static final long LEAST_BLOCK_WINDOWS = 60;
 
     static RowPast of(
-            Catalog catalog, StreamDefinition stream, Trio trio, boolean isKeeper, SealedLog log, long nowMillis) {
+            Catalog catalog, StreamDefinition stream, Trio trio, boolean isKeeper, SealedLog log, NodeClock clock) {
         long first = catalog.inputs().stream()
                 .filter(feed -> feed.trio().equals(trio.name()))
                 .mapToLong(feed -> feed.firstWindowOf(stream.name()))
                 .min()
                 .orElse(log.sealedBefore());
         // A clock that jumps ahead takes nothing, since the seals don't follow.
-        long present = Math.min(Windows.of(nowMillis), log.sealedBefore());
+        long present = Math.min(Windows.of(clock.millis()), log.sealedBefore());
         long from = stream.retentionWindows() > 0
-                ? Math.max(stream.keptFromWindow(), present - stream.retentionWindows())
+                ? Math.max(stream.keptFromWindow(), clock.keptFrom(present, stream.retentionWindows()))
                 : catalog.retainedFrom(present, log.oldestKept());
         return new RowPast(
                 stream,

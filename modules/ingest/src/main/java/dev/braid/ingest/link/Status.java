@@ -10,7 +10,7 @@ import dev.braid.wire.WireWriter;
  * @param ready it has merged with its peers since it started
  * @param storing it is ready and has room for batches
  * @param syncedSealsBefore the end of the seals that are on its disk, apart from settled ones that it skipped
- * @param keepWindows the retention in its catalog
+ * @param expiredBefore earlier windows are past their time, by its catalog and its clock
  * @param siteMillis the site's clock, or 0 if it is unsure of that
  * @param newestPlan the last move of buckets that it has heard of
  * @param receiptMillis how long its receipts take, or 0 if it has given none lately
@@ -23,7 +23,7 @@ public record Status(
         long syncedSealsBefore,
         long settledBefore,
         long oldestKept,
-        long keepWindows,
+        long expiredBefore,
         long siteMillis,
         long newestPlan,
         long receiptMillis,
@@ -51,7 +51,7 @@ public record Status(
         out.varint(syncedSealsBefore)
                 .varint(settledBefore)
                 .varint(oldestKept)
-                .varint(keepWindows)
+                .varint(expiredBefore)
                 .varint(siteMillis)
                 .varint(newestPlan)
                 .varint(receiptMillis);

@@ -92,10 +92,7 @@ public final class TrioPeers implements Iterable<TrioPeer> {
     /** Some peer has taken the windows before this one for past their time. */
     public long expiredBefore() {
         long window = 0;
-        for (TrioPeer peer : both)
-            window = Math.max(
-                    window,
-                    Windows.of(peer.status().siteMillis()) - peer.status().keepWindows());
+        for (TrioPeer peer : both) window = Math.max(window, peer.status().expiredBefore());
         return window;
     }
 

@@ -212,6 +212,7 @@ public final class Recovery {
     /** What the merge is waiting for. It completes the sentence "This node is ...". */
     public String activity() {
         if (merged[0] && merged[1] && awaitsCatalog()) return "checking that its catalog is current";
+        if (merged[0] && merged[1] && !loop.clock().isSettled()) return "checking its clock";
         if (!store.startSynced() || (merged[0] && merged[1])) return "waiting for its own disk";
         var waiting = new ArrayList<NodeId>();
         for (TrioPeer peer : peers)
@@ -303,7 +304,7 @@ public final class Recovery {
         for (TrioPeer peer : peers) if (!inherited && !merged[peer.slot()] && !inherit(peer)) return;
         inherited = true;
         for (TrioPeer peer : peers) if (!merged[peer.slot()] && isGreeted(peer)) catchUp(peer);
-        if (!merged[0] || !merged[1] || awaitsCatalog()) return;
+        if (!merged[0] || !merged[1] || awaitsCatalog() || !loop.clock().isSettled()) return;
         agreement.advance();
         if (readyTicket == 0) {
             agreement.votes().withdrawBaselessVotes();

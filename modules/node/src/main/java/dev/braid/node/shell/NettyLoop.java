@@ -3,6 +3,7 @@ package dev.braid.node.shell;
 import dev.braid.platform.Beat;
 import dev.braid.platform.Heap;
 import dev.braid.platform.Loop;
+import dev.braid.platform.NodeClock;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -51,6 +52,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final Timers timers = new Timers();
     private final Scheduler scheduler;
     private final Heap heap;
+    private final NodeClock clock;
     private final LoadMeter loadMeter = new LoadMeter(Path.of("/"));
     private final RandomGenerator random = new BufferedRandom(new SecureRandom());
     private final PassPacer pacer = new PassPacer(System.nanoTime());
@@ -78,6 +80,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
         isNodesOwn = nodes == null;
         scheduler = nodes == null ? new Scheduler(cores()) : nodes.scheduler;
         heap = nodes == null ? new Heap(Runtime.getRuntime().maxMemory()) : nodes.heap;
+        clock = nodes == null ? new NodeClock(System::currentTimeMillis, System::nanoTime) : nodes.clock;
         thread = new FastThreadLocalThread(this::run, name);
         io = new ManualIoEventLoop(
                 thread, sockets == Sockets.EPOLL ? loop -> gate = new ClientGate(loop) : sockets.ioHandler());
@@ -135,7 +138,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     @Override
     public long wallMillis() {
-        return heldMoment() instanceof Moment held ? held.wallMillis : System.currentTimeMillis();
+        return heldMoment() instanceof Moment held ? held.wallMillis : clock.millis();
+    }
+
+    @Override
+    public NodeClock clock() {
+        return clock;
     }
 
     @Override

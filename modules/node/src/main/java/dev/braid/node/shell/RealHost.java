@@ -5,6 +5,7 @@ import dev.braid.platform.Host;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Network;
 import dev.braid.platform.Platform;
+import dev.braid.platform.Uptime;
 import dev.braid.wire.Digest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +18,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 public final class RealHost implements Host, AutoCloseable {
     /** One loop holds over ten times as much, and shards take half a minute to get their share. */
     private static final long LIGHT_MICROS_PER_SECOND = 100_000;
+
+    private static final Path UPTIME = Path.of("/proc/uptime");
 
     private final NettyLoop own;
     private final TcpConnections connections;
@@ -36,6 +39,17 @@ public final class RealHost implements Host, AutoCloseable {
     @Override
     public Hardware hardware() {
         return hardware;
+    }
+
+    @Override
+    public Uptime uptime() {
+        try {
+            double seconds = Double.parseDouble(Files.readString(UPTIME).split(" ", 2)[0]);
+            return new Uptime(hardware.machine(), (long) (seconds * 1000));
+        } catch (IOException unreadable) {
+            // As when the process is out of descriptors. It passes for another boot, so nothing is concluded from it.
+            return new Uptime(own.random().nextLong(), 0);
+        }
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.braid.frame.Schema;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.platform.Heap;
 import dev.braid.platform.Loop;
+import dev.braid.platform.NodeClock;
 import dev.braid.replica.flow.QueryCode;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,8 +41,8 @@ public final class TestLoop implements Loop {
     }
 
     @Override
-    public long wallMillis() {
-        return nanos / 1_000_000;
+    public NodeClock clock() {
+        return new NodeClock(() -> nanos / 1_000_000, this::nanos);
     }
 
     @Override

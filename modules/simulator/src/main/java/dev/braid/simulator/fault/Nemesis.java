@@ -88,6 +88,16 @@ public final class Nemesis {
                     () -> inject(() -> nodeFaults.restartBesideADeadMember(dice.one(mates))));
     }
 
+    /** In one run of three, makes a site's time server go wrong for a while. Call it when there is no other fault. */
+    public void maybeStepClocks() {
+        if (random.nextInt(3) > 0) return;
+        var step = new SiteClockStep(cluster, random);
+        Fault fault = step.begin();
+        begin(fault);
+        step.restartAndCheck();
+        undo(fault);
+    }
+
     /** Makes one node fail in any way, outside a storm. */
     public void strikeOnly(NodeId node, List<NodeId> peers, Duration length) {
         Fault fault = switch (random.nextInt(9)) {
