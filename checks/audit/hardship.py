@@ -182,7 +182,7 @@ def wrong_clock():
     for offset in ("+1h", "-1h"):
         kill(2)
         start(2, LD_PRELOAD=library, FAKETIME=offset, FAKETIME_DONT_FAKE_MONOTONIC="1", FAKETIME_FORCE_MONOTONIC_FIX="0")
-        check(f"a clock at {offset} is reported", ready() and eventually(lambda: warns(2, "ingest-clock-wrong")))
+        check(f"a clock at {offset} is reported", ready() and eventually(lambda: warns(2, "clock-not-followed")))
         flowing(f"with a clock at {offset}")
     kill(2)
     start(2)

@@ -105,7 +105,8 @@ class SiteClockTest extends TableScenario {
     }
 
     private void form(int sites, long errorMillis) {
-        var topology = DrawnGeography.draw(sites, world.forkRandom());
+        var topology = DrawnGeography.draw(2, world.forkRandom());
+        if (sites == 1) topology = topology.without(topology.site("s1"));
         var file = ClusterFile.of(topology, new byte[32], STREAMS + query("n", "measurements"));
         cluster = new SimulatedCluster(world, file, PLANNER, 150);
         operatorsNode = FIRST;
