@@ -44,7 +44,7 @@ class WideCluster(Cluster):
     def start(self, *nodes):
         for node in nodes:
             words = [self.home + "/bin/braid", "node", "--cluster", "cluster.yaml", "--name", node, "--data", self.data(node)]
-            self.processes[node] = launch(self.inside(node) + words, node + ".log", {"BRAID_JAVA_OPTS": self.java, **self.environment.get(node, {})})
+            self.processes[node] = launch(self.inside(node) + words, node + ".log", {"BRAID_JAVA_OPTS": self.java, "BRAID_TRIAL": "1", **self.environment.get(node, {})})
 
     def request(self, node, path, body=None, timeout=5, method=None, headers={}, token=None):
         connection = http.client.HTTPConnection(self.address(node), 8001, timeout=timeout)

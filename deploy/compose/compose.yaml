@@ -6,6 +6,7 @@ x-braid: &braid
   environment:
     BRAID_CLUSTER: /opt/braid/deploy/compose/cluster.yaml
     BRAID_JAVA_OPTS: -Xmx512m
+    BRAID_TRIAL: "1"
 
 x-node: &node
   <<: *braid

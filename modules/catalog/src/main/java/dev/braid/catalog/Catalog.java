@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param keepWindows how long batches and results are kept
  * @param safeBeforeWindow no running query needs batches from before this window, except of the trios whose feeds are held
  * @param revokedTokens each matches a token's id or its name
- * @param spansMachines whether nodes have run on different machines at once. If not, it is a trial, in which each node counts as a machine.
+ * @param spansMachines false in a trial, in which each node counts as a machine.
  * @param keptFromWindow earlier batches and results may have expired under a shorter retention than today's
  */
 public record Catalog(

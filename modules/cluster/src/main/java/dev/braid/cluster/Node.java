@@ -6,4 +6,9 @@ public record Node(NodeId id, String site, String peer, String http) {
     public String host() {
         return peer.substring(0, peer.lastIndexOf(':'));
     }
+
+    /** Whether only its own machine can reach it. Names are not looked up. */
+    public boolean isOnLoopback() {
+        return host().matches("127(\\.\\d+){3}|\\[::1]|localhost");
+    }
 }

@@ -176,11 +176,9 @@ class SavingTest {
     }
 
     @Test
-    @ExpectedToFail(
-            because = "No second machine can have the batch, and the manual's first cluster must give receipts",
-            with = "the answer")
     void aClusterOnOneMachineGivesNoReceipt() {
         var trial = new TestSite(1);
+        trial.spansMachines = true;
         for (int node = 1; node < 3; node++) trial.machine(node).hardware = trial.machine(0).hardware;
         long until = trial.start().run(3000).world.millis();
         assertThat(trial.save(0, TestSite.batch("a", until - 100, until, true, 1)))

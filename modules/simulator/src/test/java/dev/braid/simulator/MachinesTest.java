@@ -1,5 +1,9 @@
 package dev.braid.simulator;
 
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.DrawnGeography;
+import dev.braid.platform.Hardware;
+import dev.braid.cluster.ClusterFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.world.Machine;
@@ -23,6 +27,32 @@ class MachinesTest extends TrioScenario {
         assertThat(receipts()).isPositive().isEqualTo(receipts);
         keysAfter(50);
         assertThat(receipts()).isGreaterThan(receipts);
+    }
+
+    @Test
+    void aClusterThatFormsOnOneMachineGivesReceiptsOnlyOnceItsNodesCallItATrial() {
+        var topology = DrawnGeography.draw(2, world.forkRandom());
+        cluster = new SimulatedCluster(world, ClusterFile.of(topology, new byte[32], STREAMS), PLANNER, 150);
+        restartOn(new Hardware(0, 1, 1));
+        probe(0);
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(receipts()).isZero();
+        assertThat(Requests.ok(cluster, operatorsNode, "GET status", "").toString()).contains("BRAID_TRIAL=1");
+
+        restartOn(new Hardware(0, 1, 1, true));
+        long receipts = receipts();
+        assertThat(receipts).isPositive();
+        restartOn(new Hardware(0, 1, 1));
+        receipts = receipts();
+        world.runFor(Duration.ofSeconds(2));
+        assertThat(receipts()).isGreaterThan(receipts);
+    }
+
+    private void restartOn(Hardware hardware) {
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(machine -> machine.hardware = hardware);
+        world.machines().forEach(Machine::start);
+        world.runFor(Duration.ofSeconds(15));
     }
 
     @Test

@@ -45,6 +45,7 @@ public final class Bootstrap {
     private long aheadHeardNanos;
     private long loggedNanos;
     private long toldNanos;
+    private final boolean isTrial;
     private boolean planning;
     private boolean isInDoubt;
     private @Nullable InitialCatalog initial;
@@ -59,7 +60,9 @@ public final class Bootstrap {
             CatalogProposer proposer,
             PlacerElection election,
             ClusterFile file,
-            Planner planner) {
+            Planner planner,
+            boolean isTrial) {
+        this.isTrial = isTrial;
         this.loop = loop;
         this.channel = channel;
         this.store = store;
@@ -170,7 +173,7 @@ public final class Bootstrap {
         if (waiting != null) tellEveryone();
         if (waiting != null || initial == null || !proposer.isIdle()) return;
         long firstWindow = Windows.of(poll.clusterMillis()) - EARLY_WINDOWS;
-        ClusterState first = initial.build(catalogAcceptor.members(), channel.self(), firstWindow);
+        ClusterState first = initial.build(catalogAcceptor.members(), channel.self(), firstWindow, isTrial);
         proposer.propose(EncodedCatalog.first(loop.random().nextLong() | 1, first), _ -> {});
     }
 

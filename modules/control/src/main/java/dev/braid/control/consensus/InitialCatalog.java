@@ -1,5 +1,6 @@
 package dev.braid.control.consensus;
 
+import dev.braid.cluster.Node;
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -51,7 +52,13 @@ public final class InitialCatalog {
     }
 
     public ClusterState build(List<NodeId> members, NodeId placer, long firstWindow) {
+        return build(members, placer, firstWindow, false);
+    }
+
+    /** @param isTrial whether the operator has said so. A cluster on loopback addresses is one anyway. */
+    ClusterState build(List<NodeId> members, NodeId placer, long firstWindow, boolean isTrial) {
         Draft draft = Draft.first(file.topology(), members, placer, firstWindow);
+        draft.spansMachines = !isTrial && !file.topology().nodes().stream().allMatch(Node::isOnLoopback);
         draft.keepWindows = file.keepWindows();
         long earliest = firstWindow;
         for (Planner.Declaration declaration : declarations)

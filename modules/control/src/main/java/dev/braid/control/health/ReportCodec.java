@@ -68,7 +68,7 @@ final class ReportCodec {
         out.list(report.buckets().entrySet(), (_, trio) -> writeBuckets(out.text(trio.getKey()), trio.getValue()));
         out.i64(report.hardware().machine())
                 .varint(report.hardware().cores())
-                .varint(report.hardware().machineCores());
+                .varint(report.hardware().machineCores()).bool(report.hardware().isTrial());
         out.varint(report.logSpace().usedBytes()).varint(report.logSpace().spareBytes());
         out.list(report.peersAwayMillis().entrySet(), (_, peer) -> {
             Fields.writeNode(out, peer.getKey());
@@ -142,7 +142,7 @@ final class ReportCodec {
                 settledTrios,
                 release,
                 buckets,
-                new Hardware(in.i64(), Fields.readInt(in), Fields.readInt(in)),
+                new Hardware(in.i64(), Fields.readInt(in), Fields.readInt(in), in.bool()),
                 new Ingest.LogSpace(in.varint(), in.varint()),
                 readMap(in, Fields::readNode, WireReader::varint),
                 readSeating(in),

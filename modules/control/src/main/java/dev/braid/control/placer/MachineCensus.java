@@ -1,5 +1,6 @@
 package dev.braid.control.placer;
 
+import dev.braid.control.health.NodeReport;
 import dev.braid.cluster.Node;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
@@ -10,12 +11,14 @@ import java.util.List;
 final class MachineCensus {
     private MachineCensus() {}
 
-    /** Only running nodes compare, since a reboot gives a machine a new id. Containers that have ended up on one machine keep their own addresses. */
+    /** Only running nodes compare, since a reboot gives a machine a new id. Nodes that merely end up on one machine make no trial. */
     static void advance(ClusterState state, Draft draft, ClusterView view) {
         List<Node> nodes = state.topology().nodes();
         if (view.machinesOf(nodes.stream().map(Node::id).toList()) > 1) draft.spansMachines = true;
         else if (nodes.stream()
-                .allMatch(node -> view.report(node.id()) != null
-                        && node.host().equals(nodes.getFirst().host()))) draft.spansMachines = false;
+                .allMatch(node -> view.report(node.id()) instanceof NodeReport report
+                        && (report.hardware().isTrial()
+                                || (node.isOnLoopback() && node.host().equals(nodes.getFirst().host())))))
+            draft.spansMachines = false;
     }
 }

@@ -58,6 +58,7 @@ final class NodeProcess {
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(
                         logs.resolve(node.name() + ".log").toFile()));
+        command.environment().put("BRAID_TRIAL", "1");
     }
 
     synchronized void start() throws IOException {

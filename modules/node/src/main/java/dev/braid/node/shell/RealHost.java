@@ -77,15 +77,16 @@ public final class RealHost implements Host, AutoCloseable {
 
     /** Containers have their own names and addresses, but see their kernel's boot id. */
     private static Hardware survey(int cores) {
+        boolean isTrial = "1".equals(System.getenv("BRAID_TRIAL"));
         try {
             String boot = Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id"))
                     .getFirst();
             long all = Files.readAllLines(Path.of("/proc/stat")).stream()
                     .filter(line -> line.startsWith("cpu") && !line.startsWith("cpu "))
                     .count();
-            return new Hardware(Digest.of(boot).low(), cores, (int) all);
+            return new Hardware(Digest.of(boot).low(), cores, (int) all, isTrial);
         } catch (IOException notLinux) {
-            return new Hardware(new SecureRandom().nextLong(), cores, cores);
+            return new Hardware(new SecureRandom().nextLong(), cores, cores, isTrial);
         }
     }
 }
