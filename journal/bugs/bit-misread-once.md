@@ -8,7 +8,10 @@
 
 **Fix, for raw rows.** Each page that Braid's own writer compresses now has zstd's checksum, which every reader tests on the bytes that it uses. That costs 4 bytes a page.
 
-**Still open** for footers and page headers, for earlier files, and for kept results, which DuckDB writes, with no such sum. These were considered, and not built:
+**Fix, for kept results (0.7).** DuckDB writes those, and has no option for that sum. `PageSums` copies its file and compresses each page again. Writing them with Braid's own writer would have needed DuckDB's sort
+streamed through the node, and would have lost the Bloom filters. The price is zstd for Snappy, which [history](../history.md) measured at 520 ms against 430 for a month's scan, and a second copy while a file is packed. It was not measured again.
+
+**Still open** for footers, page headers and Bloom filters, for spools, and for earlier files. These were considered, and not built:
 
 | Option | Why not |
 | --- | --- |
@@ -16,4 +19,4 @@
 | Refuse if a page has left the cache, by `mincore` | That refuses every question that reads more than the cache holds. |
 | Run each question twice | Sums of doubles and a bare `LIMIT` differ between sound runs. |
 
-**Test.** `RawRowsTest.aReaderNoticesAMisreadValueByItself`. `ReadCheckTest.norIsOneThatTheDiskMisreadsOnlyOnce` is expected to fail.
+**Test.** `RawRowsTest.aReaderNoticesAMisreadValueByItself`. The test of that name in `KeepingTest`, and `ReadCheckTest.norIsOneThatTheDiskMisreadsOnlyOnce`.

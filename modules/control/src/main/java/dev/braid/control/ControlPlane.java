@@ -104,7 +104,16 @@ public final class ControlPlane implements Control {
         var proposer = new CatalogProposer(
                 loop, channel, store, catalogAcceptor, changes -> distributor.publish(changes, this::mayListen));
         election = new PlacerElection(loop, channel, store, catalogAcceptor, proposer);
-        bootstrap = new Bootstrap(loop, channel, store, catalogAcceptor, proposer, election, file, planner, platform.host().hardware().isTrial());
+        bootstrap = new Bootstrap(
+                loop,
+                channel,
+                store,
+                catalogAcceptor,
+                proposer,
+                election,
+                file,
+                planner,
+                platform.host().hardware().isTrial());
         pledger = new Pledger(loop, channel, ceilings);
         witness = new Witness(loop, channel);
         reportBuilder = new ReportBuilder(platform, self, routes, ingest, replicas, results, witness, this::warnings);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.frame.StreamDefinition;
-import dev.braid.testing.ExpectedToFail;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.time.Duration;

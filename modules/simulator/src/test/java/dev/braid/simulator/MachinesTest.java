@@ -1,11 +1,11 @@
 package dev.braid.simulator;
 
-import dev.braid.simulator.cluster.SimulatedCluster;
-import dev.braid.simulator.cluster.DrawnGeography;
-import dev.braid.platform.Hardware;
-import dev.braid.cluster.ClusterFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.cluster.ClusterFile;
+import dev.braid.platform.Hardware;
+import dev.braid.simulator.cluster.DrawnGeography;
+import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -37,7 +37,8 @@ class MachinesTest extends TrioScenario {
         probe(0);
         world.runFor(Duration.ofSeconds(5));
         assertThat(receipts()).isZero();
-        assertThat(Requests.ok(cluster, operatorsNode, "GET status", "").toString()).contains("BRAID_TRIAL=1");
+        assertThat(Requests.ok(cluster, operatorsNode, "GET status", "").toString())
+                .contains("BRAID_TRIAL=1");
 
         restartOn(new Hardware(0, 1, 1, true));
         long receipts = receipts();

@@ -206,7 +206,9 @@ final class Diagnosis {
                             ? trio.name() + " saves nothing, since a receipt needs two machines"
                             : "The loss of either machine would stop " + trio.name(),
                     "Replace one of them with a node on another machine, using `braid nodes replace`"
-                            + (machines == 1 ? ". To try Braid on one machine, start every node with BRAID_TRIAL=1" : ""));
+                            + (machines == 1
+                                    ? ". To try Braid on one machine, start every node with BRAID_TRIAL=1"
+                                    : ""));
     }
 
     private void unfinishedDrain(NodeId node) {

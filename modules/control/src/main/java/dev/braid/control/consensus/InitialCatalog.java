@@ -1,11 +1,11 @@
 package dev.braid.control.consensus;
 
-import dev.braid.cluster.Node;
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.SharedJob;
 import dev.braid.cluster.ClusterFile;
+import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Definitions;

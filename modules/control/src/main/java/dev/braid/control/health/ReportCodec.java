@@ -68,7 +68,8 @@ final class ReportCodec {
         out.list(report.buckets().entrySet(), (_, trio) -> writeBuckets(out.text(trio.getKey()), trio.getValue()));
         out.i64(report.hardware().machine())
                 .varint(report.hardware().cores())
-                .varint(report.hardware().machineCores()).bool(report.hardware().isTrial());
+                .varint(report.hardware().machineCores())
+                .bool(report.hardware().isTrial());
         out.varint(report.logSpace().usedBytes()).varint(report.logSpace().spareBytes());
         out.list(report.peersAwayMillis().entrySet(), (_, peer) -> {
             Fields.writeNode(out, peer.getKey());

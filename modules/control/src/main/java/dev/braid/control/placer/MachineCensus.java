@@ -1,10 +1,10 @@
 package dev.braid.control.placer;
 
-import dev.braid.control.health.NodeReport;
 import dev.braid.cluster.Node;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.NodeReport;
 import java.util.List;
 
 /** Notes whether the cluster is more than a trial on one machine, so that receipts need two. See journal/two-machines.md. */
@@ -18,7 +18,7 @@ final class MachineCensus {
         else if (nodes.stream()
                 .allMatch(node -> view.report(node.id()) instanceof NodeReport report
                         && (report.hardware().isTrial()
-                                || (node.isOnLoopback() && node.host().equals(nodes.getFirst().host())))))
-            draft.spansMachines = false;
+                                || (node.isOnLoopback()
+                                        && node.host().equals(nodes.getFirst().host()))))) draft.spansMachines = false;
     }
 }

@@ -1,6 +1,7 @@
 package dev.braid.history.engine;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.github.luben.zstd.util.Native;
 import dev.braid.history.job.Damaged;
 import dev.braid.history.job.EngineProcess;
 import dev.braid.history.job.Job;
@@ -46,9 +47,10 @@ public final class EngineMain {
     private EngineMain(long memoryBytes, int threads, Path unpacked) throws IOException, SQLException {
         this.memoryBytes = memoryBytes;
         this.threads = threads;
-        // The driver unpacks 70 MB of code there, which a killed process would leave behind.
+        // The driver and zstd unpack 70 MB of code there, which a killed process would leave behind.
         try (var _ = new Scratch(unpacked)) {
             parser = new Database(memoryBytes, 1);
+            Native.load();
         }
         parser.confineTo(null);
         next = newDatabase(memoryBytes, threads);

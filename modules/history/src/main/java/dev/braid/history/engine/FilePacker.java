@@ -4,7 +4,7 @@ import static dev.braid.history.engine.Database.text;
 
 import dev.braid.history.job.Answer;
 import dev.braid.history.job.Job;
-import dev.braid.history.parquet.BlockSums;
+import dev.braid.history.parquet.PageSums;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.PreparedStatement;
@@ -42,10 +42,11 @@ final class FilePacker {
         order.add(Scans.TIME + ", window_row");
         // Raw rows come here only to be cut, and are in their order already.
         boolean isRaw = job.kind() == Job.Kind.RAW_ROWS;
+        String draft = job.target() + ".draft";
         database.execute("COPY (SELECT * FROM (" + rows + ")" + (isRaw ? "" : " ORDER BY " + String.join(", ", order))
-                + ") TO " + text(job.target()) + " (FORMAT parquet, COMPRESSION " + (isRaw ? "zstd" : "snappy")
-                + ", PARQUET_VERSION " + version + ", ROW_GROUP_SIZE " + GROUP_ROWS + ")");
-        BlockSums.addTo(Path.of(job.target()));
+                + ") TO " + text(draft) + " (FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, PARQUET_VERSION "
+                + version + ", ROW_GROUP_SIZE " + GROUP_ROWS + ")");
+        PageSums.copy(Path.of(draft), Path.of(job.target()));
         return Answer.NONE;
     }
 }

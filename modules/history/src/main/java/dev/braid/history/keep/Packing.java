@@ -78,7 +78,8 @@ public record Packing(Archives archives, Engines engines) {
             if (piece.format() == Piece.Format.PARQUET)
                 bytes += archive.pathOf(piece).toFile().length();
         }
-        if (bytes > 0 && bytes > archives.spareBytes()) return;
+        // The packed file is written twice.
+        if (bytes > 0 && 2 * bytes > archives.spareBytes()) return;
         try (Scratch scratch = archives.newScratch()) {
             if (archive.linkInto(scratch.directory(), run::contains).equals(run)) pack(past, scratch, run, span, run);
         }

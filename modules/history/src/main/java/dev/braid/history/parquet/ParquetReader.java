@@ -84,7 +84,7 @@ public final class ParquetReader {
         if (!sums.match()) throw new MalformedException(path + " is damaged or gone");
     }
 
-    private static long startOf(ColumnMetaData chunk) {
+    static long startOf(ColumnMetaData chunk) {
         return chunk.isSetDictionary_page_offset() ? chunk.getDictionary_page_offset() : chunk.getData_page_offset();
     }
 

@@ -43,7 +43,7 @@ import org.apache.parquet.format.Util;
 
 /** A Parquet file that grows by row groups. It is no use after an exception. */
 public final class ParquetWriter implements AutoCloseable {
-    private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
+    static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
 
     static final String NOTES = "braid";
 

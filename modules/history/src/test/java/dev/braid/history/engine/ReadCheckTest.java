@@ -2,10 +2,11 @@ package dev.braid.history.engine;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.history.job.Damaged;
 import dev.braid.history.parquet.BlockSums;
-import dev.braid.testing.ExpectedToFail;
+import dev.braid.history.parquet.PageSums;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -53,24 +54,21 @@ class ReadCheckTest {
     }
 
     @Test
-    @ExpectedToFail(
-            because = "DuckDB reads files by itself, so the check sees a second read and not the first",
-            with = "the misread bit is believed")
     void norIsOneThatTheDiskMisreadsOnlyOnce(@TempDir Path directory) throws Exception {
         Path file = directory.resolve("piece.parquet");
         String name = Database.text(file.toString());
         try (var database = new Database(256 << 20, 2)) {
-            database.execute("COPY (SELECT 'sound' AS v) TO " + name);
-            BlockSums.addTo(file);
+            Path draft = directory.resolve("draft");
+            database.execute("COPY (SELECT 'sound' AS v) TO " + Database.text(draft.toString())
+                    + " (FORMAT parquet, COMPRESSION zstd)");
+            PageSums.copy(draft, file);
             database.execute(ReadCheck.BEGIN);
             String bytes = Files.readString(file, ISO_8859_1);
             Files.writeString(file, bytes.replace("sound", "round"), ISO_8859_1);
-            String answer = database.value("FROM read_parquet(" + name + ")");
+            assertThatThrownBy(() -> database.value("FROM read_parquet(" + name + ")"))
+                    .hasMessageContaining("ZSTD");
             Files.writeString(file, bytes, ISO_8859_1);
-
-            assertThat(verified(database, answer))
-                    .as("the misread bit is believed")
-                    .isIn("sound", DAMAGE);
+            assertThat(outcome(database, "FROM read_parquet(" + name + ")")).isEqualTo("sound");
         }
     }
 

@@ -114,7 +114,11 @@ public final class SimulatedCluster {
         Machine machine = world.add(node.id().name(), node.peer(), bare -> {
             // Members have different numbers of cores, and another after each restart.
             machine(node.id()).threads = 1 + Math.floorMod(node.id().code() + world.millis(), MOST_THREADS);
-            machine(node.id()).hardware = new Hardware(bare.host().hardware().machine(), cores, cores, bare.host().hardware().isTrial());
+            machine(node.id()).hardware = new Hardware(
+                    bare.host().hardware().machine(),
+                    cores,
+                    cores,
+                    bare.host().hardware().isTrial());
             var metrics = new WatchedMetrics(census);
             var platform = new Platform(bare.loop(), bare.network(), bare.disk(), metrics, bare.host());
             NodeCore member = NodeCore.start(platform, itsFile, node.id(), planner);
