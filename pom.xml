@@ -24,6 +24,7 @@
     <module>modules/results</module>
     <module>modules/history</module>
     <module>modules/control</module>
+    <module>modules/upgrade</module>
     <module>modules/console</module>
     <module>modules/gateway</module>
     <module>modules/node</module>

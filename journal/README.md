@@ -150,6 +150,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [postgres-port](postgres-port.md) | Transactions, settings and parameter types at the PostgreSQL port |
 | [raw-history](raw-history.md) | Raw rows as Parquet at their site, and questions that are divided among sites |
 | [answers](answers.md) | How an answer proves what it covers |
+| [upgrade-step](upgrade-step.md) | One step that converts old data and plans every query again, so that nodes know one format |
 | [amended-plans](amended-plans.md) | Fixing what a query computes, without changing the windows of stored plans |
 | [checking-answers](checking-answers.md) | Comparing one-off answers with receipts, under load and faults |
 | [read-checks](read-checks.md) | Verifying just the bytes of Parquet that a question reads |

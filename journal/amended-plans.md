@@ -1,5 +1,7 @@
 # Fixing what a query computes
 
+This is how 0.6 did it. [One step at the upgrade](upgrade-step.md) has replaced it.
+
 Plans are stored, and a window is recomputed whenever a replica replays. So a fix to an operator would change windows that consoles have had. Twins that start from different checkpoints of a table
 would also disagree, which stops their query. Four fixes met this: `LAG` by `window_start`, and late rows in an `ASOF JOIN`, a subquery on a table and a rank `< 2`.
 

@@ -139,6 +139,25 @@ public record Baseline(
                 missed);
     }
 
+    /** For a table that its input would fill with further rows of these sites. */
+    public Baseline lacking(List<String> sites) {
+        List<String> all = Stream.concat(lackingSites.stream(), sites.stream())
+                .distinct()
+                .sorted()
+                .toList();
+        return new Baseline(
+                fromWindow,
+                rightFromWindow,
+                inputFromWindow,
+                regional,
+                checkpoints,
+                absentSites,
+                all,
+                false,
+                rewinds,
+                missed);
+    }
+
     public Baseline replayable(boolean changed) {
         return new Baseline(
                 fromWindow,

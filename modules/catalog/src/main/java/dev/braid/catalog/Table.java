@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The newest row of each key among the changes since a window, or the panes of a long window since then. It belongs to no query: every version that has an equal one reads
  * the same rows, over the sites that it counts, and the table lasts for as long as one of them keeps it.
  *
- * @param id names the definition: the rows, the key and the order. Compare definitions by {@link TableUse#definition}.
+ * @param id names the definition: the rows, the key and the order.
  * @param firstWindow the first whose changes it holds
  * @param inputFromWindow the changes were computed with earlier input counting as empty
  * @param shareName under which each trio compacts its own log into its share of the table. Null if a row can depend on several

@@ -6,7 +6,6 @@ import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Rollup;
 import dev.braid.operators.plan.StageTable;
-import dev.braid.operators.plan.TableBranch;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -83,25 +82,6 @@ public record TableUse(
                 .filter(Objects::nonNull)
                 .flatMap(kept -> kept.checkpoints().stream())
                 .toList();
-    }
-
-    /**
-     * The id of the rows that the table holds, by its reader's plan. The table's own id is that of the release that began it, which may
-     * have written a definition in other words.
-     */
-    public String definition(QueryPlan plan) {
-        if (table.isStandIn() || table.isKeyed()) return table.id();
-        StageTable read = in(plan);
-        if (StageTable.isFiltered(table.id())) return read.filteredId();
-        // Up to 0.4, shares were named after their reader's site stage, and had its filters on places.
-        boolean hasOnlyItsPlaces = !read.ownId().equals(read.id())
-                && !table.id().equals(read.id())
-                && !table.id().equals(table.shareName())
-                && (!table.hasShares()
-                        || TableBranch.at(plan, stage, operator).stream()
-                                .anyMatch(branch -> List.of(branch.nameIn04(plan), branch.nameIn03(plan))
-                                        .contains(table.shareName())));
-        return hasOnlyItsPlaces ? read.ownId() : read.id();
     }
 
     public StageTable in(QueryPlan plan) {

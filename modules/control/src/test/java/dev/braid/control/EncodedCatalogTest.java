@@ -3,21 +3,17 @@ package dev.braid.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.EncodedCatalog;
-import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.PendingScript;
 import dev.braid.control.catalog.PendingStop;
 import dev.braid.control.consensus.InitialCatalog;
 import dev.braid.control.consensus.Members;
 import dev.braid.wire.MalformedException;
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -71,13 +67,9 @@ class EncodedCatalogTest {
     }
 
     @Test
-    void pendingOperationsAreStoredUntilTheyEnd() throws IOException {
-        EncodedCatalog old;
-        try (InputStream stored = EncodedCatalogTest.class.getResourceAsStream("catalog-0.2.0.bin")) {
-            old = EncodedCatalog.apply(null, stored.readAllBytes());
-        }
+    void pendingOperationsAreStoredUntilTheyEnd() {
         var script = new PendingScript(2, List.of("worst"), "CREATE VIEW v AS SELECT 'é'");
-        EncodedCatalog begun = edit(old, draft -> {
+        EncodedCatalog begun = edit(first, draft -> {
             draft.forcedSites.add("oceania1");
             draft.failures.put(3L, new PendingStop("too large", 180));
             draft.scripts.add(script);
@@ -96,35 +88,6 @@ class EncodedCatalogTest {
         assertThat(read.forcedSites()).isEmpty();
         assertThat(read.failures()).isEmpty();
         assertThat(read.scripts()).isEmpty();
-    }
-
-    @Test
-    void aCatalogOfThePreviousReleaseOpensWholeAndCanBeEdited() throws IOException {
-        EncodedCatalog old;
-        try (InputStream stored = EncodedCatalogTest.class.getResourceAsStream("catalog-0.2.0.bin")) {
-            old = EncodedCatalog.apply(null, stored.readAllBytes());
-        }
-        EncodedCatalog edited = EncodedCatalog.apply(
-                null, edit(old, draft -> draft.keepWindows = 600).changesSince(0));
-
-        for (ClusterState state : List.of(old.state(), edited.state())) {
-            assertThat(state.topology().nodes()).hasSize(18);
-            assertThat(state.catalog().queries())
-                    .extracting(Query::name)
-                    .containsExactly("anomalies", "worst", "health");
-            assertThat(state.catalog().revokedTokens()).containsExactly("old");
-            assertThat(state.handovers())
-                    .extracting(handover -> handover.successor().name())
-                    .containsExactly("anomalies", "worst");
-            assertThat(state.handovers())
-                    .allMatch(handover -> handover.earliestEnd() == 200 && handover.sinceVersion() == 2);
-            assertThat(state.moves()).extracting(Move::reason).containsExactly("nearer");
-            assertThat(state.suspendedSites()).containsExactly("oceania1");
-            assertThat(state.draining()).hasSize(1);
-            assertThat(state.failureScores()).hasSize(1);
-        }
-        assertThat(edited.state().catalog().replicas())
-                .containsExactlyInAnyOrderElementsOf(old.state().catalog().replicas());
     }
 
     @Test

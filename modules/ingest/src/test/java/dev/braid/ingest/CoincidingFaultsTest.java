@@ -2,14 +2,9 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.frame.Batch;
-import dev.braid.ingest.store.Label;
-import dev.braid.ingest.store.Store;
 import dev.braid.testing.ExpectedToFail;
-import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
-import dev.braid.world.World;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -36,43 +31,6 @@ class CoincidingFaultsTest {
                         .tryExport(0, Windows.of(now), Windows.of(now))
                         .orElse(1))
                 .isOne();
-    }
-
-    @Test
-    @ExpectedToFail(
-            because = "Release 0.2 may have acknowledged both, and kept no record of that",
-            with = "size: 1 but was: 2")
-    void onlyOneOfTwoOverlappingBatchesThatRelease02SavedCounts() {
-        var upgraded = new TestSite(1);
-        long from = upgraded.world.millis() + 2000;
-        var earlier = new World(1);
-        Machine old = earlier.add("old", "old:1", platform -> {
-            var store = new Store(platform, TestSite.SITE, () -> {});
-            assertThat(store.log().hasRoomForBatch(1000)).isTrue();
-            for (int rows = 1; rows <= 2; rows++) {
-                Batch batch = TestSite.batch("a", from, from + 100, true, rows);
-                Label now = Label.of(TestSite.STREAM, Digest.of(TestSite.STREAM), batch);
-                store.add(
-                        new Label(
-                                now.kind(),
-                                now.key(),
-                                now.source(),
-                                from,
-                                now.until(),
-                                true,
-                                Label.Era.UNENDORSED,
-                                null,
-                                now.marks()),
-                        batch.bytes());
-            }
-            store.log().commit();
-        });
-        old.start();
-        earlier.runFor(Duration.ofMillis(100));
-        for (Machine machine : upgraded.world.machines())
-            machine.disk().restore(old.disk().copy());
-        assertThat(upgraded.start().run(6000).windows().get(Windows.of(from)).batches())
-                .hasSize(1);
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.braid.platform;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
@@ -60,21 +61,48 @@ public final class AtomicFile {
         if (!writing) writeNext();
     }
 
+    /** What a file holds that has this value. */
+    public static byte[] contentOf(byte[] value) {
+        return header(value).raw(value).toBytes();
+    }
+
+    /** The value in a file's content, or null if that is damaged. */
+    public static byte @Nullable [] valueOf(String name, byte[] content) {
+        int length = lengthIn(name, content);
+        if (length < 0 || length > content.length - HEADER_BYTES) return null;
+        return checked(content, Arrays.copyOfRange(content, HEADER_BYTES, HEADER_BYTES + length));
+    }
+
     private byte @Nullable [] read(DiskFile file) {
         var header = new byte[HEADER_BYTES];
-        if (file.read(0, header, 0, HEADER_BYTES) < HEADER_BYTES) return null;
+        int length = file.read(0, header, 0, HEADER_BYTES) < HEADER_BYTES ? -1 : lengthIn(name, header);
+        if (length < 0) return null;
+        var value = new byte[length];
+        return file.read(HEADER_BYTES, value, 0, length) == length ? checked(header, value) : null;
+    }
+
+    /** Negative if the header is damaged. */
+    private static int lengthIn(String name, byte[] header) {
+        if (header.length < HEADER_BYTES) return -1;
         var in = new WireReader(header);
         int version = in.u8();
         int length = in.i32();
-        in.i32();
-        int expected = in.i32();
-        if (in.i32() != checksum(header, CHECKED_BYTES) || length < 0 || length > MAX_BYTES) return null;
+        in.i64();
+        if (in.i32() != checksum(header, CHECKED_BYTES) || length < 0 || length > MAX_BYTES) return -1;
         if (version != VERSION)
             throw new IllegalStateException(name + " has format " + version + ", which needs a newer release of Braid");
-        var value = new byte[length];
-        return file.read(HEADER_BYTES, value, 0, length) == length && checksum(value, length) == expected
-                ? value
-                : null;
+        return length;
+    }
+
+    private static byte @Nullable [] checked(byte[] header, byte[] value) {
+        int expected = new WireReader(header, CHECKED_BYTES - Integer.BYTES, Integer.BYTES).i32();
+        return checksum(value, value.length) == expected ? value : null;
+    }
+
+    private static WireWriter header(byte[] value) {
+        var header = new WireWriter(HEADER_BYTES).u8(VERSION).i32(value.length).i32(0);
+        header.i32(checksum(value, value.length));
+        return header.i32(checksum(header.array(), CHECKED_BYTES));
     }
 
     private void writeNext() {
@@ -118,8 +146,7 @@ public final class AtomicFile {
     }
 
     private boolean writeDraft(String draft, byte[] value, Runnable synced) {
-        var header = new WireWriter(HEADER_BYTES).u8(VERSION).i32(value.length).i32(0);
-        header.i32(checksum(value, value.length)).i32(checksum(header.array(), CHECKED_BYTES));
+        WireWriter header = header(value);
         DiskFile file = null;
         try {
             file = disk.open(draft);

@@ -165,7 +165,7 @@ class ReleasedDataTest {
         var entries = Map.of("filtered", 8, "checkpointed", 8, "joined", 5, "by_customer", 5);
         long next = feed(node, last + 1, 10);
         for (Query query : cluster.catalog().queries())
-            if (List.of("filtered", "joined").contains(query.name())) {
+            if (List.of("filtered", "joined").contains(query.name()) && query.firstWindow() < last) {
                 String name = "tables/" + TableName.of(query.tables().getFirst().table(), 0, "ams");
                 assertThat(files.keySet()).anyMatch(file -> file.startsWith(node + "/" + name));
                 assertThat(cluster.machine(node).disk().copy().keySet()).anyMatch(file -> file.startsWith(name));
@@ -254,6 +254,65 @@ class ReleasedDataTest {
                                 .filter(batch -> batch.rowCount() > 0)
                                 .map(Batch::source)
                                 .toList());
+    }
+
+    @Test
+    void aQueryCannotWaitForLateRowsWhoseArrivalNobodyNoted() throws IOException {
+        Map<String, byte[]> files = unpack("38dce010");
+        long last = JSON.readTree(
+                        Files.readAllLines(directory.resolve("windows.jsonl")).getLast())
+                .get("window")
+                .asLong();
+        NodeId node = start(files, Windows.endMillis(last)).getFirst();
+        long next = feed(node, last + 1, 20);
+        String sql = "CREATE QUERY waits WITH (allowed_lateness = '30 s') AS SELECT COUNT(*) AS n FROM measurements";
+
+        var past = new Control.Request(
+                "POST",
+                List.of("queries"),
+                Map.of("from", Long.toString(last - 90)),
+                sql.getBytes(StandardCharsets.UTF_8));
+        Control.Response refusal = ask(node, (member, reply) -> member.control().handle(past, reply));
+        assertThat(refusal.status()).isEqualTo(422);
+        assertThat(new String(refusal.json(), StandardCharsets.UTF_8)).contains("did not note when late ones came");
+        request(node, "POST", "queries", sql);
+
+        long first = cluster.catalog().queries().getLast().firstWindow();
+        assertThat(first).isBetween(last, next);
+        feed(node, next, 35);
+        assertThat(rows(node, "waits", first + 1)).isEqualTo("[{\"n\":3}]");
+    }
+
+    @Test
+    void theQueriesOfRelease05LoseItsFaultsAndNoWindowThatTheyGaveChanges() throws IOException {
+        Map<String, byte[]> files = unpack("a19d894f-faults");
+        List<String> delivered = Files.readAllLines(directory.resolve("windows.jsonl"));
+        long last = JSON.readTree(delivered.getLast()).get("window").asLong();
+        assertThat(delivered.toString()).contains("\"was\":null").doesNotContain("\"was\":120");
+        // The stored plans of these three must compute what they gave again.
+        files.keySet().removeIf(name -> name.matches(".*/(results|replica)/[567]-.*\\.w1"));
+        List<NodeId> nodes = start(files, Windows.endMillis(last));
+        NodeId node = nodes.getFirst();
+        long next = feed(node, last + 1, 30);
+        String late =
+                "{\"source\": \"behind\", \"from\": %d000, \"until\": %d000, \"last\": true, \"rows\": [{\"ts\": %1$d000, \"target\": \"198.18.1.1\"}]}";
+        Batch batch = parse("measurements", late.formatted(next - 8, next - 7));
+        this.<SaveOutcome>ask(node, (member, reply) -> member.ingest().save("ams", "measurements", batch, reply));
+        next = feed(node, next, 6);
+
+        assertAreUnchanged(delivered, nodes);
+        for (String name : List.of("lagging", "lagging.europe"))
+            assertThat(rows(node, name, next - next % 3 - 1)).as(name).isEqualTo("[{\"sent\":9,\"was\":9}]");
+        assertThat(JSON.readTree(rows(node, "last_routed", next - 1)).valueStream())
+                .filteredOn(row -> row.get("source").asText().equals("behind"))
+                .singleElement()
+                .matches(row -> row.get("origin_as").isNumber());
+        assertThat(cluster.catalog().queries())
+                .filteredOn(Query::isOpen)
+                .allMatch(query -> query.sitesLackingInTables().isEmpty())
+                .filteredOn(query -> query.name().equals("last_heard"))
+                .singleElement()
+                .matches(query -> query.tables().getFirst().table().hasFinalSums());
     }
 
     @Test
@@ -372,7 +431,7 @@ class ReleasedDataTest {
             files.forEach((name, content) -> {
                 if (name.startsWith(node + "/")) disk.put(name.substring(name.indexOf('/') + 1), content);
             });
-            cluster.machine(node).disk().restore(disk);
+            cluster.machine(node).disk().restore(Upgrades.of(disk, new SqlPlanner(), directory));
             cluster.machine(node).stepClock(clockOffsetMillis);
             cluster.machine(node).start();
         }

@@ -17,7 +17,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** A cluster whose queries are changed by scripts, each of which counts rows. */
 abstract class ScriptScenario extends TableScenario {
@@ -69,6 +71,10 @@ abstract class ScriptScenario extends TableScenario {
 
     /** Restarts the cluster on a catalog as an earlier release, or a bug, could have left it. */
     void rewriteCatalog(Consumer<Draft> edit) {
+        rewriteCatalog(edit, disk -> disk);
+    }
+
+    void rewriteCatalog(Consumer<Draft> edit, UnaryOperator<Map<String, byte[]>> beforeStart) {
         world.machines().forEach(Machine::losePower);
         var offline = new World(1);
         var stores = new ArrayList<CatalogStore>();
@@ -86,7 +92,9 @@ abstract class ScriptScenario extends TableScenario {
         stores.forEach(store -> store.offer(newest.next(draft.toState())));
         offline.runFor(Duration.ofSeconds(5));
         for (Machine machine : world.machines()) {
-            machine.disk().restore(offline.machine(machine.name()).disk().copy());
+            machine.disk()
+                    .restore(beforeStart.apply(
+                            offline.machine(machine.name()).disk().copy()));
             machine.start();
         }
         world.runFor(Duration.ofSeconds(20));

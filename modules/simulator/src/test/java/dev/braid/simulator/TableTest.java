@@ -11,12 +11,10 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.Stage;
 import dev.braid.operators.plan.StageTable;
-import dev.braid.operators.plan.TableBranch;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.simulator.check.ResultCheck;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.SimulatedSource;
-import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
@@ -220,10 +218,6 @@ class TableTest extends TableScenario {
     void aTableIsStoredUnderTheSameNameInEveryRelease() {
         var query = (Planner.DeclaredQuery)
                 PLANNER.plan(List.of(), STREAMS + query("n", TABLE)).getLast();
-        assertThat(TableBranch.of(query.plan()))
-                .extracting(table -> table.nameIn04(query.plan()))
-                .containsExactly(Digest.of("measurements [] [ts:TIMESTAMP0, target:INET0] [1] [0]")
-                        .toString());
         assertThat(StageTable.all(query.plan()))
                 .extracting(StageTable::id)
                 .containsExactly("4ff9c0f3b8fd337515b92c8c5c67cc9d");

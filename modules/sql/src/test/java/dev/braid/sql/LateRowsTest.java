@@ -28,7 +28,6 @@ class LateRowsTest {
             "SELECT THIS_SECOND() AS ts, n, CAST(COUNT(*) AS VARCHAR) AS tag FROM r GROUP BY n";
 
     private final List<ReferenceRun> runs = new ArrayList<>();
-    private boolean usesFormerPlan;
 
     @ParameterizedTest
     @ValueSource(
@@ -146,14 +145,11 @@ class LateRowsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            COALESCE(a.n, b.n) AS n, %s      |                             | false | [[1, ab], [2, a-], [3, -b]]
-            COALESCE(b.n, a.n) AS n, MAX(%s) | GROUP BY COALESCE(b.n, a.n) | false | [[1, ab], [2, a-], [3, -b]]
-            COALESCE(a.n, b.n) AS n, %s      |                             | true  | [[1, ab], [2, ab]]
-            COALESCE(a.n, b.n) AS n, %s      | WHERE b.n IS NULL           | false | []
+            COALESCE(a.n, b.n) AS n, %s      |                             | [[1, ab], [2, a-], [3, -b]]
+            COALESCE(b.n, a.n) AS n, MAX(%s) | GROUP BY COALESCE(b.n, a.n) | [[1, ab], [2, a-], [3, -b]]
+            COALESCE(a.n, b.n) AS n, %s      | WHERE b.n IS NULL           | []
             """)
-    void aLateRowPassesAFullJoinUnlessThatDependsOnItsPartner(
-            String columns, String rest, boolean plannedBy05, String expected) {
-        usesFormerPlan = plannedBy05;
+    void aLateRowPassesAFullJoinUnlessThatDependsOnItsPartner(String columns, String rest, String expected) {
         start(
                 "SELECT THIS_SECOND() AS ts, " + columns.formatted("COALESCE(a.tag, '-') || COALESCE(b.tag, '-')")
                         + " AS tag FROM (SELECT n, tag FROM r WHERE tag = 'a') a FULL JOIN (SELECT n, tag FROM r WHERE tag = 'b') b ON a.n = b.n "
@@ -167,10 +163,8 @@ class LateRowsTest {
         assertThat(next()).isEqualTo(expected);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aLateRowPassesASubqueryOnATable(boolean plannedBy05) {
-        usesFormerPlan = plannedBy05;
+    @Test
+    void aLateRowPassesASubqueryOnATable() {
         start("""
                 SELECT ts, n, tag FROM r WHERE tag > (
                   SELECT MAX(l.tag) FROM LATEST((SELECT ts, n, tag FROM r WHERE tag = 'limit'), DESCRIPTOR(ts), DESCRIPTOR(n)) l WHERE l.n = r.n)""", "");
@@ -180,7 +174,7 @@ class LateRowsTest {
 
         next(late("ams", 1, 1, "over"), late("ams", 1, 2, "below"), late("ams", 1.5, 3, "new"));
 
-        assertThat(next()).isEqualTo(plannedBy05 ? "[[3, old]]" : "[[1, over], [3, new]]");
+        assertThat(next()).isEqualTo("[[1, over], [3, new]]");
     }
 
     /** The manual's rule, written with none of the planner's or the engine's code. */
@@ -262,12 +256,11 @@ class LateRowsTest {
     }
 
     private void start(String view, String shown, String filter) {
-        List<QueryPlan> plans = Agreement.declare(
+        QueryPlan plan = Agreement.declare(
                         TestData.STREAMS,
                         "CREATE QUERY q AS WITH v AS (" + view + ") SELECT n, " + shown
                                 + " FROM LATEST(TABLE v, DESCRIPTOR(ts), DESCRIPTOR(n)) " + filter)
-                .plans();
-        QueryPlan plan = usesFormerPlan ? plans.getLast() : plans.getFirst();
+                .plan();
         runs.add(new ReferenceRun(plan, TestData.REGIONS, TestData.FIRST));
         runs.add(new ReferenceRun(plan, Engine.compile(plan), TestData.REGIONS, TestData.FIRST, 3));
         for (StageTable table : StageTable.all(plan))

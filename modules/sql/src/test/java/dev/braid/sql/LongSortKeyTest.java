@@ -8,8 +8,6 @@ import dev.braid.frame.Schema;
 import dev.braid.operators.Engine;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
-import dev.braid.operators.plan.Stage;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -29,13 +27,6 @@ class LongSortKeyTest {
     @Test
     void oneThatWouldNotFitInAFrameCutsTheResultAndDoesNotStopTheQuery() {
         assertThat(rowsGiven(QUERY.plan(), "往".repeat(2000))).isBetween(2080, 2100);
-    }
-
-    @Test
-    void aPlanOfAnEarlierReleaseGivesTheRowsThatItDid() {
-        assertThat(rowsGiven(QUERY.plans().getLast(), "x".repeat(1000))).isEqualTo(4109);
-        for (Stage stage : QUERY.plans().getLast().stages())
-            assertThat(new String(stage.program(), StandardCharsets.UTF_8)).doesNotContain("shownColumns");
     }
 
     /** Of 5,000 rows, which must be the first. */

@@ -2,7 +2,6 @@ package dev.braid.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import java.sql.SQLException;
@@ -65,15 +64,6 @@ class PlaceFiltersTest {
                         for (String test : List.of("= 'europe'", "IS DISTINCT FROM 'asia'"))
                             checked(data, CHAIN.formatted(first, second, table + ".region " + test));
         }
-    }
-
-    /** Otherwise its script, applied again, would be taken for a change. */
-    @Test
-    void thePlanThatAnEarlierReleaseMadeIsStillKnown() {
-        Planner.DeclaredQuery declared =
-                Agreement.declare(TestData.STREAMS, script(CHAIN.formatted("", "", "a.region = 'europe'")));
-        assertThat(readsOceania(declared.plan())).isFalse();
-        assertThat(readsOceania(declared.plans().getLast())).isTrue();
     }
 
     private static String script(String select) {

@@ -327,9 +327,7 @@ final class BackupSql {
 
     private static boolean hasFingerprint(Planned planned, String fingerprint) {
         Planner.DeclaredQuery query = planned.query();
-        return query.plans().stream()
-                .anyMatch(
-                        plan -> fingerprint(Definitions.key(query.sql(), plan)).equals(fingerprint));
+        return fingerprint(Definitions.key(query.sql(), query.plan())).equals(fingerprint);
     }
 
     private Planned plan(

@@ -108,7 +108,7 @@ final class QueryChanges {
 
     private void checkKeepsItsTables(Draft draft, Query old, Planner.DeclaredQuery declared) {
         var tables = new TableChoice(context.view(), context.state(), draft, old);
-        if (tables.wouldEmptyATable(tables.planOf(declared)))
+        if (tables.wouldEmptyATable(declared.plan()))
             throw new Refusal(
                     409,
                     "a LATEST table of " + old.name()

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param forcedSites the suspended sites for which an operator accepts that consoles may disagree at the cut, and tables keep their rows
  * @param failures by id, why versions and shared jobs have failed that are yet to be stopped
  * @param expiredBeforeWindow earlier input may have gone under a shorter retention than today's, or for want of room
+ * @param arrivalsFromWindow nothing says when the late rows of earlier windows came, so no query can wait for them. {@link Query#OPEN} stands for the present.
  */
 public record ClusterState(
         Catalog catalog,
@@ -47,7 +48,8 @@ public record ClusterState(
         List<SiteSilence> silences,
         List<String> forcedSites,
         SortedMap<Long, PendingStop> failures,
-        List<PendingScript> scripts) {
+        List<PendingScript> scripts,
+        long arrivalsFromWindow) {
 
     public Topology topology() {
         return catalog.topology();

@@ -65,6 +65,7 @@ public final class Draft {
     public long keptFromWindow;
     public long safeBeforeWindow;
     public long expiredBeforeWindow;
+    public long arrivalsFromWindow;
     public boolean spansMachines;
     private long nextQueryId;
     /** The replicas as they were last indexed, which takes longer than to see that they have not changed. */
@@ -96,6 +97,7 @@ public final class Draft {
         placer = base.placer();
         fill(keyedTables, catalog.keyedTables());
         expiredBeforeWindow = base.expiredBeforeWindow();
+        arrivalsFromWindow = base.arrivalsFromWindow();
         nextQueryId = base.nextQueryId();
         definitions = base.definitions();
         fill(draining, base.draining());
@@ -147,7 +149,8 @@ public final class Draft {
                         List.of(),
                         List.of(),
                         Collections.emptySortedMap(),
-                        List.of()),
+                        List.of(),
+                        0),
                 1);
         draft.members.addAll(members);
         return draft;
@@ -411,7 +414,8 @@ public final class Draft {
                 List.copyOf(silences),
                 List.copyOf(forcedSites),
                 Collections.unmodifiableSortedMap(new TreeMap<>(failures)),
-                List.copyOf(scripts));
+                List.copyOf(scripts),
+                arrivalsFromWindow);
     }
 
     /** The open queries that can need some of these trios. */

@@ -36,7 +36,6 @@ public final class EncodedCatalog {
     private final long clusterId;
     private final SortedMap<String, Section> sections;
     private final ClusterState state;
-    private final boolean isFormer;
 
     private EncodedCatalog(
             long clusterId, long version, SortedMap<String, Section> sections, @Nullable EncodedCatalog base) {
@@ -53,10 +52,7 @@ public final class EncodedCatalog {
                 return sections.containsKey(name);
             }
         };
-        isFormer = FormerCatalog.isOne(stored);
-        state = isFormer
-                ? FormerCatalog.read(version, stored)
-                : StateSections.join(version, stored, base == null ? null : base.state.topology());
+        state = StateSections.join(version, stored, base == null ? null : base.state.topology());
     }
 
     /** Encodes the first state of a cluster, whose random id tells it from any other. */
@@ -66,7 +62,7 @@ public final class EncodedCatalog {
 
     /** Encodes a later state. */
     public EncodedCatalog next(ClusterState later) {
-        return encode(clusterId, later, isFormer ? null : this);
+        return encode(clusterId, later, this);
     }
 
     /** Null if the changes build on sections that the base doesn't have. */

@@ -19,6 +19,7 @@ public record Handover(String name, Purpose purpose, long earliestEnd, boolean u
     @JsonSubTypes({
         @JsonSubTypes.Type(Replace.class),
         @JsonSubTypes.Type(Renew.class),
+        @JsonSubTypes.Type(Replan.class),
         @JsonSubTypes.Type(Drop.class),
         @JsonSubTypes.Type(Stop.class)
     })
@@ -33,6 +34,13 @@ public record Handover(String name, Purpose purpose, long earliestEnd, boolean u
      * @param admits the trios of new sites that open when the version ends
      */
     public record Renew(Query version, List<String> admits) implements Purpose {}
+
+    /**
+     * The same text goes on with the plan and tables that an upgrade has chosen. This can't be called off.
+     *
+     * @param sources for each of those tables, the place among the present ones of that whose baseline it may start from, or -1
+     */
+    public record Replan(Query version, List<Integer> sources) implements Purpose {}
 
     public record Drop() implements Purpose {}
 
@@ -52,6 +60,7 @@ public record Handover(String name, Purpose purpose, long earliestEnd, boolean u
         return switch (purpose) {
             case Replace(Query text) -> text;
             case Renew renew -> renew.version();
+            case Replan replan -> replan.version();
             case Drop _, Stop _ -> null;
         };
     }
@@ -62,6 +71,10 @@ public record Handover(String name, Purpose purpose, long earliestEnd, boolean u
 
     public @Nullable String stoppedBecause() {
         return purpose instanceof Stop(String reason) ? reason : null;
+    }
+
+    public boolean isReplan() {
+        return purpose instanceof Replan;
     }
 
     public boolean isReplacement() {

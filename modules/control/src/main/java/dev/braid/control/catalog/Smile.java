@@ -19,7 +19,7 @@ import java.io.UncheckedIOException;
  * Turns the catalog's records into Smile, a binary JSON, and back. The names of their components and constants are the stored format. A
  * component that an older catalog lacks is 0, false or null. See journal/catalog-format.md.
  */
-final class Smile {
+public final class Smile {
     /** Names recur thousands of times in a large catalog, so they share one string. */
     private static final class SharedStrings extends JsonDeserializer<String> {
         @Override
@@ -41,7 +41,7 @@ final class Smile {
 
     private Smile() {}
 
-    static byte[] write(Object value) {
+    public static byte[] write(Object value) {
         try {
             return MAPPER.writeValueAsBytes(value);
         } catch (IOException e) {

@@ -24,7 +24,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts a state into sections, so that a change costs only those that it touches: a move rewrites a few hundred bytes, not every site and plan. */
-final class StateSections {
+public final class StateSections {
     static final String MEMBERS = "members";
 
     private static final TypeFactory TYPES = TypeFactory.defaultInstance();
@@ -80,6 +80,7 @@ final class StateSections {
         parts.put("handovers", state.handovers());
         parts.put("scores", state.failureScores());
         parts.put("expired", state.expiredBeforeWindow());
+        parts.put("arrivals-from", state.arrivalsFromWindow());
         parts.put("slice-orders", state.sliceOrders());
         parts.put("requests", state.servedRequests());
         parts.put("silences", state.silences());
@@ -97,7 +98,7 @@ final class StateSections {
     }
 
     /** @param earlier is kept if no site has changed, since those who follow the catalog redo much for a new topology */
-    static ClusterState join(long version, Sections sections, @Nullable Topology earlier) {
+    public static ClusterState join(long version, Sections sections, @Nullable Topology earlier) {
         return new StateSections(sections, earlier).state(version);
     }
 
@@ -128,7 +129,8 @@ final class StateSections {
                 list("forced", String.class),
                 sections.read(
                         "failures", decoder(TYPES.constructMapType(TreeMap.class, Long.class, PendingStop.class))),
-                list("scripts", PendingScript.class));
+                list("scripts", PendingScript.class),
+                one("arrivals-from", Long.class));
     }
 
     private Catalog catalog(long version) {
@@ -151,14 +153,13 @@ final class StateSections {
                 jobs,
                 list("tables", KeyedTable.class),
                 sections.has("spans-machines") && one("spans-machines", Boolean.class),
-                one(sections.has("kept-from") ? "kept-from" : "expired", Long.class));
+                one("kept-from", Long.class));
     }
 
     /** Also notes its replicas. */
     private Query query(long id) {
         replicas.add(sections.read("replicas/" + id, listDecoder(Replica.class).andThen(Placement.Group::new)));
-        // Release 0.5 stored a copy for each version.
-        String name = sections.has("plan-of/" + id) ? one("plan-of/" + id, String.class) : Long.toString(id);
+        String name = one("plan-of/" + id, String.class);
         QueryPlan plan = one("plan/" + name, QueryPlan.class);
         Function<byte[], Query> bare = decoder(TYPES.constructType(Query.class));
         return sections.read("query/" + id, bare.andThen(query -> query.with(plan)));

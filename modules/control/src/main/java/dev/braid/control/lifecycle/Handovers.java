@@ -34,10 +34,12 @@ public final class Handovers {
     private final HandoverJudge judge;
     private final Patience patience;
     private final PendingScripts scripts;
+    private final Replans replans;
 
     public Handovers(Loop loop, ClusterView view, Planner planner) {
         this.view = view;
         judge = new HandoverJudge(view);
+        replans = new Replans(loop, view);
         patience = new Patience(loop);
         scripts = new PendingScripts(loop, view, planner);
     }
@@ -47,10 +49,10 @@ public final class Handovers {
     }
 
     /** Holds the query's versions at the handover's earliest end. */
-    static void begin(ClusterState state, Draft draft, Handover handover) {
+    public static void begin(ClusterState state, Draft draft, Handover handover) {
         Event event = switch (handover.purpose()) {
             case Handover.Replace _ -> Event.DECLARE;
-            case Handover.Renew _ -> Event.RENEW;
+            case Handover.Renew _, Handover.Replan _ -> Event.RENEW;
             case Handover.Drop _ -> Event.DROP;
             case Handover.Stop _ -> Event.FAIL;
         };
@@ -108,8 +110,9 @@ public final class Handovers {
         for (Handover handover : state.handovers())
             if (handover.successor() == null)
                 judge.agreedEnd(state, handover).ifPresent(end -> endAlone(state, draft, handover, end));
+        replans.advance(state, draft);
         Map<Long, List<Handover>> groups = state.handovers().stream()
-                .filter(handover -> handover.successor() != null)
+                .filter(handover -> handover.successor() != null && !handover.isReplan())
                 .collect(Collectors.groupingBy(Handover::sinceVersion, TreeMap::new, Collectors.toList()));
         patience.follow(groups.keySet());
         scripts.follow(state);
@@ -169,7 +172,7 @@ public final class Handovers {
         logEnd(handover, end);
     }
 
-    private static void check(ClusterState state, Draft draft) {
+    static void check(ClusterState state, Draft draft) {
         VersionLife.checkStep(state, draft.asChanged(state));
         CatalogSize.check(state, draft.asChanged(state));
     }
@@ -252,7 +255,7 @@ public final class Handovers {
         QueryLife.step(draft, handover.name(), Event.GIVE_UP, () -> release(draft, handover));
     }
 
-    private static void release(Draft draft, Handover handover) {
+    static void release(Draft draft, Handover handover) {
         draft.handovers.remove(handover);
         draft.queries.replaceAll(query -> query.name().equals(handover.name()) && query.holdWindow() != Query.OPEN
                 ? query.holdingAt(Query.OPEN)

@@ -125,9 +125,8 @@ public final class PendingScripts {
             new ScriptEditor(view, state).declare(draft, ready.script(), OptionalLong.empty());
     }
 
-    /** Release 0.4 stored no text, and no text may stop the node, even by finding a fault in the planner. */
+    /** No text may stop the node, even by finding a fault in the planner. */
     private Reading read(ClusterState state, PendingScript pending, long nowMillis) {
-        if (pending.sql().isEmpty()) return new Unreadable();
         try {
             return new Ready(PlannedScript.of(planner, state, pending.sql(), nowMillis));
         } catch (RuntimeException | StackOverflowError | AssertionError failure) {

@@ -37,6 +37,7 @@ public final class ReplayedPast {
         // A site that is cut off keeps only what the last catalog that it heard of asks for.
         long kept = Math.max(state.catalog().inputKeptFrom(plan), Lag.keptFrom(view, state.catalog(), plan, counted));
         kept = Math.min(kept, state.catalog().oldestHistory(Windows.of(view.millis()), plan));
+        if (plan.latenessWindows() > 0) kept = Math.max(kept, state.arrivalsFromWindow());
         return Math.min(firstWindow, Math.max(wanted, Math.max(kept, beginningOf(state, old))));
     }
 
@@ -60,7 +61,8 @@ public final class ReplayedPast {
     private static boolean hasNewPanes(Query old, QueryPlan plan) {
         return StageTable.all(plan).stream()
                 .filter(StageTable::isOfPanes)
-                .anyMatch(panes -> old.tables().stream().noneMatch(use -> panes.canRead(use.definition(old.plan()))));
+                .anyMatch(panes -> old.tables().stream()
+                        .noneMatch(use -> panes.id().equals(use.table().id())));
     }
 
     /** The most that one of a version's replicas takes in for a window. The next text is taken to be like it. */

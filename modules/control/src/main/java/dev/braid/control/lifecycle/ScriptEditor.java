@@ -144,8 +144,7 @@ public final class ScriptEditor {
     /** The query was planned on the draft's definitions before this place. */
     public void declareQuery(Draft draft, Planner.DeclaredQuery declared, int place, OptionalLong from) {
         declareQuery(draft, declared, from);
-        for (QueryPlan plan : declared.plans())
-            draft.definitions = draft.definitions.binding(Definitions.key(declared.sql(), plan), place);
+        draft.definitions = draft.definitions.binding(Definitions.key(declared.sql(), declared.plan()), place);
     }
 
     private void declareQuery(Draft draft, Planner.DeclaredQuery declared, OptionalLong from) {
@@ -168,7 +167,7 @@ public final class ScriptEditor {
                     409,
                     name + " has a retention and the new text has none, which would delete its history;"
                             + " give it one, however short");
-        QueryPlan plan = new TableChoice(view, state, draft, exists ? old : null).planOf(declared);
+        QueryPlan plan = declared.plan();
         if (old != null && old.isOpen()) {
             new Replacements(view).replace(state, draft, old, declared.sql(), plan);
         } else
@@ -190,6 +189,14 @@ public final class ScriptEditor {
         long oldest = Math.max(
                 state.oldestInput(Windows.of(view.millis()), plan.latenessWindows()),
                 Lag.keptFrom(view, state.catalog(), plan, draft.triosFor(plan)));
+        long waitsFrom =
+                plan.latenessWindows() == 0 ? 0 : Math.min(state.arrivalsFromWindow(), Windows.of(view.millis()));
+        if (from.isPresent() && from.getAsLong() < waitsFrom)
+            throw new Refusal(
+                    422,
+                    name + " has an allowed lateness, so it can't start before window " + waitsFrom
+                            + ": the release that saved the earlier rows did not note when late ones came. One-off SQL counts them all");
+        oldest = Math.max(oldest, waitsFrom);
         // With an allowed lateness it begins that far back, so that it gives windows at once.
         long first = from.orElse(Math.min(Math.max(view.present(plan), oldest), Windows.of(view.millis())));
         long inHistory = state.catalog().oldestHistory(Windows.of(view.millis()), plan);
@@ -274,8 +281,7 @@ public final class ScriptEditor {
     /** Whether a version has this statement's text and plan. */
     public static boolean isSame(Query query, Planner.DeclaredQuery declared) {
         return query.sql().equals(declared.sql())
-                && declared.plans().stream()
-                        .anyMatch(plan -> PlanIdentity.isSame(unbounded(query.plan()), unbounded(plan)));
+                && PlanIdentity.isSame(unbounded(query.plan()), unbounded(declared.plan()));
     }
 
     /** A stage that has taken over a checkpointed table has a longer history than was planned. */

@@ -70,7 +70,7 @@ final class Successors {
                 .filter(version -> version.endWindow() > Math.max(cut, version.firstWindow()))
                 .toList();
         switch (handover.purpose()) {
-            case Handover.Renew _ -> past.forEach(this::renew);
+            case Handover.Renew _, Handover.Replan _ -> past.forEach(this::renew);
             case Handover.Replace(Query text) -> {
                 if (parent() instanceof Query parent) begin(text, parent, parent.inputFromWindow(), Query.OPEN);
                 else begin(text, chain.getLast(), Query.OPEN);

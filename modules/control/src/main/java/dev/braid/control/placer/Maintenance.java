@@ -13,6 +13,7 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Handover;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
@@ -50,13 +51,16 @@ final class Maintenance {
     /** Only as often as retention calls for, since every version is written on every node. */
     void advanceSafeWindow(ClusterState state, Draft draft) {
         long now = Windows.of(view.millis());
+        if (draft.arrivalsFromWindow == Query.OPEN) draft.arrivalsFromWindow = now;
+        // A new plan may be about to build its tables from all the input that is left.
+        if (state.handovers().stream().anyMatch(Handover::isReplan)) return;
         long fitsFrom =
                 state.topology().trios().stream().mapToLong(this::fitsFrom).reduce(0, Math::max);
         long keepWindows = Math.min(draft.keepWindows, Math.max(now - fitsFrom, ClusterFile.LEAST_KEEP_WINDOWS));
         // A log that is nearly at its size limit keeps less than the retention time, and no new query may count on
         // more.
         if (fitsFrom > draft.expiredBeforeWindow) draft.expiredBeforeWindow = fitsFrom + keepWindows / 8;
-        // A mark from 0.5 may stand for such a cut, which questions must not take for expiry.
+        // Questions must not take such a cut for expiry.
         if (fitsFrom > 0) draft.keptFromWindow = 0;
         long step = Math.min(LONGEST_STEP_WINDOWS, keepWindows / 4);
         long due = draft.safeBeforeWindow + step;

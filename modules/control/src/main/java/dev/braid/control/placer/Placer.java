@@ -16,7 +16,6 @@ import dev.braid.control.lifecycle.QuerySites;
 import dev.braid.control.lifecycle.RegionalFeeds;
 import dev.braid.control.lifecycle.Sharing;
 import dev.braid.control.lifecycle.Stops;
-import dev.braid.control.lifecycle.StoredTexts;
 import dev.braid.control.messaging.ReportGroups;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.placement.PlacementInput;
@@ -64,7 +63,6 @@ public final class Placer {
 
         /** These look at every site and query, so they run only twice in a period of the reports: each second, up to 100 sites. */
         final List<Pass> periodic = List.of(
-                new Pass("checking stored texts", new StoredTexts(loop, planner)::review),
                 new Pass("changing queries' sites", querySites::renewVersions),
                 new Pass("opening gained streams", querySites::openGainedStreams),
                 new Pass("opening new sites", querySites::admitNewSites),

@@ -11,6 +11,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Handover;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
@@ -51,11 +52,14 @@ public final class Baselines {
 
     /** A change that is under way has been judged by the baselines as they are. */
     public void advance(Draft draft) {
-        draft.queries.replaceAll(version ->
-                version.hasUnboundedHistory() && state.catalog().keepsTables(version)
-                        ? version.withTables(secured(
-                                state.findHandover(version.name()) == null ? advanced(version) : version.tables()))
+        draft.queries.replaceAll(
+                version -> version.hasUnboundedHistory() && state.catalog().keepsTables(version)
+                        ? version.withTables(secured(isBeingChanged(version) ? version.tables() : advanced(version)))
                         : version);
+    }
+
+    private boolean isBeingChanged(Query version) {
+        return state.findHandover(version.name()) instanceof Handover handover && !handover.isReplan();
     }
 
     /** Whether a version's replicas have nothing more to give its baselines. */

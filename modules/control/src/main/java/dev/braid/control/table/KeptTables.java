@@ -37,7 +37,7 @@ final class KeptTables {
         }
 
         boolean serves(StageTable latest) {
-            return latest.canRead(use.definition(reader.plan()));
+            return latest.id().equals(table().id());
         }
     }
 
@@ -71,15 +71,6 @@ final class KeptTables {
                 .map(Kept::table)
                 .min(OLDEST_FIRST)
                 .or(() -> own);
-    }
-
-    /** The oldest table of its definition that 0.4 kept for one filter alone. */
-    Optional<Kept> keptInPart(StageTable latest, long window) {
-        return ofAnyQuery(latest, window)
-                .filter(kept ->
-                        kept.table().firstWindow() <= window && !kept.table().isStandIn())
-                .filter(kept -> kept.use().in(kept.reader().plan()).id().equals(latest.id()) && !kept.serves(latest))
-                .min(Comparator.comparing(Kept::table, OLDEST_FIRST));
     }
 
     /** A version that has lost a table can't tell which, so its mend starts them all afresh, but for those that others show to be whole. */

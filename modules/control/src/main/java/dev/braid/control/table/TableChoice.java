@@ -8,7 +8,6 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.health.ClusterView;
-import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.StageTable;
@@ -17,7 +16,6 @@ import dev.braid.replica.flow.Horizons;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -205,17 +203,7 @@ public final class TableChoice {
 
     private @Nullable String obstacleTo(StageTable latest, Wish wish) {
         Optional<String> name = keyedName(latest, wish.plan());
-        if (name.isPresent())
-            return keyedTable(latest, wish.plan()).isPresent() ? null : "no table is named " + name.get();
-        if (kept.readBy(latest, wish.trios(), wish.firstWindow(), false).isPresent()) return null;
-        long keptFrom = BaselineChoice.keptFrom(view, state, wish.plan(), wish.trios());
-        return kept.keptInPart(latest, wish.firstWindow())
-                .filter(part -> part.table().inputFromWindow() < keptFrom)
-                .map(
-                        part -> "an earlier release kept only those rows of a LATEST table that pass the filter of "
-                                + part.reader().name()
-                                + ", and the others' input has expired; use the same filter, or drop that query first and send the rows again")
-                .orElse(null);
+        return name.isEmpty() || keyedTable(latest, wish.plan()).isPresent() ? null : "no table is named " + name.get();
     }
 
     /** For a version that fills a gap which no baseline reaches. Its windows are all partial. */
@@ -259,19 +247,6 @@ public final class TableChoice {
         return follows == null ? firstWindow : Math.min(firstWindow, Windows.of(view.millis()));
     }
 
-    /** Of a text's plans, the first that keeps the most of the tables that it follows, and then begins the fewest. */
-    public QueryPlan planOf(Planner.DeclaredQuery declared) {
-        return Collections.min(
-                declared.plans(),
-                Comparator.comparingInt((QueryPlan plan) -> ending(plan).size()).thenComparingLong(this::newTables));
-    }
-
-    private long newTables(QueryPlan plan) {
-        return StageTable.all(plan).stream()
-                .filter(latest -> isNew(latest, plan))
-                .count();
-    }
-
     private List<TableUse> tablesFor(Wish wish, long inputFromWindow) {
         return StageTable.all(wish.plan()).stream()
                 .map(latest -> TableUse.of(latest, tableFor(latest, wish, inputFromWindow)))
@@ -282,12 +257,6 @@ public final class TableChoice {
         QueryPlan plan = wish.plan();
         return keyedTable(latest, plan)
                 .or(() -> kept.readBy(latest, wish.trios(), wish.firstWindow(), wish.mayMove()))
-                .or(() -> kept.keptInPart(latest, wish.firstWindow())
-                        .map(part -> emptyTable(
-                                latest,
-                                plan,
-                                part.table().firstWindow(),
-                                part.table().inputFromWindow())))
                 .orElseGet(() -> emptyTable(latest, plan, newTablesFrom(wish.firstWindow()), inputFromWindow));
     }
 
@@ -370,7 +339,7 @@ public final class TableChoice {
     }
 
     /** The planner gives a stage bounded history if trios could keep its tables, but an earlier release may have kept them otherwise. */
-    private static QueryPlan withBaselines(QueryPlan plan, List<TableUse> uses) {
+    public static QueryPlan withBaselines(QueryPlan plan, List<TableUse> uses) {
         var stages = new ArrayList<>(plan.stages());
         for (TableUse use : uses)
             if (!use.table().hasShares())

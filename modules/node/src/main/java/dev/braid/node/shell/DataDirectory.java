@@ -5,6 +5,9 @@ import dev.braid.platform.Disk;
 import dev.braid.platform.DiskFile;
 import dev.braid.platform.DiskFullException;
 import dev.braid.platform.Metrics;
+import dev.braid.sql.SqlPlanner;
+import dev.braid.upgrade.OwnerMark;
+import dev.braid.upgrade.Upgrade;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -268,7 +271,7 @@ public final class DataDirectory implements Disk, AutoCloseable {
 
     /** Another node's votes and copies would count twice if this one took them for its own. */
     private void claim(NodeId owner) throws IOException {
-        Path marker = root.resolve("owner");
+        Path marker = root.resolve(OwnerMark.FILE);
         var own = new OwnerMark(OwnerMark.FORMAT, owner.name());
         if (Files.exists(marker)) {
             OwnerMark found = OwnerMark.read(marker);
@@ -277,9 +280,7 @@ public final class DataDirectory implements Disk, AutoCloseable {
                         + "; give it its own directory or an empty one");
             if (found.format() > own.format())
                 throw new IOException(root + " was written by a later release of Braid; start " + owner + " with that");
-            // In place, since the disk may be full.
-            if (found.format() < own.format())
-                Files.writeString(marker, own.text(), StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+            Upgrade.run(root, new SqlPlanner());
             return;
         }
         Path draft = root.resolve("owner.new");

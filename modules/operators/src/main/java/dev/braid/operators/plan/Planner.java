@@ -3,7 +3,6 @@ package dev.braid.operators.plan;
 import dev.braid.frame.StreamDefinition;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** Turns SQL into plans. It is slow, and may be called from any thread. */
 public interface Planner {
@@ -29,22 +28,8 @@ public interface Planner {
     /** A {@code DROP} of a name that exists, as it was declared. */
     record Dropped(String name, String sql) implements Declaration {}
 
-    /**
-     * A query. If {@code replace}, it may take the place of one with its name.
-     *
-     * @param formerPlans as earlier releases planned it, newest first, so that its tables can go on
-     */
-    record DeclaredQuery(String name, String sql, QueryPlan plan, List<QueryPlan> formerPlans, boolean replace)
-            implements Declaration {
-        public DeclaredQuery(String name, String sql, QueryPlan plan, boolean replace) {
-            this(name, sql, plan, List.of(), replace);
-        }
-
-        /** Today's first. */
-        public List<QueryPlan> plans() {
-            return Stream.concat(Stream.of(plan), formerPlans.stream()).toList();
-        }
-    }
+    /** A query. If {@code replace}, it may take the place of one with its name. */
+    record DeclaredQuery(String name, String sql, QueryPlan plan, boolean replace) implements Declaration {}
 
     /**
      * Plans a script, or throws {@link SqlException}.

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param lag by how many windows an edge has delayed the rows, which counts as part of the next slide
  * @param ranked set if nothing has happened to the rows since a ranking
  */
-record Provenance(
+public record Provenance(
         Detail detail,
         List<String> steps,
         List<String> columns,
@@ -33,18 +33,18 @@ record Provenance(
     /** Stands between a column's sources in an outline. */
     static final String OR = "\0";
 
-    enum Detail {
+    public enum Detail {
         /** Equal texts mean equal rows. A long part is replaced by its digest. */
         EXACT,
         /** The same with no digests, as 0.4 named its files. */
         WRITTEN_OUT,
         /** As 0.3 named its files. It doesn't say from which side or step a column comes, so different rows can share it. */
-        FORMER,
+        AMBIGUOUS,
         /** Each column as the streams' columns that it is computed from, which no filter, formula or choice of the planner changes. */
         OUTLINE
     }
 
-    record Ranked(Operator.TopN top, Provenance input) {
+    public record Ranked(Operator.TopN top, Provenance input) {
         /** Whether it left out only rows that the next ranking would. The planner adds such steps wherever rows travel. */
         boolean pickedCandidatesFor(Operator.TopN next) {
             boolean tiesAlike = top.ranking() == next.ranking()
@@ -61,7 +61,7 @@ record Provenance(
         this(detail, steps, columns, lag, null);
     }
 
-    static Provenance ofOutput(QueryPlan plan, int stage, Detail detail) {
+    public static Provenance ofOutput(QueryPlan plan, int stage, Detail detail) {
         return ofEach(plan, stage, detail).getLast();
     }
 
@@ -210,7 +210,7 @@ record Provenance(
                 && columns.size() == ranked.input().columns.size())
             return ranked.input().rankedBy(top);
         String step = top.withInputs(_ -> 0).toString();
-        if (detail == Detail.FORMER) return then(step);
+        if (detail == Detail.AMBIGUOUS) return then(step);
         List<String> rank = top.ranking() == Operator.Ranking.NONE ? List.of() : List.of("rank");
         return new Provenance(
                 detail,
@@ -277,7 +277,7 @@ record Provenance(
     }
 
     private static String abridged(Detail detail, String text) {
-        boolean namedFiles = detail == Detail.WRITTEN_OUT || detail == Detail.FORMER;
+        boolean namedFiles = detail == Detail.WRITTEN_OUT || detail == Detail.AMBIGUOUS;
         return namedFiles || text.length() <= LONGEST_TEXT ? text : "#" + Digest.of(text);
     }
 

@@ -17,21 +17,11 @@ import java.util.stream.Stream;
  * A LATEST, or the panes of a long window, as its stage holds them.
  *
  * @param id names the rows, the key and the order, whatever query reads them
- * @param ownId the same, but with any {@linkplain PlaceFilters filters on places}, as 0.4 kept the table
- * @param deleted names the condition under which it drops a key, and is empty if it drops none
  * @param regional whether each region has just the keys of its own sites
  * @param sums for panes, what they sum, with any lateness
  * @param fills the ids of the plan's other LATEST tables that its rows reach
  */
-public record StageTable(
-        String id,
-        String ownId,
-        String deleted,
-        int stage,
-        int operator,
-        boolean regional,
-        String sums,
-        Set<String> fills) {
+public record StageTable(String id, int stage, int operator, boolean regional, String sums, Set<String> fills) {
 
     private static final String PANES = "panes-";
 
@@ -64,8 +54,6 @@ public record StageTable(
                     String id = PANES + Digest.of(lineages.get(operator) + " " + plan.latenessWindows());
                     tables.add(new StageTable(
                             id,
-                            id,
-                            "",
                             index,
                             operator,
                             regional,
@@ -73,13 +61,8 @@ public record StageTable(
                             Set.of()));
                     continue;
                 }
-                Provenance rows = lineages.get(latest.input()).settled();
                 QueryPlan lifted = PlaceFilters.liftedFrom(plan, TableBranch.at(plan, index, operator));
-                String ownId = idOf(plan, index, latest);
-                String id = lifted.equals(plan) ? ownId : idOf(lifted, index, latest);
-
-                tables.add(new StageTable(
-                        id, ownId, rows.text(latest.deleted()), index, operator, regional, "", Set.of()));
+                tables.add(new StageTable(idOf(lifted, index, latest), index, operator, regional, "", Set.of()));
             }
         }
         return tables.stream().map(table -> table.withFills(plan, tables)).toList();
@@ -106,7 +89,7 @@ public record StageTable(
                         && reached.get(table.stage).get(table.operator))
                 .map(StageTable::id)
                 .collect(Collectors.toUnmodifiableSet());
-        return new StageTable(id, ownId, deleted, stage, operator, regional, sums, filled);
+        return new StageTable(id, stage, operator, regional, sums, filled);
     }
 
     public static boolean namesPanes(String id) {
@@ -125,18 +108,16 @@ public record StageTable(
         return Digest.of(rows + " " + latest.choice()).toString();
     }
 
-    /** Up to 0.4, checkpoints lacked the keys that their reader's filter dropped, so such a table serves that filter alone. */
-    public String filteredId() {
-        return deleted.isEmpty() ? ownId : ownId + "/" + Digest.of(deleted);
-    }
-
-    public static boolean isFiltered(String id) {
-        return id.contains("/");
-    }
-
-    /** Whether a table with this id has every row that it needs. */
-    public boolean canRead(String tableId) {
-        return tableId.equals(id) || tableId.equals(ownId) || tableId.equals(filteredId());
+    /** What its columns are computed from, and how it keeps them. Tables that agree in that can read each other's checkpoints. */
+    public String shape(QueryPlan plan) {
+        Operator kept =
+                Program.decode(plan.stages().get(stage).program()).operators().get(operator);
+        return Provenance.ofEach(plan, stage, Provenance.Detail.OUTLINE)
+                        .get(operator)
+                        .columns() + " "
+                + (kept instanceof Operator.Latest latest
+                        ? latest.keys() + " " + latest.order()
+                        : ((Operator.Panes) kept).rollup());
     }
 
     /** Whether users could take it for another LATEST: their keys share a stream's column. With no such key, or after a join, their streams decide. */

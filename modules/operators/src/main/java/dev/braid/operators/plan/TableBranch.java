@@ -1,6 +1,5 @@
 package dev.braid.operators.plan;
 
-import dev.braid.wire.Digest;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,25 +56,6 @@ public record TableBranch(int stage, int operator, int branch, int edge, int sit
     public Stage.Edge edgeFromSites(QueryPlan plan) {
         Stage.Edge own = plan.stages().get(stage).inputs().get(edge);
         return new Stage.Edge(siteStage, own.sameRegion(), own.sliced(), own.lagWindows());
-    }
-
-    /** What 0.4 called its shares. */
-    public String nameIn04(QueryPlan plan) {
-        return name(plan, Provenance.Detail.WRITTEN_OUT);
-    }
-
-    /** What 0.3 called them, as it may have called another table's. */
-    public String nameIn03(QueryPlan plan) {
-        return name(plan, Provenance.Detail.FORMER);
-    }
-
-    private String name(QueryPlan plan, Provenance.Detail detail) {
-        var latest = (Operator.Latest) kept;
-        return Digest.of(
-                        plan.stages().get(siteStage).stream() + " " + Provenance.ofOutput(plan, siteStage, detail) + " "
-                                + latest.keys() + " "
-                                + latest.order().stream().map(SortKey::column).toList())
-                .toString();
     }
 
     private static List<TableBranch> find(QueryPlan plan, int stage, List<Operator> operators, int operator) {

@@ -86,8 +86,8 @@ public final class QueryCode {
             QueryPlan plan = query.plan();
             QueryPlan lifted = PlaceFilters.liftedFrom(plan, TableBranch.at(plan, latest.stage(), latest.operator()));
             TableUse use = query.tableAt(latest.stage(), latest.operator());
-            boolean isWhole = !lifted.equals(plan)
-                    && use.definition(plan).equals(use.in(plan).id());
+            boolean isWhole =
+                    !lifted.equals(plan) && use.table().id().equals(use.in(plan).id());
             return isWhole ? of(Query.standingFor(query.name(), lifted).with(query.priority())) : this;
         });
     }

@@ -1,6 +1,5 @@
 package dev.braid.replica.store;
 
-import dev.braid.platform.AtomicFile;
 import dev.braid.platform.Disk;
 import dev.braid.platform.DiskFile;
 import dev.braid.platform.DiskFullException;
@@ -34,7 +33,23 @@ public final class Checkpoints {
     private static final int HEADER_BYTES = 16;
 
     /** The state before a window. */
-    public record Checkpoint(long window, byte[] state) {}
+    public record Checkpoint(long window, byte[] state) {
+        /** The name of a file that has it as a whole state. */
+        public String nameIn(String directory) {
+            return directory + "/checkpoint." + window + "." + NONE;
+        }
+
+        public byte[] toFile() {
+            CRC32C checksum = startChecksum(window, state.length);
+            checksum.update(state);
+            return new WireWriter()
+                    .i64(window)
+                    .i32(state.length)
+                    .i32((int) checksum.getValue())
+                    .raw(state)
+                    .toBytes();
+        }
+    }
 
     /** A file, which has the changes since the window {@code previous}. */
     private record Link(String file, long previous) {}
@@ -43,7 +58,6 @@ public final class Checkpoints {
     private final Disk disk;
     private final String prefix;
     private final String draft;
-    private final String formerName;
 
     private final TreeMap<Long, Link> links = new TreeMap<>();
 
@@ -53,16 +67,14 @@ public final class Checkpoints {
     public Checkpoints(Platform platform, String directory) {
         loop = platform.loop();
         disk = platform.disk();
-        formerName = directory + "/checkpoint";
-        prefix = formerName + ".";
-        draft = formerName + "-draft";
+        prefix = directory + "/checkpoint.";
+        draft = directory + "/checkpoint-draft";
         var found = new TreeMap<Long, Link>();
         for (String name : disk.list(directory)) {
             Matcher matcher = WINDOWS.matcher(name.substring(Math.min(name.length(), prefix.length())));
             if (name.startsWith(prefix) && matcher.matches())
                 found.put(Long.parseLong(matcher.group(1)), new Link(name, Long.parseLong(matcher.group(2))));
         }
-        if (readFormer() instanceof Checkpoint former) found.putIfAbsent(former.window(), new Link(formerName, NONE));
         found.forEach((window, link) -> {
             if (link.previous() == NONE || links.containsKey(link.previous())) links.put(window, link);
             else disk.delete(link.file());
@@ -94,7 +106,7 @@ public final class Checkpoints {
         var all = new Rope();
         for (long part : chain(window)) {
             String name = Objects.requireNonNull(links.get(part)).file();
-            Checkpoint found = !disk.exists(name) ? null : name.equals(formerName) ? readFormer() : read(name);
+            Checkpoint found = disk.exists(name) ? read(name) : null;
             if (found == null || found.window() != part) {
                 keepOnly(windows().stream()
                         .filter(other -> !chain(other).contains(part))
@@ -154,14 +166,6 @@ public final class Checkpoints {
         CRC32C checksum = startChecksum(window, state.length);
         checksum.update(state);
         return in.i32() == (int) checksum.getValue() ? new Checkpoint(window, state) : null;
-    }
-
-    /** As 0.2 wrote it: a version, the window and the state. */
-    private @Nullable Checkpoint readFormer() {
-        byte[] record = new AtomicFile(disk, formerName).read();
-        if (record == null) return null;
-        var in = new WireReader(record);
-        return in.u8() == 1 ? new Checkpoint(in.varint(), in.raw(in.remaining())) : null;
     }
 
     private static CRC32C startChecksum(long window, int length) {

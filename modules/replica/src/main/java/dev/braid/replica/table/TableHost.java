@@ -4,7 +4,6 @@ import dev.braid.catalog.Catalog;
 import dev.braid.catalog.KeyedTable;
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
-import dev.braid.catalog.StopReasons;
 import dev.braid.catalog.Table;
 import dev.braid.catalog.TableUse;
 import dev.braid.cluster.NodeId;
@@ -29,7 +28,6 @@ import dev.braid.replica.resources.MemoryBudget;
 import dev.braid.replica.resources.WorkMeter;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +55,6 @@ public final class TableHost {
     /** Of the shares that can begin again, which a table with a primary key can't. */
     private final Map<TableName, String> shareKeys = new LinkedHashMap<>();
 
-    private final Set<Long> misled = new HashSet<>();
     private List<KeyedTable> keyedTables = List.of();
     private boolean swept;
 
@@ -119,8 +116,6 @@ public final class TableHost {
                 }
         }
         keepOnly(wanted.keySet());
-        misled.clear();
-        wanted.forEach(this::noteMisled);
         wanted.forEach((name, readers) -> Objects.requireNonNull(tables.get(name))
                 .readBehind(readers.stream()
                         .filter(reader -> !reader.table().isOfPanes())
@@ -151,25 +146,9 @@ public final class TableHost {
                 log);
     }
 
-    /** 0.3 gave some different tables one name, and filled it by the oldest version. Once one has been replaced, that may have been either. */
-    private void noteMisled(TableName name, List<Reader> readers) {
-        if (readers.isEmpty()) return;
-        String oldest = readers.getFirst().table().id();
-        List<Reader> others = readers.stream()
-                .filter(reader -> !reader.table().id().equals(oldest))
-                .toList();
-        if (others.isEmpty()) return;
-        boolean replaced = readers.stream().anyMatch(reader -> reader.query().firstWindow() > name.firstWindow());
-        for (Reader reader : replaced ? readers : others)
-            misled.add(reader.query().id());
-    }
-
     /** Why a version can't go on, if a trio that it counts has lost a table that it reads. */
     public @Nullable String failure(QueryCode code) {
         Query query = code.query();
-        if (misled.contains(query.id()))
-            return StopReasons.stateLost(
-                    "an earlier release stored its table and another under one name, so their rows may be mixed");
         for (TableBranch table : code.sharedTables())
             for (String trio : code.tableOf(table).isKeyed() ? List.of(Topology.TABLES) : query.trios())
                 if (tables.get(TableName.of(code.useOf(table), table.branch(), trio)) instanceof TrioTable kept

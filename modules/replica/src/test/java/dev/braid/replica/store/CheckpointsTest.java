@@ -22,9 +22,9 @@ class CheckpointsTest {
             world.add("one", "one:1", given -> platform = given).start();
 
     @Test
-    void theFormerReleasesCheckpointServesBesideNewOnesUntilItIsDeleted() {
-        byte[] former = new WireWriter().u8(1).varint(7).raw(state(7, 100)).toBytes();
-        new AtomicFile(platform.disk(), "a/checkpoint").write(former, _ -> {});
+    void aCheckpointThatTheUpgradeWroteServesBesideNewOnesUntilItIsDeleted() {
+        var converted = new Checkpoints.Checkpoint(7, state(7, 100));
+        platform.disk().open(converted.nameIn("a")).write(0, converted.toFile(), 0, converted.toFile().length);
         world.runFor(Duration.ofSeconds(1));
         assertThat(file().read(7)).isEqualTo(state(7, 100));
         write(8, AtomicFile.MAX_BYTES + 1);

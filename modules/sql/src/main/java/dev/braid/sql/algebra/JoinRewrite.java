@@ -109,7 +109,7 @@ final class JoinRewrite {
             boolean helps = onLeft
                     ? needsMatch() && Optimizer.isPlace(join.left(), column)
                     : Optimizer.isPlace(join.right(), column - leftWidth);
-            if (helps && optimizer.mayLeaveOutSites()) (onLeft ? leftFilters : rightFilters).add(implied);
+            if (helps) (onLeft ? leftFilters : rightFilters).add(implied);
         }
     }
 

@@ -23,19 +23,15 @@ public final class Optimizer {
     private final IdentityHashMap<Rel, Optimizer> ofTables = new IdentityHashMap<>();
     private final IdentityHashMap<Rel, TextFacts> facts = new IdentityHashMap<>();
     private final BelowTables belowTables;
-    private final boolean isolatesTables;
-    private boolean readsNeedlessSites;
 
     /** Which filters on a table's key go down to its input. */
     private enum BelowTables {
         NONE,
-        ON_PLACES,
-        ALL
+        ON_PLACES
     }
 
     private Optimizer(BelowTables belowTables) {
         this.belowTables = belowTables;
-        isolatesTables = belowTables != BelowTables.ALL;
     }
 
     public static Rel optimize(Rel rel) {
@@ -49,13 +45,6 @@ public final class Optimizer {
 
     private static boolean hasTable(Rel rel) {
         return rel instanceof Rel.Latest || rel.inputs().stream().anyMatch(Optimizer::hasTable);
-    }
-
-    /** As 0.3 did, whose stored tables depend on the query around them. Null if there is no table, and 0.3 read the same sites. */
-    public static @Nullable Rel optimizeAsFormerly(Rel rel) {
-        var optimizer = new Optimizer(BelowTables.ALL);
-        Rel optimized = optimizer.run(rel);
-        return optimizer.ofTables.isEmpty() && !optimizer.readsNeedlessSites ? null : optimized;
     }
 
     private Rel run(Rel rel) {
@@ -90,18 +79,12 @@ public final class Optimizer {
         return TextFacts.ofSides(join, facts);
     }
 
-    /** Asked before a rewrite that leaves out sites which 0.3 read. Its plans must still be recognized. */
-    boolean mayLeaveOutSites() {
-        readsNeedlessSites |= !isolatesTables;
-        return isolatesTables;
-    }
-
     /** A site or region is never null, so {@code IS DISTINCT FROM} names one as {@code <>} does. */
     private Expr plainly(Rel.Scan scan, Expr filter) {
         List<Expr> args = Exprs.args(filter);
         if (Exprs.is(filter, Op.NOT) || Exprs.is(filter, Op.AND) || Exprs.is(filter, Op.OR))
             return new Expr.Call(((Expr.Call) filter).op(), Lists.map(args, arg -> plainly(scan, arg)), filter.type());
-        return Exprs.is(filter, Op.NOT_DISTINCT) && comparesPlace(scan, args, 0) && mayLeaveOutSites()
+        return Exprs.is(filter, Op.NOT_DISTINCT) && comparesPlace(scan, args, 0)
                 ? new Expr.Call(Op.EQUAL, args, filter.type())
                 : filter;
     }
@@ -116,7 +99,7 @@ public final class Optimizer {
                         (Exprs.is(filter, Op.EQUAL) || Exprs.is(filter, Op.NOT_EQUAL) || Exprs.is(filter, Op.IN))
                                 && comparesPlace(
                                         join, Exprs.args(filter), join.left().width()));
-        return needsMatch && mayLeaveOutSites()
+        return needsMatch
                 ? new Rel.Join(JoinKind.INNER, join.left(), join.right(), join.match(), join.calls(), join.at())
                 : join;
     }
@@ -180,11 +163,9 @@ public final class Optimizer {
                         && switch (belowTables) {
                             case NONE -> false;
                             case ON_PLACES -> !Exprs.readsOnly(filter, column -> !isPlace(latest.input(), column));
-                            case ALL -> true;
                         });
-        Optimizer own =
-                ofTables.computeIfAbsent(latest.input(), _ -> isolatesTables ? new Optimizer(belowTables) : this);
-        List<Integer> keys = isolatesTables ? latest.keys().stream().sorted().toList() : latest.keys();
+        Optimizer own = ofTables.computeIfAbsent(latest.input(), _ -> new Optimizer(belowTables));
+        List<Integer> keys = latest.keys().stream().sorted().toList();
         Expr wanted = Exprs.and(Lists.filter(timeless, filter -> !onKeys.contains(filter)));
         Expr deleted = wanted == null ? null : Exprs.not(Exprs.test(Op.IS_TRUE, wanted));
         return new Calc(

@@ -12,6 +12,7 @@ import dev.braid.sql.algebra.Nullability;
 import dev.braid.sql.algebra.Rel;
 import dev.braid.sql.algebra.Rel.Calc;
 import dev.braid.sql.algebra.RelLineage;
+import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -162,7 +163,19 @@ final class OverBinder {
                         rel,
                         groups,
                         order,
-                        new Succession.Lag(columns.indexOf(lag.value()), lag.offset(), lag.rangeWindows()));
+                        new Succession.Lag(
+                                columns.indexOf(lag.value()),
+                                lag.offset(),
+                                lag.rangeWindows(),
+                                lag.rangeWindows() == 0 ? 0 : age(rel, order.getFirst())));
         };
+    }
+
+    /** By how many windows the rows' time lies before their own window. */
+    private static long age(Rel rel, SortKey time) {
+        return Math.max(
+                0,
+                -Windows.of(RelLineage.offsetMillis(rel, rel.columnRefs().get(time.column()))
+                        .orElse(0)));
     }
 }

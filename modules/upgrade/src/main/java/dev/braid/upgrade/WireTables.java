@@ -1,10 +1,14 @@
-package dev.braid.control.catalog;
+package dev.braid.upgrade;
 
 import dev.braid.catalog.Baseline;
 import dev.braid.catalog.Baseline.Checkpoint;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Table;
 import dev.braid.catalog.TableUse;
+import dev.braid.control.catalog.Fields;
+import dev.braid.operators.plan.Operator;
+import dev.braid.operators.plan.PlaceFilters;
+import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import dev.braid.operators.plan.StageTable;
@@ -24,11 +28,11 @@ import org.jspecify.annotations.Nullable;
  * @param origin the checkpoints that the version began with
  * @param saved later ones of its own
  */
-record FormerTables(
+record WireTables(
         Map<String, Long> shares,
         @Nullable Origin origin,
         @Nullable Origin saved) {
-    static final FormerTables NONE = new FormerTables(Map.of(), null, null);
+    static final WireTables NONE = new WireTables(Map.of(), null, null);
 
     /** Checkpoints of another version than {@code version} are of regions that were left out. */
     record Origin(long version, long firstWindow, long inputFromWindow, List<Part> parts, List<String> lackingSites) {}
@@ -42,7 +46,7 @@ record FormerTables(
     }
 
     static Origin readOrigin(WireReader in) {
-        return new Origin(in.varint(), in.varint(), in.varint(), in.list(FormerTables::readPart), Fields.readTexts(in));
+        return new Origin(in.varint(), in.varint(), in.varint(), in.list(WireTables::readPart), Fields.readTexts(in));
     }
 
     private static Part readPart(WireReader in) {
@@ -72,15 +76,24 @@ record FormerTables(
     private Table shared(Query version, StageTable latest) {
         TableBranch fed = TableBranch.at(version.plan(), latest.stage(), latest.operator())
                 .getFirst();
-        String exact = fed.nameIn04(version.plan());
-        String name = shares.containsKey(exact) ? exact : fed.nameIn03(version.plan());
+        String exact = TableNames.sharesIn04(fed, version.plan());
+        String name = shares.containsKey(exact) ? exact : TableNames.sharesIn03(fed, version.plan());
         long first = shares.getOrDefault(name, version.inputFromWindow());
-        return new Table(latest.ownId(), first, first, name);
+        return new Table(latest.id(), first, first, name);
     }
 
     private TableUse checkpointed(Query version, StageTable latest) {
         long first = origin == null ? version.inputFromWindow() : origin.firstWindow();
-        TableUse use = TableUse.of(latest, new Table(latest.filteredId(), first, first, null, false));
+        QueryPlan plan = version.plan();
+        var kept = (Operator.Latest)
+                Program.decode(plan.stages().get(latest.stage()).program())
+                        .operators()
+                        .get(latest.operator());
+        boolean isFiltered = kept.deleted() != null
+                || !PlaceFilters.liftedFrom(plan, TableBranch.at(plan, latest.stage(), latest.operator()))
+                        .equals(plan);
+        String id = isFiltered ? latest.id() + "/" + latest.stage() + "." + latest.operator() : latest.id();
+        TableUse use = TableUse.of(latest, new Table(id, first, first, null, false));
         Baseline begun = origin == null ? use.baseline() : baseline(origin, latest);
         return use.with(
                 saved == null ? begun : baseline(saved, latest),

@@ -1,4 +1,4 @@
-package dev.braid.node.shell;
+package dev.braid.upgrade;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -8,13 +8,15 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Says whose a data directory is, and which releases may open it. An earlier one would take newer files for damaged, and delete them. */
-record OwnerMark(int format, String node) {
+public record OwnerMark(int format, String node) {
     /** Releases up to 0.4 wrote 1, 0.5 wrote 2 and 0.6 wrote 3. Raise it in each release that stores what the one before can't read. */
-    static final int FORMAT = 4;
+    public static final int FORMAT = 4;
+
+    public static final String FILE = "owner";
 
     private static final Pattern LINE = Pattern.compile("Braid data, format ([0-9]{1,9}), of the node (\\S+)");
 
-    static OwnerMark read(Path file) throws IOException {
+    public static OwnerMark read(Path file) throws IOException {
         Matcher line = LINE.matcher(new String(Files.readAllBytes(file), StandardCharsets.UTF_8));
         if (!line.lookingAt())
             throw new IOException(
@@ -25,7 +27,7 @@ record OwnerMark(int format, String node) {
     }
 
     /** Releases up to 0.4 quote it as they refuse to start, and then advise an empty directory. */
-    String text() {
+    public String text() {
         return "Braid data, format %d, of the node %s\nIt needs Braid 0.7 or later: upgrade, and do not empty it.\n"
                 .formatted(format, node);
     }

@@ -1,4 +1,4 @@
-package dev.braid.control.catalog;
+package dev.braid.upgrade;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Placement;
@@ -12,6 +12,16 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.TokenNames;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Definitions;
+import dev.braid.control.catalog.FailureScore;
+import dev.braid.control.catalog.Fields;
+import dev.braid.control.catalog.Move;
+import dev.braid.control.catalog.ReplicaId;
+import dev.braid.control.catalog.Sections;
+import dev.braid.control.catalog.ServedRequest;
+import dev.braid.control.catalog.SiteSilence;
+import dev.braid.control.catalog.SliceOrder;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.wire.Digest;
@@ -26,8 +36,8 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** Reads the catalog as releases up to 0.4 stored it. Its next version has today's {@link StateSections}. */
-final class FormerCatalog {
+/** Reads the catalog as releases up to 0.4 stored it. */
+final class WireCatalog {
 
     private record WireSections(Sections sections) {
         <T> T read(String name, Function<WireReader, T> decode) {
@@ -61,32 +71,28 @@ final class FormerCatalog {
             List<Move> moves,
             List<FailureScore> failureScores) {}
 
-    private FormerCatalog() {}
-
-    static boolean isOne(Sections sections) {
-        return sections.has("head");
-    }
+    private WireCatalog() {}
 
     static ClusterState read(long version, Sections stored) {
         var sections = new WireSections(stored);
-        Head head = sections.read("head", FormerCatalog::readHead);
+        Head head = sections.read("head", WireCatalog::readHead);
         var queries = new ArrayList<Query>();
         var replicas = new ArrayList<Placement.Group>();
         for (long id : head.queries()) queries.add(withLineage(readQuery(id, sections, replicas), queries));
         var jobs = new ArrayList<SharedJob>();
         for (Members job : sections.<List<Members>>readOr(
-                "shared", in -> Fields.readList(in, FormerCatalog::readMembers), List.of()))
+                "shared", in -> Fields.readList(in, WireCatalog::readMembers), List.of()))
             jobs.add(new SharedJob(readQuery(job.id(), sections, replicas), job.all(), job.served()));
         Streams streams = sections.read(
                 "streams",
                 in -> new Streams(
-                        Fields.readList(in, FormerQueries::readStream),
+                        Fields.readList(in, WireQueries::readStream),
                         Fields.readList(in, _ -> new Definitions.Definition(in.text(), in.text()))));
 
         long expiredBefore = sections.readOr("expired", WireReader::varint, 0L);
         var catalog = new Catalog(
                 version,
-                sections.read("sites", FormerCatalog::readTopology),
+                sections.read("sites", WireCatalog::readTopology),
                 sections.read("members", in -> Fields.readList(in, Fields::readNode)),
                 streams.streams(),
                 List.copyOf(queries),
@@ -99,21 +105,20 @@ final class FormerCatalog {
                 List.of(),
                 false,
                 expiredBefore);
-        FormerQueries.Handovers handovers = sections.read("handovers", FormerQueries::readHandovers);
         return new ClusterState(
                 catalog,
                 head.placer(),
                 head.nextQueryId(),
                 new Definitions(
                         streams.definitions(),
-                        sections.readOr("bindings", FormerCatalog::readBindings, Collections.emptySortedMap())),
+                        sections.readOr("bindings", WireCatalog::readBindings, Collections.emptySortedMap())),
                 head.draining(),
                 head.suspendedSites(),
                 head.moves(),
-                handovers.all(),
+                sections.read("handovers", in -> Fields.readList(in, WireQueries::readHandover)),
                 head.failureScores(),
                 expiredBefore,
-                sections.readOr("slice-orders", in -> Fields.readList(in, FormerCatalog::readSliceOrder), List.of()),
+                sections.readOr("slice-orders", in -> Fields.readList(in, WireCatalog::readSliceOrder), List.of()),
                 sections.readOr(
                         "requests",
                         in -> Fields.readList(in, _ -> new ServedRequest(in.i64(), in.varint(), in.varint())),
@@ -122,10 +127,11 @@ final class FormerCatalog {
                         "silences", in -> Fields.readList(in, _ -> new SiteSilence(in.text(), in.varint())), List.of()),
                 List.of(),
                 Collections.emptySortedMap(),
-                handovers.scriptsWithNoText());
+                List.of(),
+                // These releases did not note when a late row came.
+                Query.OPEN);
     }
 
-    /** Also adds its replicas to the list. */
     /** These releases stored no lineage. A version that replaced another began just where that one ended. */
     private static Query withLineage(Query version, List<Query> earlier) {
         for (Query before : earlier.reversed())
@@ -134,16 +140,17 @@ final class FormerCatalog {
         return version;
     }
 
+    /** Also adds its replicas to the list. */
     private static Query readQuery(long id, WireSections sections, List<Placement.Group> replicas) {
-        QueryPlan plan = sections.read("plan/" + id, FormerQueries::readPlan);
+        QueryPlan plan = sections.read("plan/" + id, WireQueries::readPlan);
         replicas.add(sections.read(
                 "replicas/" + id,
                 in -> new Placement.Group(in.list(_ -> readCopy(in).serving(in.bool())))));
-        return sections.read("query/" + id, in -> FormerQueries.readQuery(in, plan));
+        return sections.read("query/" + id, in -> WireQueries.readQuery(in, plan));
     }
 
     private static List<TrioInput> readFeeds(WireSections sections) {
-        List<TrioInput> feeds = sections.read("feeds", FormerCatalog::readSpans);
+        List<TrioInput> feeds = sections.read("feeds", WireCatalog::readSpans);
         for (Gain gain : sections.<List<Gain>>readOr(
                 "gains", in -> Fields.readList(in, _ -> new Gain(in.text(), in.text(), in.varint())), List.of()))
             feeds = feeds.stream().map(gain::addTo).toList();
@@ -187,8 +194,8 @@ final class FormerCatalog {
                 Fields.readList(
                         in,
                         _ -> new Move(
-                                Fields.readList(in, FormerCatalog::readCopy),
-                                Fields.readList(in, FormerCatalog::readCopy),
+                                Fields.readList(in, WireCatalog::readCopy),
+                                Fields.readList(in, WireCatalog::readCopy),
                                 in.oneOf(Move.Cause.values()),
                                 in.text(),
                                 in.varint())),
@@ -206,7 +213,7 @@ final class FormerCatalog {
 
     private static Topology readTopology(WireReader in) {
         try {
-            var sites = new ArrayList<>(in.list(FormerCatalog::readSite));
+            var sites = new ArrayList<>(in.list(WireCatalog::readSite));
             if (in.remaining() > 0) sites.replaceAll(site -> site.withStreams(site.streams(), readGainedStreams(in)));
             return new Topology(sites);
         } catch (IllegalArgumentException clash) {

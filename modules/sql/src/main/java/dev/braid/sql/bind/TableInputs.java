@@ -4,43 +4,36 @@ import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Op;
 import dev.braid.operators.plan.Operator.JoinKind;
 import dev.braid.operators.plan.Operator.Ranking;
-import dev.braid.operators.plan.Succession;
 import dev.braid.sql.algebra.Exprs;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.sql.algebra.Rel;
 import dev.braid.sql.algebra.Rel.Calc;
 import dev.braid.sql.algebra.RelLineage;
-import dev.braid.wire.Windows;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Adds to a bound query what the plans of 0.5 lack. Those go on as they were, since a window must never change, and their tables last while
- * they have readers. So the planner must be able to make both. See journal/amended-plans.md.
- */
-public final class Amendments {
+/** Rewrites what lies below each LATEST of a query so that late rows pass it. Elsewhere a query has none, and its plan stays simpler. */
+public final class TableInputs {
     /** Keeps a view that is read twice one object, as the optimizer expects. */
-    private final IdentityHashMap<Rel, Rel> amended = new IdentityHashMap<>();
+    private final IdentityHashMap<Rel, Rel> rewritten = new IdentityHashMap<>();
 
-    /** For the input of a LATEST, which late rows pass. Null if this is that one. */
-    private final @Nullable Amendments belowTables;
+    /** For the input of a LATEST. Null if this is that one. */
+    private final @Nullable TableInputs belowTables;
 
-    private Amendments(@Nullable Amendments belowTables) {
+    private TableInputs(@Nullable TableInputs belowTables) {
         this.belowTables = belowTables;
     }
 
-    public static Rel apply(Rel query) {
-        return new Amendments(new Amendments(null)).amend(query);
+    public static Rel passingLateRows(Rel query) {
+        return new TableInputs(new TableInputs(null)).rewrite(query);
     }
 
-    private Rel amend(Rel rel) {
-        if (amended.get(rel) instanceof Rel known) return known;
-        if (rel instanceof Rel.Latest && belowTables != null) return belowTables.amend(rel);
+    private Rel rewrite(Rel rel) {
+        if (rewritten.get(rel) instanceof Rel known) return known;
+        if (rel instanceof Rel.Latest && belowTables != null) return belowTables.rewrite(rel);
         boolean hasLateRows = belowTables == null;
-        Rel result = switch (rel.withInputs(this::amend)) {
-            case Rel.Sequence sequence
-            when sequence.succession() instanceof Succession.Lag lag -> withTimeAge(sequence, lag);
+        Rel result = switch (rel.withInputs(this::rewrite)) {
             case Rel.Latest(Rel input, var keys, int time, var deleted, var _) ->
                 new Rel.Latest(input, keys, time, deleted, needsLateLookUps(input));
             case Rel.Join join when hasLateRows -> AsOfBinder.forLateRows(join);
@@ -48,25 +41,14 @@ public final class Amendments {
             when hasLateRows -> new Calc(input, Lists.map(filters, filter -> withClosedRank(input, filter)), columns);
             case Rel other -> other;
         };
-        amended.put(rel, result);
+        rewritten.put(rel, result);
         return result;
-    }
-
-    private static Rel withTimeAge(Rel.Sequence sequence, Succession.Lag lag) {
-        if (lag.rangeWindows() == 0) return sequence;
-        Expr time = sequence.columnRefs().get(sequence.order().getFirst().column());
-        long age = -Windows.of(RelLineage.offsetMillis(sequence.input(), time).orElse(0));
-        return new Rel.Sequence(
-                sequence.input(),
-                sequence.groups(),
-                sequence.order(),
-                new Succession.Lag(lag.column(), lag.offset(), lag.rangeWindows(), Math.max(0, age)));
     }
 
     private static boolean needsLateLookUps(Rel rel) {
         if (rel instanceof Rel.Join join && !join.calls().isEmpty() && RelLineage.isTable(join.right())) return true;
         if (rel instanceof Rel.Join join && join.kind() == JoinKind.FULL) return true;
-        return !(rel instanceof Rel.Latest) && rel.inputs().stream().anyMatch(Amendments::needsLateLookUps);
+        return !(rel instanceof Rel.Latest) && rel.inputs().stream().anyMatch(TableInputs::needsLateLookUps);
     }
 
     /** Only a ranking with a limit of 1 lets late rows pass, and the optimizer takes its limit from the constant. */

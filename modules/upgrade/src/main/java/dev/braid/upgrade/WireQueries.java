@@ -1,7 +1,9 @@
-package dev.braid.control.catalog;
+package dev.braid.upgrade;
 
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
+import dev.braid.control.catalog.Fields;
+import dev.braid.control.catalog.Handover;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
@@ -16,8 +18,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the streams, plans, versions and handovers of a {@link FormerCatalog}. */
-final class FormerQueries {
+/** Reads the streams, plans, versions and handovers of a {@link WireCatalog}. */
+final class WireQueries {
     private static final int REQUIRED = 0;
     private static final int ADDED = 2;
 
@@ -27,10 +29,7 @@ final class FormerQueries {
 
     private static final int FRAMED_SUCCESSOR = 2;
 
-    /** @param scriptsWithNoText release 0.4 only named the handovers that belong to scripts, so these can't be completed */
-    record Handovers(List<Handover> all, List<PendingScript> scriptsWithNoText) {}
-
-    private FormerQueries() {}
+    private WireQueries() {}
 
     static StreamDefinition readStream(WireReader in) {
         return new StreamDefinition(in.text(), readSchema(in), in.varint(), in.varint(), in.varint(), 0);
@@ -40,14 +39,14 @@ final class FormerQueries {
     static Query readQuery(WireReader in, QueryPlan plan) {
         Query base = readBaseQuery(in, plan);
         // What ran before there were priorities must not begin to give way.
-        if (in.remaining() == 0) return base.with(Priority.PROTECTED).withTables(FormerTables.NONE.of(base));
+        if (in.remaining() == 0) return base.with(Priority.PROTECTED).withTables(WireTables.NONE.of(base));
         Priority priority = in.oneOf(Priority.values());
-        Map<String, Long> shares = FormerTables.readShares(in);
+        Map<String, Long> shares = WireTables.readShares(in);
         Query query = base.with(priority).pausedBecause(Fields.readOptional(in, WireReader::text));
-        var former = new FormerTables(
+        var former = new WireTables(
                 shares,
-                Fields.readOptional(in, FormerTables::readOrigin),
-                Fields.readOptional(in, FormerTables::readOrigin));
+                Fields.readOptional(in, WireTables::readOrigin),
+                Fields.readOptional(in, WireTables::readOrigin));
         return query.withTables(former.of(query));
     }
 
@@ -83,7 +82,7 @@ final class FormerQueries {
 
     /** The fields that 0.2 wrote. */
     static QueryPlan readBasePlan(WireReader in) {
-        return new QueryPlan(Fields.readInt(in), readSchema(in), Fields.readList(in, FormerQueries::readStage));
+        return new QueryPlan(Fields.readInt(in), readSchema(in), Fields.readList(in, WireQueries::readStage));
     }
 
     private static Stage readStage(WireReader in) {
@@ -111,18 +110,7 @@ final class FormerQueries {
         }));
     }
 
-    static Handovers readHandovers(WireReader in) {
-        List<Handover> all = Fields.readList(in, FormerQueries::readHandover);
-        List<String> ofScripts = in.remaining() > 0 ? Fields.readTexts(in) : List.of();
-        return new Handovers(
-                all,
-                all.stream()
-                        .filter(handover -> ofScripts.contains(handover.name()))
-                        .map(handover -> new PendingScript(handover.sinceVersion(), List.of(handover.name()), ""))
-                        .toList());
-    }
-
-    private static Handover readHandover(WireReader in) {
+    static Handover readHandover(WireReader in) {
         String name = in.text();
         long earliestEnd = in.varint();
         Query successor = readSuccessor(in);

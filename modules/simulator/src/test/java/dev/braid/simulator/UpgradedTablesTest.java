@@ -1,0 +1,159 @@
+package dev.braid.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.catalog.Query;
+import dev.braid.catalog.Table;
+import dev.braid.catalog.TableUse;
+import dev.braid.cluster.NodeId;
+import dev.braid.frame.Batch;
+import dev.braid.frame.Net;
+import dev.braid.frame.Rows;
+import dev.braid.upgrade.OwnerMark;
+import dev.braid.wire.Windows;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tables as earlier releases kept them, with input that has expired or not. No reader may see fewer rows than another unless its windows say so. */
+class UpgradedTablesTest extends ScriptScenario {
+    private static final String FILTERED = DERIVED_TABLE + " WHERE FAMILY(target) > 0";
+
+    @TempDir
+    Path scratch;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFilteredTableOf04IsRebuiltOrElseKeepsItsRowsAndSaysThatItMayLackSome(boolean hasExpired) {
+        start(FILTERED);
+        fill(4);
+        long keys = countOf("q");
+        if (hasExpired) expire();
+
+        upgrade((_, use) -> with(use, filtered(use)));
+        run(counting("everything", DERIVED_TABLE));
+
+        assertThat(countOf("everything")).isPositive().isEqualTo(countOf("q")).isEqualTo(keys);
+        for (String name : List.of("q", "everything"))
+            assertThat(isPartial(name)).isEqualTo(hasExpired);
+    }
+
+    @Test
+    void aTableOf02ThatOnlyItsReplicasHaveKeepsItsRows() {
+        start(FILTERED);
+        long keys = fillAndExpire();
+
+        upgrade((version, use) -> TableUse.of(use.in(version.plan()), filtered(use)));
+
+        assertThat(countOf("q")).isEqualTo(keys);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theReaderOfAYoungerWholeTableComesToAgreeWithIt(boolean hasExpired) {
+        start(FILTERED);
+        fill(1);
+        run("CREATE QUERY younger AS SELECT COUNT(*) FILTER (" + FILTERED.substring(DERIVED_TABLE.length())
+                + ") AS n FROM " + DERIVED_TABLE);
+        if (hasExpired) expire();
+        long young = now();
+
+        upgrade((version, use) -> version.name().equals("q")
+                ? with(use, filtered(use))
+                : TableUse.of(use.in(version.plan()), new Table(use.table().id(), young, young, null)));
+
+        long window = now() + 5;
+        assertThat(countOf("younger", window)).isPositive().isEqualTo(countOf("q", window));
+    }
+
+    @Test
+    void aLateRowRevisesNoCountInATableThat05Began() {
+        String text = """
+                CREATE QUERY %s AS SELECT COALESCE(SUM(n), 0) AS n
+                FROM LATEST((SELECT MAX(ts) AS ts, target, COUNT(*) AS n FROM measurements GROUP BY target), DESCRIPTOR(ts), DESCRIPTOR(target))""";
+        startScript(text.formatted("q"), PLANNER);
+        upgrade((_, use) -> with(
+                use,
+                new Table(
+                        use.table().id(), use.table().firstWindow(), use.table().inputFromWindow(), null, false)));
+        world.runFor(Duration.ofMillis(1000 - world.millis() % 1000));
+        long second = now();
+        ping("punctual", Windows.startMillis(second), 3);
+        world.runFor(Duration.ofSeconds(5));
+        ping("late", Windows.endMillis(second) - 1, 1);
+        run(text.formatted("later"));
+
+        assertThat(countOf("q", now() + 5)).isEqualTo(3).isEqualTo(countOf("later"));
+    }
+
+    @Test
+    void aQueryWhoseTableIsLostAtTheUpgradeIsStopped() {
+        start(FILTERED);
+        fillAndExpire();
+
+        upgrade((_, use) -> with(use, filtered(use)), name -> name.startsWith("replica/"));
+
+        assertThat(world.runUntil(() -> newest().stoppedBecause() != null, Duration.ofSeconds(150)))
+                .isTrue();
+    }
+
+    private boolean isPartial(String name) {
+        return newest(name).wholeFromWindow() > now();
+    }
+
+    private void ping(String source, long millis, int times) {
+        var rows = new Rows(cluster.catalog().findStream("measurements").schema());
+        for (int row = 0; row < times; row++) {
+            rows.longs(0).add(millis);
+            rows.nets(1).add(new Net(1L << 56, 0, 32));
+            rows.longs(2).add(row);
+        }
+        Batch batch = Batch.of(source, millis, millis + 1, true, rows);
+        var node = new NodeId("s0-1");
+        cluster.machine(node).run(() -> cluster.clientLoops(node).save("s0", "measurements", batch, 0, _ -> {}));
+    }
+
+    private static Table filtered(TableUse use) {
+        return new Table(
+                use.table().id() + "/filter",
+                use.table().firstWindow(),
+                use.table().inputFromWindow(),
+                null,
+                false);
+    }
+
+    private static TableUse with(TableUse use, Table table) {
+        return new TableUse(use.stage(), use.operator(), table, use.baseline(), null, null, 0, use.lostShares());
+    }
+
+    private void upgrade(BiFunction<Query, TableUse, TableUse> asStored) {
+        upgrade(asStored, _ -> false);
+    }
+
+    private void upgrade(BiFunction<Query, TableUse, TableUse> asStored, Predicate<String> isLost) {
+        rewriteCatalog(
+                draft -> draft.queries.replaceAll(version -> version.withTables(version.tables().stream()
+                        .map(use -> asStored.apply(version, use))
+                        .toList())),
+                disk -> {
+                    disk.keySet().removeIf(isLost);
+                    disk.put(
+                            OwnerMark.FILE,
+                            new OwnerMark(OwnerMark.FORMAT - 1, "node").text().getBytes(StandardCharsets.UTF_8));
+                    try {
+                        return Upgrades.of(disk, PLANNER, scratch);
+                    } catch (IOException refusal) {
+                        throw new UncheckedIOException(refusal);
+                    }
+                });
+    }
+}

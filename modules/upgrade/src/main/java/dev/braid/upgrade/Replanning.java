@@ -1,0 +1,163 @@
+package dev.braid.upgrade;
+
+import dev.braid.catalog.Query;
+import dev.braid.catalog.StopReasons;
+import dev.braid.catalog.Table;
+import dev.braid.catalog.TableUse;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Definitions;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Handover;
+import dev.braid.control.catalog.Outliner;
+import dev.braid.control.lifecycle.Handovers;
+import dev.braid.control.lifecycle.QueryLife;
+import dev.braid.control.table.TableChoice;
+import dev.braid.operators.plan.Operator;
+import dev.braid.operators.plan.Planner;
+import dev.braid.operators.plan.Program;
+import dev.braid.operators.plan.QueryPlan;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Plans every running query again. No node knows alone how far the consoles have come, so where the plan or a table differs it holds the
+ * query, and leaves a {@link Handover.Replan} for the placer to end.
+ */
+final class Replanning {
+    private static final Comparator<Table> OLDEST_FIRST = Comparator.comparingLong(Table::inputFromWindow)
+            .thenComparingLong(Table::firstWindow)
+            .thenComparing(table -> !table.hasShares());
+
+    private record Next(Query version, QueryPlan plan, boolean isAsStored, List<TableHeirs.Heir> tables) {}
+
+    private final Planner planner;
+    private final Outliner outliner;
+    private final Draft draft;
+    private final ClusterState stored;
+    private final Consumer<String> notes;
+    private final Map<String, Next> queries = new LinkedHashMap<>();
+    private final Map<String, String> stops = new LinkedHashMap<>();
+
+    Replanning(Planner planner, Draft draft, Consumer<String> notes) {
+        this.planner = planner;
+        this.draft = draft;
+        this.notes = notes;
+        outliner = new Outliner(planner);
+        stored = draft.toState();
+    }
+
+    void run() {
+        // Nobody was told that these took effect, and their plans are an earlier release's.
+        draft.handovers.removeIf(handover -> handover.successor() != null);
+        draft.scripts.clear();
+        for (Query mixed : TableNames.withMixedShares(stored.catalog()))
+            stops.put(
+                    mixed.name(),
+                    StopReasons.stateLost(
+                            "an earlier release stored its table and another under one name, so their rows may be mixed"));
+        List<Query> running = stored.existingQueries().stream()
+                .filter(query -> QueryLife.of(draft, query.name()) == QueryLife.RUNNING)
+                .toList();
+        for (Query query : running) if (!query.isRegionalFeed() && !stops.containsKey(query.name())) plan(query);
+        for (Query query : running) if (query.isRegionalFeed() && !stops.containsKey(query.name())) planFeed(query);
+        for (Query query : running)
+            if (stops.get(query.name()) instanceof String reason) stop(query, reason);
+            else handOver(Objects.requireNonNull(queries.get(query.name())));
+    }
+
+    private void plan(Query query) {
+        switch (StoredText.plan(planner, outliner, stored.definitions(), query)) {
+            case StoredText.Wrong(String reason) -> stops.put(query.name(), reason);
+            case StoredText.Planned(QueryPlan plan, int place, boolean isAsStored) -> {
+                draft.definitions = draft.definitions
+                        .binding(Definitions.key(query), place)
+                        .binding(Definitions.key(query.sql(), plan), place);
+                add(query, plan, isAsStored);
+            }
+        }
+    }
+
+    /** One with another text than its query's is about to follow that, or to end. */
+    private void planFeed(Query feed) {
+        String name = Query.parentName(feed.name());
+        if (stops.get(name) instanceof String reason) stops.put(feed.name(), reason);
+        else if (queries.get(name) instanceof Next parent
+                && parent.version().sql().equals(feed.sql()))
+            add(feed, parent.plan().within(feed.name().substring(name.length() + 1)), parent.isAsStored());
+        else add(feed, feed.plan(), true);
+    }
+
+    private void add(Query query, QueryPlan plan, boolean isAsStored) {
+        Optional<List<TableHeirs.Heir>> tables = TableHeirs.of(stored, query, plan);
+        if (tables.isPresent()) queries.put(query.name(), new Next(query, plan, isAsStored, tables.get()));
+        else if (!isAsStored && canGoOnAsStored(query)) {
+            notes.accept(query.name()
+                    + " keeps its stored plan, since that alone can read its table, whose input has expired");
+            add(query, query.plan(), true);
+        } else
+            throw new Obstacle(
+                    "a LATEST table of the query " + query.name()
+                            + " lacks rows that this release keeps, and its input has expired. Drop the query with the earlier release, and after the upgrade create it and send the table's rows again");
+    }
+
+    /** 0.3 put a reader's filter below its table. Such a plan is right, and no release had a fault in plans without these parts. */
+    private static boolean canGoOnAsStored(Query query) {
+        return query.tables().stream().allMatch(use -> use.table().hasShares() && !TableNames.isOutdated(use.table()))
+                && query.plan().stages().stream()
+                        .flatMap(stage -> Program.decode(stage.program()).operators().stream())
+                        .noneMatch(Operator.Sequence.class::isInstance);
+    }
+
+    private void stop(Query query, String reason) {
+        notes.accept(query.name() + " is stopped: " + reason);
+        Handover stop =
+                Handover.urgent(stored.chain(query.name()).getFirst(), new Handover.Stop(reason), draft.version);
+        Handovers.begin(stored, draft, stop);
+    }
+
+    private void handOver(Next next) {
+        Query version = next.version();
+        var uses = new ArrayList<TableUse>();
+        var sources = new ArrayList<Integer>();
+        boolean keepsItsTables = true;
+        for (TableHeirs.Heir heir : next.tables()) {
+            TableHeirs.Heir oldest = oldestLike(heir);
+            uses.add(TableUse.of(heir.read(), oldest.table()));
+            sources.add(oldest.table().equals(heir.table()) ? heir.source() : -1);
+            keepsItsTables &=
+                    version.tables().stream().anyMatch(use -> use.table().equals(oldest.table()));
+            if (oldest.lacksRows())
+                notes.accept(
+                        "A table of " + version.name()
+                                + " may lack rows that an earlier release left out, and its input has expired, so the windows will be partial");
+        }
+        Handover calledOff = stored.findHandover(version.name());
+        if (next.isAsStored() && keepsItsTables && calledOff == null) return;
+        notes.accept(version.name() + " goes on with a new version"
+                + (calledOff == null ? "" : ", and the change that was under way is called off"));
+        // A node that is a version ahead may have ended that change, so its hold stays.
+        long hold = Math.min(version.firstWindow(), calledOff == null ? Query.OPEN : calledOff.earliestEnd());
+        Query heir = version.with(TableChoice.withBaselines(next.plan(), uses)).withTables(List.copyOf(uses));
+        Handovers.begin(
+                stored,
+                draft,
+                Handover.planned(version.name(), new Handover.Replan(heir, List.copyOf(sources)), hold, draft.version));
+    }
+
+    /** A definition has one table. Of those that began together, a whole one is better. Long windows and keyed tables stay as they are. */
+    private TableHeirs.Heir oldestLike(TableHeirs.Heir heir) {
+        if (heir.read().isOfPanes() || heir.table().isKeyed()) return heir;
+        return queries.values().stream()
+                .flatMap(next -> next.tables().stream())
+                .filter(other -> other.table().id().equals(heir.table().id()))
+                .min(Comparator.comparing(TableHeirs.Heir::table, OLDEST_FIRST)
+                        .thenComparing(TableHeirs.Heir::lacksRows))
+                .orElseThrow();
+    }
+}
