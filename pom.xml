@@ -42,8 +42,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
-    <!-- One JVM for every eight cores, and at least one. -->
-    <test.forks>0.125C</test.forks>
+    <!-- One JVM for every four cores, and at least one. -->
+    <test.forks>0.25C</test.forks>
     <errorprone.off>-Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF -Xep:StringSplitter:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:AddressSelection:OFF -Xep:BadInstanceof:OFF</errorprone.off>
     <kafka.version>4.4.0</kafka.version>
   </properties>

@@ -9,6 +9,10 @@
   </parent>
   <artifactId>braid-cli</artifactId>
   <description>The braid command</description>
+  <properties>
+    <!-- Each of these tests starts a cluster. -->
+    <test.forks>0.125C</test.forks>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.braid</groupId>
